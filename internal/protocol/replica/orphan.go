@@ -166,7 +166,7 @@ func (l *Log) extract(orphans []*orphan) (e fold.Extract) {
 			e.Segments = append(e.Segments, s)
 		}
 	}
-	fromPool, _ := l.mesh.Folder().Extract(live.list(func(_ set.RowID, origins set.Bitmap) set.Bitmap { return origins }), l.mesh.Claims(), bequestInputs, wire.MaxExportBytes)
+	fromPool, _ := l.mesh.Folder().Extract(live.list(everything), l.mesh.Claims(), bequestInputs, wire.MaxExportBytes)
 	return e.Join(fromPool)
 }
 

@@ -26,19 +26,26 @@ func newStage(n *fixture.Network) *stage.Stage {
 	return s
 }
 
-// feed has each relay accept an item with some life at each tick.
+// offer has each relay accept an item with some life.
+func offer(t *testing.T, s *stage.Stage, life time.Duration) (bodies []item.Body) {
+	t.Helper()
+	for relay := range s.Genesis.Relays {
+		it := s.Body(relay).Decode()
+		it.Expiry = s.Time().Add(life + s.Nodes[relay].Skew)
+		body := fixture.Must(it.Encode())
+		if a, _ := s.Submit(relay, body); a.Refusal != nil {
+			t.Fatal(a.Refusal)
+		}
+		bodies = append(bodies, body)
+	}
+	return bodies
+}
+
+// feed does that at each tick, and then gives the last items time to reach the builders.
 func feed(t *testing.T, s *stage.Stage, ticks int, life time.Duration) (bodies []item.Body) {
 	t.Helper()
 	for range ticks {
-		for relay := range s.Genesis.Relays {
-			it := s.Body(relay).Decode()
-			it.Expiry = s.Time().Add(life + s.Nodes[relay].Skew)
-			body := fixture.Must(it.Encode())
-			if a, _ := s.Submit(relay, body); a.Refusal != nil {
-				t.Fatal(a.Refusal)
-			}
-			bodies = append(bodies, body)
-		}
+		bodies = append(bodies, offer(t, s, life)...)
 		s.Ticks(1)
 	}
 	s.Ticks(3)
@@ -205,5 +212,36 @@ func TestWithExportsABuilderWritesOneProofATickForEachBuilder(t *testing.T) {
 		if items, proofs := itemsIn(s.Nodes[32+b].Replicas); items != len(bodies) || proofs > (builders+1)*ticks {
 			t.Errorf("builder %d has %d of %d items, under %d proofs", b, items, len(bodies), proofs)
 		}
+	}
+}
+
+func TestExportsThatFoundTheDiskBusyAreWrittenAsSoonAsItIsFree(t *testing.T) {
+	const relays, slow = 32, 32
+	n := fixture.NewChain(relays, 4, 10*time.Second)
+	n.Genesis.Shards = 2
+	s := newStage(n)
+	feed(t, s, 8, time.Minute)
+	var stuck []core.Replica
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if r, ok := e.(core.Replica); ok && from == slow {
+			stuck = append(stuck, r)
+			return nil
+		}
+		return e
+	}
+	for range 3 {
+		offer(t, s, time.Minute)
+		s.Ticks(1)
+	}
+	s.Intercept = nil
+	disk := &s.Nodes[slow].Replicas
+	for _, r := range stuck {
+		disk.Apply(r, nil)
+		s.Post(slow, core.ReplicaSynced{Seq: r.Seq})
+	}
+	s.Submit(0, s.Body(0)) // which lets no time pass
+	onDisk, _ := itemsIn(*disk)
+	if onIdleDisk, _ := itemsIn(s.Nodes[slow+1].Replicas); onDisk < onIdleDisk-relays/4 {
+		t.Errorf("the disk has %d items, and another builder's %d", onDisk, onIdleDisk)
 	}
 }

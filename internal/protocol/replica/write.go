@@ -27,6 +27,7 @@ type writer struct {
 	unsynced cells
 	underWay []write // oldest first
 	failed   bool    // a write has, in this tick
+	missed   bool    // an export has found the disk busy, so nothing is left for exports until the next gathering
 }
 
 type write struct {
@@ -77,6 +78,8 @@ func (l *Log) Covered(segments []*set.Segment) {
 func (l *Log) Exported(a proof.Aggregate) {
 	if l.mayWrite() {
 		l.write(a.Input(), slices.Collect(a.Set.Segments()))
+	} else {
+		l.missed = true
 	}
 }
 
@@ -84,6 +87,9 @@ func (l *Log) Exported(a proof.Aggregate) {
 func (l *Log) Gather(due func(set.RowID, set.Bitmap) set.Bitmap) {
 	if !l.mayWrite() {
 		return
+	}
+	if l.missed {
+		due, l.missed = everything, false
 	}
 	wanted := l.unsynced.list(func(id set.RowID, origins set.Bitmap) set.Bitmap {
 		return due(id, origins.And(l.mesh.Pool().Find(id).Live))
@@ -96,6 +102,8 @@ func (l *Log) Gather(due func(set.RowID, set.Bitmap) set.Bitmap) {
 		opened += l.write(e.Inputs[0], e.Segments)
 	}
 }
+
+func everything(_ set.RowID, origins set.Bitmap) set.Bitmap { return origins }
 
 func (l *Log) mayWrite() bool {
 	return !l.failed && (len(l.underWay) == 0 || l.mesh.Steady()-l.underWay[0].at < l.cfg.Genesis.Tick().Of(backedUp))
@@ -145,7 +153,9 @@ func (l *Log) written(e core.ReplicaSynced) {
 	}
 	r := l.records[i]
 	if r.writing = false; e.Err == nil {
-		l.synced(r.segments)
+		if l.synced(r.segments); l.missed && len(l.underWay) == 0 {
+			l.Gather(everything)
+		}
 		return
 	}
 	l.records = slices.Delete(l.records, i, i+1)
