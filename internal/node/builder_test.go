@@ -83,6 +83,7 @@ func TestARestartedBuilderSealsNothingAgain(t *testing.T) {
 
 func TestARestartedBuilderRemembersWhatItsOwnerSealedWhileTheChainIsHalted(t *testing.T) {
 	w, relay := newChain(t, 2) // the other never starts
+	relay = relay.WithAck(client.AckLogged)
 	disk := vfs.NewMem()
 	builder, stop := w.start(theBuilder, disk)
 	seal := func(ctx context.Context) ([]byte, error) { return builder.Seal(ctx, client.SealRequest{}) }

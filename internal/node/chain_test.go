@@ -111,7 +111,7 @@ func TestABuilderHearsOfTheRivalsThatItsValidatorFinds(t *testing.T) {
 	builder, stop := w.start(theBuilder, vfs.NewMem(), func(o *Options) {
 		o.App = func(app chain.App) chain.App { apps <- app; return app }
 	})
-	w.submit(relay)
+	w.submit(relay.WithAck(client.AckLogged)) // the chain never launches
 	w.eventually("readiness", builder.Ready)
 	v := (<-apps).(*validator.Validator)
 	if v.ShowUp == nil {
