@@ -22,8 +22,10 @@ type Heads struct {
 	damaged func(error)
 	syncing sync.Mutex
 
-	mu       sync.Mutex
+	mu       sync.Mutex // never held for the disk, since a node's loop may wait for it
 	unsynced page
+
+	reading sync.Mutex
 	// last is the page that was read or written last, since heads are read in order.
 	last       page
 	lastNumber uint64
@@ -51,8 +53,8 @@ func (h *Heads) Put(head chain.Head) {
 // Get reports false if there is no head of that height, or it can't be read just now.
 func (h *Heads) Get(height uint64) (chain.Head, bool) {
 	h.mu.Lock()
-	defer h.mu.Unlock()
 	head, found := h.unsynced[height]
+	h.mu.Unlock()
 	if !found {
 		p, _ := h.load(height / pageHeads)
 		head, found = p[height]
@@ -60,8 +62,10 @@ func (h *Heads) Get(height uint64) (chain.Head, bool) {
 	return head, found
 }
 
-// load is called with h.mu held. The caller must not change the page.
+// load returns a page that the caller must not change.
 func (h *Heads) load(number uint64) (page, error) {
+	h.reading.Lock()
+	defer h.reading.Unlock()
 	if !h.pages.Has(number) {
 		return nil, nil
 	}
@@ -113,9 +117,9 @@ func (h *Heads) SyncBelow(height uint64) error {
 
 func (h *Heads) syncPage(number uint64) error {
 	p := page{}
-	h.mu.Lock()
 	stored, err := h.load(number)
 	maps.Copy(p, stored)
+	h.mu.Lock()
 	for height := range uint64(pageHeads) {
 		if head, found := h.unsynced[number*pageHeads+height]; found {
 			p[head.Height] = head
@@ -132,9 +136,11 @@ func (h *Heads) syncPage(number uint64) error {
 	if err != nil {
 		return err
 	}
+	h.reading.Lock()
+	h.last, h.lastNumber = p, number
+	h.reading.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.last, h.lastNumber = p, number
 	maps.DeleteFunc(h.unsynced, func(height uint64, head chain.Head) bool { return p[height] == head })
 	return nil
 }

@@ -2,9 +2,12 @@ package store
 
 import (
 	"math"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -49,4 +52,33 @@ func TestHeadsOutliveACrashOnceSyncedAndDamageCostsOnePage(t *testing.T) {
 	}
 	h.Prune(pageHeads)
 	want(h, 8, 0, false)
+}
+
+func TestAHeadIsTakenWhileAReadHangs(t *testing.T) {
+	hung, resume := make(chan struct{}), make(chan struct{})
+	h := fixture.Must(OpenHeads(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen {
+			close(hung)
+			<-resume
+		}
+		return nil
+	})), "/", nil))
+	if err := h.pages.Put(0, chain.Head{Height: 1}.Append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer close(resume)
+	running.Go(func() { h.Get(1) })
+	<-hung
+	taken := make(chan struct{})
+	running.Go(func() {
+		h.Put(chain.Head{Height: 2})
+		close(taken)
+	})
+	select {
+	case <-taken:
+	case <-time.After(20 * time.Second):
+		t.Error("it waits for the disk")
+	}
 }

@@ -52,10 +52,10 @@ func (v *Validator) toDeal(head chain.Head) {
 
 // deal goes through the batches in order.
 func (v *Validator) deal(ctx context.Context) {
-	for sought := uint64(0); ; {
+	for {
 		select {
 		case next := <-v.undealt:
-			if sought = v.awaitRebuilding(ctx, sought); v.insist(ctx, next) && v.dealBelow(ctx, next.head.Height) {
+			if v.insist(ctx, next) && v.dealBelow(ctx, next.head.Height) {
 				v.dealtTo.Store(max(v.Dealt(), next.head.Height))
 			}
 		case <-ctx.Done():
@@ -64,23 +64,20 @@ func (v *Validator) deal(ctx context.Context) {
 	}
 }
 
-// awaitRebuilding waits while relays have pieces at or below the history's hole, for one whole pass of the backfill at most.
-// It is given, and returns, the last hole that such a pass has left.
-func (v *Validator) awaitRebuilding(ctx context.Context, sought uint64) uint64 {
+// awaitRebuilding waits while relays have pieces at or below the history's hole, for one whole pass of the backfill at most. It returns the hole that is left.
+func (v *Validator) awaitRebuilding(ctx context.Context) uint64 {
 	for asked := false; ctx.Err() == nil; wait.For(ctx, retryPause/4) {
 		h := v.History()
 		hole := h.Hole()
-		switch {
-		case asked && !v.backfilling():
+		if hole == 0 || (asked || hole == v.sought) && !v.backfilling() || v.Deposits.Below(ctx, hole+1) < max(1, h.Wanted) {
 			return hole
-		case hole == 0, hole == sought && !v.backfilling(), v.Deposits.Below(ctx, hole+1) < max(1, h.Wanted):
-			return sought
-		case !asked: // a pass that is under way may have begun before the relays were in reach
+		}
+		if !asked { // a pass that is under way may have begun before the relays were in reach
 			v.refill(hole)
 			asked = true
 		}
 	}
-	return sought
+	return 0
 }
 
 // backfilling reports whether a pass for a new gap has yet to end.
@@ -152,7 +149,11 @@ func (v *Validator) insist(ctx context.Context, u undealt) bool {
 		if witnessed && (u.late || !v.Batches.Has(height) || inherited && v.Deposits.Below(ctx, height+1) == height) {
 			return false
 		}
+		hole := v.awaitRebuilding(ctx)
 		_, err := v.dealOnce(ctx, height, inherited)
+		if err == nil { // so the relays were in reach
+			v.sought = hole
+		}
 		if err == nil || errors.Is(err, deposit.ErrNoGroup) {
 			return err == nil
 		}

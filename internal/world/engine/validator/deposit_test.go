@@ -40,6 +40,9 @@ func (r *ruin) group(had ...*chain.Draft) *group {
 func (g *group) Deal(_ context.Context, height uint64, _, _ []byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if time.Now().Before(g.awayUntil) {
+		return errors.New("they are away")
+	}
 	if height == g.refused {
 		return g.refusal
 	}
@@ -68,7 +71,7 @@ func (g *group) Withdraw(_ context.Context, height uint64, fits func(notice, fil
 
 func (g *group) Below(_ context.Context, height uint64) (below uint64) {
 	for h := range g.had {
-		if h < height {
+		if h < height && !time.Now().Before(g.awayUntil) {
 			below = max(below, h)
 		}
 	}
@@ -184,12 +187,15 @@ func TestNoBatchThatAwaitsItsWitnessesIsPassedOverForItsAge(t *testing.T) {
 }
 
 func TestNothingNewIsDealtWhileRelaysHaveABatchThatTheBuilderLacks(t *testing.T) {
-	for name, replaced := range map[string]bool{"all come back": false, "the pieces of one are of no use": true} {
+	for name, c := range map[string]struct {
+		replaced bool
+		away     time.Duration
+	}{"all come back": {}, "the pieces of one are of no use": {replaced: true}, "the relays come late": {away: 20 * time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRuin()
 			r.longAfter()
 			tip, g := uint64(len(r.chain)-1), r.group(r.chain[1:tipHeight+1]...)
-			if replaced {
+			if g.awayUntil = time.Now().Add(c.away); c.replaced {
 				g.had[forkHeight] = r.rival
 			}
 			r.store(t, r.chain[tipHeight+1:]...)

@@ -104,6 +104,7 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 		}
 	}
 	slices.Reverse(notices)
+	v.walkTo(tip.Height() - uint64(len(notices))) // so that a short leap waits for no search for older heads
 	switch below := tip.Height() - uint64(len(notices)); {
 	case errors.Is(err, ErrLost) && unsupplied != nil:
 		err = v.skip(ctx, tip, unsupplied.Head, unsupplied)

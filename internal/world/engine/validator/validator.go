@@ -106,6 +106,7 @@ type Validator struct {
 	gaps      chan struct{} // wakes the backfill; sent to under mu
 	unheard   atomic.Bool   // the backfill's last pass lacked something, and some builder has that, or did not say what it has
 	tried     uint64        // is the backfill's: see fill
+	sought    uint64        // is deal's: a hole that the relays' pieces do not fill
 	undealt   chan undealt
 	dealtTo   atomic.Uint64
 	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
