@@ -91,3 +91,28 @@ func TestNoOtherHistoryStopsANodeThatCouldNotHaveBeenMisledByIt(t *testing.T) {
 		}
 	}
 }
+
+// An honest peer would ban it for the forgery, before the true amendment had come.
+func TestANewNodeShowsNoNoticeToAPeerWhoseAmendmentsItAwaits(t *testing.T) {
+	const honest = 2
+	for _, answers := range []bool{false, true} {
+		town := newTown([2]int{victim, liar})
+		town.tell(honest, fixture.Now, past{height: 30})
+		town.tell(liar, fixture.Now+1, past{height: 90})
+		town.now = later
+		town.nodes[victim].Arrive()
+		town.tick(5)
+		town.nodes[honest].tamper = func(m wire.Message) wire.Message {
+			if m.Kind() == wire.KindAmendment && !answers {
+				return nil
+			}
+			return m
+		}
+		town.links = [][2]int{{victim, honest}}
+		town.nodes[victim].Heard(honest, 30)
+		town.nodes[victim].Named(honest, wire.Mark{})
+		if town.tick(1); (town.nodes[honest].received > 0) != answers {
+			t.Errorf("the peer has said that it has no amendment: %v; and it has been sent %d notices", answers, town.nodes[honest].received)
+		}
+	}
+}
