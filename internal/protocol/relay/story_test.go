@@ -66,6 +66,28 @@ func (s *saga) blocks(n int) {
 	}
 }
 
+// Both sides of an edge of the fault model: no batch may include an item that has expired.
+func TestAnItemIsIncludedIfItOutlivesAHaltAndOtherwiseExpires(t *testing.T) {
+	const halt = 30 * time.Second
+	s := newSaga(t)
+	long, short := lasting(s.Stage, halt+3*time.Second), lasting(s.Stage, halt-time.Second)
+	accept(t, s.Stage, 0, long)
+	accept(t, s.Stage, 0, short)
+	for end := short.Expiry().Add(time.Second); s.Time() < end; s.Ticks(1) {
+		for _, body := range []item.Body{long, short} {
+			if story, _, _ := s.Relay(0).Tell(body.ID()); story.Final || story.State == core.StateExpired || story.State == core.StateLost {
+				t.Fatalf("in the halt it says %+v", story)
+			}
+		}
+	}
+	s.blocks(8)
+	for id, want := range map[item.ID]core.State{long.ID(): core.StateIncluded, short.ID(): core.StateExpired} {
+		if story, _, _ := s.Relay(0).Tell(id); story.State != want || !story.Final || story.Height != s.included[id] {
+			t.Errorf("want %s at height %d, got %+v", want, s.included[id], story)
+		}
+	}
+}
+
 func TestAnItemIsExpiredOnlyByTheChainsVerdict(t *testing.T) {
 	s := newSaga(t)
 	body := lasting(s.Stage, 4*time.Second)
