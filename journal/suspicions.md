@@ -69,7 +69,6 @@ The testers of the fixes from bug 195 on left these, from reading.
 
 - A liar and a wiped builder may have another fetch the whole history, or say 503, for 13 minutes (bug 200).
 - An honest builder that breaks off twice beside a liar may not be asked for batches for up to 48 minutes (bug 187).
-- A resend may be `declined` while its first copy waits for a hung disk.
 
 The testers of the fixes from bug 218 on left these, likewise.
 
