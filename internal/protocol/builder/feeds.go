@@ -169,12 +169,16 @@ func (b *Builder) standsIn(name set.Name) bool {
 	return b.shards[name.Shard].strays.Has(name.Origin) && (soon || delayed)
 }
 
-// lacks reports whether the builder is overdue for any segment of a relay's column.
-// The newest would not do, since censors could pass on some and leave out the rest.
-func (b *Builder) lacks(relay genesis.Node, column wire.Column) bool {
+// inNeed reports whether a relay that has dialled needs a place here, given the segments whose vouchers it waits for in vain.
+// Its home takes its word, since its peers may pass the segments on and keep the vouchers back. Any other builder must be overdue
+// for one of the segments. The newest would not do, since censors could pass on some and leave out the rest.
+func (b *Builder) inNeed(relay genesis.Node, column wire.Column) bool {
 	g, pool := b.cfg.Genesis, b.mesh.Pool()
-	if !g.IsRelay(relay) {
+	if !g.IsRelay(relay) || column == (wire.Column{}) {
 		return false
+	}
+	if b.mesh.Peers().HomeOf(relay) {
+		return true
 	}
 	seat, closed := g.Seat(relay), b.mesh.Time().Add(-g.Tick().Of(overdueAfter)-b.mesh.Phase(relay))
 	for id := (set.RowID{Tick: g.Tick().At(closed), Shard: seat.Shard}); pool.Current(id); id.Tick-- {

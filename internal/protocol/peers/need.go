@@ -17,7 +17,7 @@ const (
 	neededFor = 10 * time.Minute
 )
 
-// believeNeed is for a relay that has dialled with a segment that this builder should have, and lacks.
+// believeNeed is for a relay that has dialled in need.
 func (t *Table) believeNeed(p *Peer) {
 	p.Need(true)
 	switch home, until := t.isHome(p), t.now+t.cadence.Of(needEvery); {
@@ -66,6 +66,12 @@ func (t *Table) isHome(relay *Peer) bool {
 	return !slices.ContainsFunc(t.linked, func(other *Peer) bool {
 		return !other.IsRelay() && (other.Live() || delayed) && relay.Nearer(other.Node)
 	})
+}
+
+// HomeOf is isHome, for a relay that need not be linked.
+func (t *Table) HomeOf(relay genesis.Node) bool {
+	p := t.peer(relay)
+	return p != nil && t.isHome(p)
 }
 
 // Nearer reports whether some builder comes before this one in a feed's lane.

@@ -95,7 +95,7 @@ func (t *Table) peer(node genesis.Node) *Peer {
 }
 
 // Connected decides on a new link, and returns its peer if it is kept.
-// Lacking says that this builder is overdue for a segment that the peer claims to have made.
+// Lacking says that the peer seems to be in need of a place at this builder.
 func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 	p := t.peer(node)
 	if p == nil || t.now < p.bannedUntil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
@@ -82,4 +83,17 @@ func (r *Relay) pursue() {
 	default:
 		r.mesh.Peers().Try(voucherWait)
 	}
+}
+
+// showColumn has each dial of a builder name the segments that wait for vouchers, if those are overdue. That is the relay's claim to a place.
+func (r *Relay) showColumn(effects []core.Effect) []core.Effect {
+	for i, effect := range effects {
+		if dial, ok := effect.(core.Dial); ok && !r.cfg.Genesis.IsRelay(dial.Peer) && r.overdue() {
+			for _, u := range r.unvouched {
+				dial.Column.Add(u.name.Tick)
+			}
+			effects[i] = dial
+		}
+	}
+	return effects
 }

@@ -146,15 +146,3 @@ func (r role) Vacated(name set.Name) { r.publisher.Vacated(name) }
 
 func (r role) Unlinked(p *peers.Peer) { r.publisher.Unlinked(p) }
 
-// showColumn has each dial of a builder name the relay's live segments, so that one which lacks any finds it a place.
-func (r *Relay) showColumn(effects []core.Effect) []core.Effect {
-	for i, effect := range effects {
-		if dial, ok := effect.(core.Dial); ok && !r.cfg.Genesis.IsRelay(dial.Peer) {
-			for _, cells := range r.mesh.Pool().Column(r.seat) {
-				dial.Column.Add(cells.Tick)
-			}
-			effects[i] = dial
-		}
-	}
-	return effects
-}
