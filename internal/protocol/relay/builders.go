@@ -85,7 +85,7 @@ func (r *Relay) outrun(p *peers.Peer) bool {
 func (r *Relay) noteFolded() {
 	if n := len(r.sent); n > 0 && !r.sent[n-1].folded {
 		r.sent[n-1].folded = true
-		r.noteUnvouched(r.sent[n-1].name)
+		r.noteUnvouched(r.sent[n-1].name, false)
 	}
 }
 

@@ -25,39 +25,66 @@ const (
 //
 // Invariant: while a live one is overdue, the relay tries one builder after another. Its own slowness makes none overdue.
 type pursuit struct {
-	unvouched []unvouched // oldest first; at most its live column
+	unvouched  []unvouched   // oldest first; at most its live column
+	progressAt time.Duration // when one that had waited long last got its vouchers
+	builderAt  time.Duration // when the relay last had a builder
 }
 
 type unvouched struct {
-	name  set.Name
-	since time.Duration // when it could first have left the relay
+	name    set.Name
+	since   time.Duration // when it could first have left the relay
+	backlog bool          // it waited for a link or a start, and comes in bulk with others
 }
 
-func (r *Relay) noteUnvouched(name set.Name) {
-	r.unvouched = append(r.unvouched, unvouched{name, r.mesh.Steady()})
+func (r *Relay) noteUnvouched(name set.Name, backlog bool) {
+	r.unvouched = append(r.unvouched, unvouched{name, r.mesh.Steady(), backlog})
 }
 
-// overdue reports whether some segment should have had its vouchers by now.
-func (r *Relay) overdue() bool {
+// reviewUnvouched forgets the segments that need no more vouchers. When a relay has been cut off, the others start their wait again, once.
+func (r *Relay) reviewUnvouched() {
+	now, tick := r.mesh.Steady(), r.cfg.Genesis.Tick()
 	r.unvouched = slices.DeleteFunc(r.unvouched, func(u unvouched) bool {
 		s := r.mesh.Live(u.name)
-		return s == nil || r.enoughVouchers(s)
+		vouched := r.enoughVouchers(s)
+		if vouched && (u.backlog || now-u.since >= tick.Of(voucherWait)) {
+			r.progressAt = now
+		}
+		return s == nil || vouched
 	})
+	if len(r.reporting()) == 0 {
+		return
+	}
+	for i, u := range r.unvouched {
+		if !u.backlog && now-r.builderAt > tick.Of(peers.DeadAfter) {
+			r.unvouched[i] = unvouched{u.name, now, true}
+		}
+	}
+	r.builderAt = now
+}
+
+// overdue reports whether some segment should have had its vouchers by now. While a backlog is getting them, it has up to slowTry longer.
+func (r *Relay) overdue() bool {
+	r.reviewUnvouched()
 	if len(r.unvouched) == 0 {
 		return false
 	}
-	oldest, wait := r.unvouched[0], voucherWait
-	vouchers, builders := r.vouchersFor(r.mesh.Live(oldest.name)), r.reporting()
-	if len(builders) == overlay.MaxBuilderLinks { // a try would take the place of one
-		wait += slowWait
-	}
-	switch {
-	case r.slowLinks() || vouchers > len(builders):
-		wait += slowWait
-	case vouchers == 0 && !slices.ContainsFunc(builders, (*peers.Peer).Serves):
-		wait = firstWait
-	}
-	return r.mesh.Steady()-oldest.since >= r.cfg.Genesis.Tick().Of(wait)
+	tick, builders := r.cfg.Genesis.Tick(), r.reporting()
+	slow, served := r.slowLinks(), slices.ContainsFunc(builders, (*peers.Peer).Serves)
+	return slices.ContainsFunc(r.unvouched, func(u unvouched) bool {
+		wait := voucherWait
+		if len(builders) == overlay.MaxBuilderLinks { // a try would take the place of one
+			wait += slowWait
+		}
+		if vouchers := r.vouchersFor(r.mesh.Live(u.name)); slow || vouchers > len(builders) {
+			wait += slowWait
+		} else if vouchers == 0 && !served {
+			wait = firstWait
+		}
+		if u.backlog {
+			u.since = max(u.since, min(r.progressAt, u.since+tick.Of(slowTry)))
+		}
+		return r.mesh.Steady()-u.since >= tick.Of(wait)
+	})
 }
 
 // slowLinks reports whether the relay has builders, and a round trip to each takes a tick.
@@ -78,7 +105,7 @@ func (r *Relay) pursue() {
 	full := r.undelivered && r.undeliveredFor < shortageOver && r.slowLinks()
 	switch {
 	case !r.overdue() || stalled || full:
-	case r.mesh.Steady()-r.unvouched[0].since < r.cfg.Genesis.Tick().Of(2*voucherWait):
+	case r.mesh.Steady()-max(r.unvouched[0].since, r.progressAt) < r.cfg.Genesis.Tick().Of(2*voucherWait):
 		r.mesh.Peers().Try(slowTry)
 	default:
 		r.mesh.Peers().Try(voucherWait)

@@ -253,7 +253,7 @@ func (r role) Proven(_ fold.Claim, segments []*set.Segment) {
 			r.lastName = max(r.lastName, s.Name().Tick)             // peers remember what a lost disk forgot
 			if s.Name() != r.closedName && s.Term() == r.cfg.Term { // or else the seat's last holder accepted it
 				r.returned(s)
-				r.noteUnvouched(s.Name())
+				r.noteUnvouched(s.Name(), true)
 			}
 		}
 	}

@@ -145,4 +145,3 @@ func (role) Imported(genesis.Node, proof.Aggregate) {}
 func (r role) Vacated(name set.Name) { r.publisher.Vacated(name) }
 
 func (r role) Unlinked(p *peers.Peer) { r.publisher.Unlinked(p) }
-
