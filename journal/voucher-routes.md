@@ -25,7 +25,7 @@ Messages cost more than bytes: 12 µs each, at either end. To pass on each batch
 ## What each part gains
 
 Simulated, one run each: 1,000 relays, 10 builders, 5,000 items/s for 10 s, ample machines, the `rated` prover. Half of the 50,000 requests ask for `replicated`.
-Times are the p99 of all answers, in ms, which is the p98 of those. Relays still left a builder for missing vouchers in these runs.
+Times are the p99 of all answers, in ms, which is the p98 of those. Relays still left a builder for missing vouchers in these runs, and no batch went early.
 
 | network | variant | p99 | `unconfirmed` |
 | --- | --- | --- | --- |
@@ -43,7 +43,21 @@ Times are the p99 of all answers, in ms, which is the p98 of those. Relays still
 | | no route through peers | 1,532 | 2,513 |
 
 The route through peers cost a healthy builder 0.017 core, and the worst relay 0.01 MB/s. With withholders it saved 0.3 core at each builder, since no relay went looking for another.
-The schedule adds about 25 ms to the p99. The rest is the relay's tick, the builder's tick, the sync and four links, and only aligned ticks will shorten that.
+
+### The last 30 ms
+
+On shared machines the tail is cut off at 1,750 ms, so each millisecond counts. Simulated, one run each: the same network for 12 s, on 32 machines of 8 cores as they come.
+
+| batches | p50 of `replicated`, ms | `unconfirmed` | batches a second at 40 builders, by calculation |
+| --- | --- | --- | --- |
+| 8 in a tick | 1,258 | 1.72% | 620 |
+| 16 | 1,240 | 1.41% | 1,250 |
+| 33 | 1,226 | 1.20% | 2,600 |
+| 8, and 2 early if they have any of the recipient's feeds | 1,253 | 1.66% | 780 |
+| **8, and early once they have an eighth of its feeds** | 1,233 | 1.31% | 700 |
+
+We had guessed that a builder's feeds' segments are all synced with its export. Stragglers come all the time, and used up the two early batches.
+No schedule can gain more than another 10 ms. The rest is the relay's tick, the builder's tick, the sync and four links, and only aligned ticks will shorten that.
 
 ## Asking again
 

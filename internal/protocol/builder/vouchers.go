@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// batchEvery is the least time between a builder's batches of vouchers. Clients wait for half of it on average.
+	// batchEvery is the least time between a builder's batches of vouchers.
 	batchEvery set.Ticks = 0.125
+	// A batch goes early once it has vouchers for one in earlyPart of its recipient's feeds, since that builder's export has then been synced. At most earlyInTick do.
+	earlyPart, earlyInTick = 8, 4
 	// answersInTick is how many of another builder's beats have their requests answered: its tick's, and one that was held up.
 	answersInTick = 2
 )
@@ -31,15 +33,23 @@ type issuer struct {
 	keys    *vouch.Keys
 	courier *courier
 
-	synced   map[set.RowID]set.Bitmap        // of the current rows
-	unsent   []wire.Voucher                  // for all that have routes
-	answers  map[genesis.Node][]wire.Voucher // for the builders that asked, this one among them
-	answered map[genesis.Node]int            // beats, in this tick
-	dueAt    time.Duration                   // the next batch, at the soonest
+	synced     map[set.RowID]set.Bitmap // of the rows that have live cells
+	recipients []recipient              // by builder, this one among them
+	waiting    bool                     // some have unsent vouchers
+	early      []int                    // those whose batches go at the end of this step
+	dueAt      time.Duration            // the next batch for all, at the soonest
+}
+
+// A recipient is a builder that passes vouchers on.
+type recipient struct {
+	routes, feeds   set.Bitmap
+	unsent          []wire.Voucher
+	fed, own        int // how many feeds it has, and how many of the unsent are theirs
+	early, answered int // batches and beats, in this tick
 }
 
 func newIssuer(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c *courier) *issuer {
-	return &issuer{cfg: cfg, mesh: m, keys: keys, courier: c, synced: map[set.RowID]set.Bitmap{}, answers: map[genesis.Node][]wire.Voucher{}, answered: map[genesis.Node]int{}}
+	return &issuer{cfg: cfg, mesh: m, keys: keys, courier: c, synced: map[set.RowID]set.Bitmap{}, recipients: make([]recipient, len(cfg.Genesis.Builders))}
 }
 
 // vouchFor takes segments that the builder has synced under a verified proof, in this life or an earlier one. It vouches for no others.
@@ -57,8 +67,22 @@ func (is *issuer) add(s *set.Segment) {
 		return
 	}
 	origins.Add(name.Origin)
-	if is.synced[name.Row()] = origins; is.mesh.Pool().Fresh(name.Row()) {
-		is.unsent = is.appendVoucher(is.unsent, s)
+	if is.synced[name.Row()] = origins; !is.mesh.Pool().Fresh(name.Row()) {
+		return
+	}
+	v, ok := is.voucher(s)
+	for i := range is.recipients {
+		to := &is.recipients[i]
+		if !ok || !to.routes.Has(v.Relay) {
+			continue
+		}
+		to.unsent, is.waiting = append(to.unsent, v), true
+		if !to.feeds.Has(v.Relay) {
+			continue
+		}
+		if to.own++; to.own == max(1, to.fed/earlyPart) && to.early < earlyInTick {
+			to.early, is.early = to.early+1, append(is.early, i)
+		}
 	}
 }
 
@@ -69,69 +93,79 @@ func (is *issuer) covered(segments []*set.Segment) {
 	}
 }
 
-func (is *issuer) appendVoucher(list []wire.Voucher, s *set.Segment) []wire.Voucher {
+func (is *issuer) voucher(s *set.Segment) (v wire.Voucher, ok bool) {
 	name := s.Name()
-	relay := is.cfg.Genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
-	if tag, ok := is.keys.VoucherTag(relay, s.Digest()); ok {
-		list = append(list, wire.Voucher{Builder: is.cfg.Self, Relay: relay, Row: name.Tick, Tag: tag})
-	}
-	return list
+	v = wire.Voucher{Builder: is.cfg.Self, Relay: is.cfg.Genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin}), Row: name.Tick}
+	v.Tag, ok = is.keys.VoucherTag(v.Relay, s.Digest())
+	return v, ok
 }
 
-// answer vouches again, in the next batch, for those that it has of the segments that a builder asks about.
-func (is *issuer) answer(asker genesis.Node, asked []wire.Unvouched) {
-	if len(asked) == 0 || is.answered[asker] >= answersInTick {
+// heard takes a builder's beat, which may be this one's. It vouches again, in the next batch, for those that it has of the segments that the beat asks about.
+func (is *issuer) heard(from genesis.Node, beat *wire.Beat) {
+	to := &is.recipients[from-len(is.cfg.Genesis.Relays)]
+	to.routes, to.feeds, to.fed = beat.Routes, to.feeds[:0], len(beat.Feeds)
+	for _, feed := range beat.Feeds {
+		to.feeds.Add(feed)
+	}
+	if len(beat.Unvouched) == 0 || to.answered >= answersInTick {
 		return
 	}
-	is.answered[asker]++
-	for _, u := range asked {
-		if !is.cfg.Genesis.IsRelay(u.Relay) {
-			continue
-		}
-		seat := is.cfg.Genesis.Seat(u.Relay)
-		id := set.RowID{Tick: u.Row, Shard: seat.Shard}
-		if !is.synced[id].Has(seat.Origin) {
-			continue
-		}
-		if s := is.mesh.Live(id.Cell(seat.Origin)); s != nil {
-			is.answers[asker] = is.appendVoucher(is.answers[asker], s)
+	to.answered++
+	for _, u := range beat.Unvouched {
+		if s := is.find(u); s != nil {
+			if v, ok := is.voucher(s); ok {
+				to.unsent, is.waiting = append(to.unsent, v), true
+			}
 		}
 	}
 }
 
-func (is *issuer) tick() {
-	clear(is.answered)
+// find returns a segment that is live and synced, or nil.
+func (is *issuer) find(u wire.Unvouched) *set.Segment {
+	if !is.cfg.Genesis.IsRelay(u.Relay) {
+		return nil
+	}
+	seat := is.cfg.Genesis.Seat(u.Relay)
+	if id := (set.RowID{Tick: u.Row, Shard: seat.Shard}); is.synced[id].Has(seat.Origin) {
+		return is.mesh.Live(id.Cell(seat.Origin))
+	}
+	return nil
+}
+
+// tick comes after the courier's.
+func (is *issuer) tick(feeds []genesis.Node) {
+	for i := range is.recipients {
+		is.recipients[i].early, is.recipients[i].answered = 0, 0
+	}
 	maps.DeleteFunc(is.synced, func(id set.RowID, _ set.Bitmap) bool { return is.mesh.Pool().Find(id).Live.Empty() })
+	is.heard(is.cfg.Self, &wire.Beat{Feeds: feeds, Routes: is.courier.routes, Unvouched: is.courier.unvouched})
 }
 
-// sendBatch is for the end of each step.
-func (is *issuer) sendBatch() {
-	if len(is.unsent)+len(is.answers) == 0 {
-		return
+// sendBatches is for the end of each step.
+func (is *issuer) sendBatches() {
+	for _, i := range is.early {
+		is.send(i)
 	}
-	if is.mesh.Steady() < is.dueAt {
+	switch is.early = is.early[:0]; {
+	case !is.waiting:
+	case is.mesh.Steady() < is.dueAt:
 		is.mesh.WakeBy(is.dueAt)
-		return
-	}
-	is.dueAt = is.mesh.Steady() + is.cfg.Genesis.Tick().Of(batchEvery)
-	for _, p := range is.mesh.Peers().Linked() {
-		if !p.IsRelay() && p.Heard() {
-			sendVouchers(p, is.batch(p.Node, p.Beat.Routes))
+	default:
+		is.waiting, is.dueAt = false, is.mesh.Steady()+is.cfg.Genesis.Tick().Of(batchEvery)
+		for i := range is.recipients {
+			is.send(i)
 		}
 	}
-	is.courier.take(is.cfg.Self, is.batch(is.cfg.Self, is.courier.routes))
-	is.unsent = is.unsent[:0]
-	clear(is.answers)
 }
 
-func (is *issuer) batch(builder genesis.Node, routes set.Bitmap) []wire.Voucher {
-	batch := is.answers[builder]
-	for _, v := range is.unsent {
-		if routes.Has(v.Relay) {
-			batch = append(batch, v)
-		}
+func (is *issuer) send(index int) {
+	to, n := &is.recipients[index], len(is.cfg.Genesis.Relays)+index
+	if p := is.mesh.Peers().Find(n); n == is.cfg.Self {
+		is.courier.take(n, to.unsent)
+	} else if p != nil && p.Heard() {
+		sendVouchers(p, to.unsent)
 	}
-	return batch
+	to.unsent, to.own = nil, 0
 }
 
 func sendVouchers(to *peers.Peer, list []wire.Voucher) {
