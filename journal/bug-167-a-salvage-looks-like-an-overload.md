@@ -1,4 +1,4 @@
-# Bug 167: a salvage looks like an overload
+# Bug 167: a salvage looks like an overload (fixed)
 
 **Found by** a tester who attacked the fix of [bug 126](bug-126-a-removal-dated-in-the-past.md), which brought it.
 
@@ -25,3 +25,8 @@ The 102 are about one relay's share, and nobody stood in for it. Turns that were
 A client can send a refused item again, and has been promised an acknowledged one. So none was kept.
 
 **Left to try.** Turns in which a keeper stands in for a silent one would halve the refusals. Nothing that we know of ends them without letting acknowledged items expire, or passing the rating.
+
+## Fixed
+
+One heir carries each item, where every keeper did. Half of its rate counts as no demand, and what it takes beyond that is at most 5% of its shard's rating. [heirs.md](heirs.md) has the trials.
+The test now passes, and also requires that every void item arrives. This was not run again on real processes.

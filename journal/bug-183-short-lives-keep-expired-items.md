@@ -1,4 +1,4 @@
-# Bug 183: a relay that keeps restarting never lets go of expired items (partly fixed)
+# Bug 183: a relay that keeps restarting never lets go of expired items (fixed)
 
 **Found by** a tester of the core.
 
@@ -35,3 +35,7 @@ By reading, a life with no merge counts for nothing, and a segment gets its firs
 **Left to try.** A merge for the ages alone. It would add folds and writes after restarts in the simulator, and there was no time to play its scenarios again. It was not built.
 
 **Attacked** by a tester who did not write it. On real processes, in one halt of four and a half minutes under load, two relays and a builder were killed every 12, 30 and 45 s. Their copies levelled off within about three minutes, at about 290 segments for the relays and 450 for the builder. Then a fourth relay's last 20 items were all included though it had died and the rest restarted twice, and no final story disagreed with the chain; wrong clocks were only read for.
+
+## Fixed
+
+Relays keep no copies any more. A builder numbers [its replicas](replicas.md) by how long it has run in all its lives, and an idle one writes that down every 4 ticks. `TestReplicasGoAfterTheLongestLifetimeInOneLifeOrMany` has lives as short as 5 s.

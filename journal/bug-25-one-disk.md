@@ -1,4 +1,4 @@
-# Bug 25: an acknowledged item was on one disk (fixed, but for two liars)
+# Bug 25: an acknowledged item was on one disk (fixed)
 
 **Found by** the review at 2efa78f.
 
@@ -63,3 +63,8 @@ It was not kept: it breaks that promise in every such cut, with no liar, and it 
 **Attacked** by a tester who did not write it: the wait for all keepers, on real processes. With one of four paused again and again, every answer was success. Their median rose from 0.26 s to 0.35, and the worst from 0.52 to 0.99. No liar was played.
 
 **Left to try.** The same with syncs and tags, as a choice that a client makes for each request, which would cost the others nothing. A keeper whose disk is lost could be replaced. Neither is built.
+
+## Fixed
+
+Receipts are gone. `replicated` needs vouchers from over a third of the builders, and each builder syncs first: [replicas.md](replicas.md). A side of a cut with fewer builders says `unconfirmed`, and still gives `logged`.
+`TestNoSuccessUntilOverAThirdOfTheBuildersHaveSyncedAnItem` took the place of the expected failure. The tests that are named above went with the receipts.

@@ -104,3 +104,11 @@ And a seated relay's are, if its removed keepers are builders, or have exited: a
 **Left to try.** An heir could write a bequest to its disk before it answers. It can't be an ordinary copy, which would become live. That is not built.
 
 **Attacked** by a tester who did not write it. On real processes a relay died with its seat and both its keepers were removed, in nine runs: with the keepers restarted, the relay back at once, later or after the items' expiry, or the heirs killed and restarted twice; every acknowledged item was included, and the returned relay told the right heights in the two runs that asked it. In only one of the four runs with killed heirs had they not yet carried the items, so only that one needed the reminders. Six ordinary removals with members restarted or wiped, in one mesh and in two shards, lost none of 1,143 items, and removing 4 relays of 12 at 85% of the rating had none of 2,550 refused or lost; what a thief can do was only read for.
+
+## Since the builders hold the replicas
+
+A relay that is cut off from the builders no longer says `replicated`. Where builders vouched for a segment that turns out void, they keep it on their disks, and offer it to one heir after another until they see its items again: [heirs.md](heirs.md).
+So no heir's failure loses an item, and nor does an overload: `TestWhatABuilderVouchedForIsCarriedOnceThoughItsRelayHadBeenRemoved`, `TestASalvageGoesOnInAnOverload`. `TestABuilderThatLeavesHandsOnWhatItVouchedFor` is for a builder's removal.
+A `logged` item is handed on by its own relay, whenever that runs. The keepers' tests that are named above went with the keepers.
+
+**Still open.** A salvage takes time, and an item that expires meanwhile is in no batch. `TestASalvageIsDoneBeforeItsItemsExpire` is expected to fail.

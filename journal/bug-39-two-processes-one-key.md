@@ -39,3 +39,8 @@ A third broke `lost`: an item that its client had given to both twins was called
 The first gains about a block, and has keepers carry every item of any relay that has ever signed a rival. With the second both twins lost names, so both refused most of the time. Neither stops both from accepting at first, or does anything across a cut. Neither was kept.
 
 **Left to try.** A builder that keeps an outrivalled segment could hand it to a feed, as a [bequest](bug-38-removed-while-cut-off.md) does. That is not built.
+
+## Since the builders hold the replicas
+
+That is now built: [heirs.md](heirs.md). A builder that vouched for the losing twin's segment bequeaths it, from memory or from its disk, so the items no longer depend on the twin or on its peers. `TestATwinsItemIsIncludedFromAnyOneDisk` fails without it.
+Both twins can still accept, and the losing one's items are late.

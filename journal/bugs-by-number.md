@@ -29,7 +29,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [22](bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |
 | [23](bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | open, in whole or part |
 | [24](bug-24-requests-stop-the-chain.md) | valid requests to change the roster stopped the chain | closed |
-| [25](bug-25-one-disk.md) | an acknowledged item is on one disk | open, in whole or part |
+| [25](bug-25-one-disk.md) | an acknowledged item is on one disk | closed |
 | [26](bug-26-a-final-batch-is-gone.md) | a final batch is gone for good if a quorum's disks are lost | open, in whole or part |
 | [27](bug-27-a-clock-deletes-stories.md) | a wrong clock deleted the stories | closed |
 | [28](bug-28-a-backlog-after-a-halt.md) | after a halt, new items waited behind the backlog | open, in whole or part |
@@ -171,7 +171,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [164](bug-164-a-silent-peer-keeps-its-turn.md) | a relay asked one silent builder again and again | closed |
 | [165](bug-165-denials-come-one-a-round-trip.md) | when many relays start, their searches wait for each other | closed |
 | [166](bug-166-pieces-that-a-full-disk-refused.md) | pieces that a full disk had refused were never dealt again | closed |
-| [167](bug-167-a-salvage-looks-like-an-overload.md) | a salvage looks like an overload | open |
+| [167](bug-167-a-salvage-looks-like-an-overload.md) | a salvage looks like an overload | closed |
 | [168](bug-168-the-pool-lists-a-second-copy.md) | the pool listed a final item as pending, if it had been sent again | closed |
 | [169](bug-169-a-removed-relay-acknowledges-a-resend.md) | a removed relay said `covered` to a resend | closed |
 | [170](bug-170-witnessed-batches-deleted-for-a-rival.md) | a builder deleted its witnessed batches for a rival | closed |
@@ -187,7 +187,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [180](bug-180-a-twin-takes-every-link.md) | a twin that accepted nothing could keep the other from its peers | closed |
 | [181](bug-181-submit-waits-before-the-grant.md) | `roster submit` waited for a builder that had missed the amendment itself | closed |
 | [182](bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |
-| [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | open, in whole or part |
+| [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | closed |
 | [184](bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |
 | [185](bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | closed |
 | [186](bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches put off pruning them | closed |
