@@ -3,7 +3,7 @@
 **The problem.** At dc2b026 a relay answered once two peers had synced its segment. That had three faults.
 
 - Two peers can both lie ([bug 25](bug-25-one-disk.md)).
-- Four peers wrote each segment with a proof of 128 KB, which is about 1 MB/s at every relay. At full size that is 4 GB/s, to hold 6 MB/s of items. It is the likely trigger of [the collapse](collapse.md).
+- Four peers wrote each segment with a proof of 128 KB, which is about 1 MB/s at every relay. At full size that is 4 GB/s, to hold 6 MB/s of items. We took it for the trigger of [the collapse](collapse.md).
 - A keeper merged its copies with a fold every 16 ticks, and had grown five rules to bound what it held.
 
 **The choice.** As in Narwhal and Quorum Store, a builder syncs a segment and then vouches for it. Over a third of the builders can't all be liars. This entry is about the disk; [vouchers.md](vouchers.md) has the rest.
@@ -42,25 +42,27 @@ So replicas cost 17 MB/s, as calculated, and 0.08 core. That includes the making
 
 | | dc2b026 | builders' replicas |
 | --- | --- | --- |
-| a relay's writes, MB/s | 1.70, 1.72 | 0.76, 0.76 (its own log) |
-| a relay's cores | 0.114, 0.115 | 0.112, 0.111 |
-| a builder's writes, MB/s | 0.20, 0.20 | 1.30, 1.32 |
-| a builder's cores | 0.144, 0.142 | 0.152, 0.151 |
-| the default answer, p50 in ms | 505, 505 | 404, 388 |
-| the default answer, p99 in ms | 785, 786 | 1,177, 1,198 |
-| wait, p99 in ticks | 2.04, 2.04 | 2.06, 2.03 |
+| a relay's writes, MB/s | 1.70, 1.71 | 0.76, 0.76 (its own log) |
+| a relay's cores | 0.114, 0.115 | 0.112, 0.112 |
+| a builder's writes, MB/s | 0.19, 0.20 | 1.31, 1.31 |
+| a builder's cores | 0.144, 0.144 | 0.153, 0.151 |
+| the default answer, p50 in ms | 512, 504 | 762, 758 |
+| the default answer, p99 in ms | 807, 779 | 1,245, 1,241 |
+| `logged`, p99 in ms | none | 16, 17 |
+| wait, p99 in ticks | 2.07, 2.08 | 2.02, 2.03 |
 
-A relay saves only 0.003 core here, where the rented machines put the copies at over 0.01. This machine's disk is quick, and the new side has the post-quantum vouchers too. Only a run at full size can say how much of the collapse they were.
+Two earlier turns each gave the same writes and cores, but their report mixed both acknowledgements.
+A relay saves only 0.002 core here. On 32 rented machines, in one run each of `sharded-quarter` with every other change too, it went from 0.053 to 0.047 without the prover, where ca3703d had 0.032. **So the copies were not most of what relays had gained,** as we had guessed.
 
 **Simulated,** `sharded-quarter` for 20 s on ample machines: 1,000 relays, 10 builders, 5,000 items a second. Each commit has its own simulator's prices.
 
 | | dc2b026 | builders' replicas |
 | --- | --- | --- |
-| the default answer, p50 and p99 in ms | 477, 744 | 468, 1,380 |
+| the default answer, p50 and p99 in ms | 477, 744 | 965, 1,416 |
 | a builder's cores | 0.92 | 0.96 |
 | wait, p99 in ticks | 2.55 | 2.56 |
 
-With vouchers that waited for no sync, the p99 was 1,312 ms. **So the new design is slower to answer,** by 0.4 to 0.6 s at p99, and the sync is under 70 ms of that. The rest is the way to the builders.
+An earlier commit, whose vouchers waited for no sync, had a p99 of 1,312 ms. **So the new design is slower to answer,** by 0.45 to 0.7 s at p99, and the sync is at most 0.1 s of that. The rest is the way to the builders.
 
 ## Getting the space back
 

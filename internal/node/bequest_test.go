@@ -36,14 +36,7 @@ func (w *network) vouchedBy(builder genesis.Node) item.ID {
 func TestABuilderHandsAVoidSegmentOnItsDiskToAnHeir(t *testing.T) {
 	w := newLoneChain(t)
 	w.start(1, vfs.Default)
-	builder, stop := w.start(theBuilder, vfs.Default, givingUpOn(0))
-	w.awaitHeight(builder, 1)
-	q := w.Request(roster.New(w.Genesis), 0, genesis.Member{}, fixture.Key(theBuilder))
-	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
-		t.Fatal(err)
-	}
-	heard := w.awaitStatus("the amendment", builder, func(s client.Status) bool { return s.Roster == 1 })
-	w.awaitStatus("the end of its lead", builder, func(s client.Status) bool { return s.Ticks > heard.Ticks+roster.LeadTicks+1 })
+	builder, stop := w.removeAbsentRelay0()
 	stop()
 	id := w.vouchedBy(theBuilder)
 	builder, _ = w.start(theBuilder, vfs.Default)

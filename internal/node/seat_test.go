@@ -184,15 +184,21 @@ func removedWithTheOnlyCopy(t *testing.T) (*network, *client.Node, item.ID) {
 	stopOther()
 
 	w.start(1, vfs.NewMem())
-	builder, _ := w.start(theBuilder, vfs.Default, givingUpOn(0))
+	builder, _ := w.removeAbsentRelay0()
+	return w, builder, id
+}
+
+// removeAbsentRelay0 starts the only builder, and returns once that has had relay 0 removed.
+func (w *network) removeAbsentRelay0() (builder *client.Node, stop func()) {
+	builder, stop = w.start(theBuilder, vfs.Default, givingUpOn(0))
 	w.awaitHeight(builder, 1)
 	q := w.Request(roster.New(w.Genesis), 0, genesis.Member{}, fixture.Key(theBuilder))
-	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
-		t.Fatal(err)
+	if err := builder.RequestChange(w.t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		w.t.Fatal(err)
 	}
 	heard := w.awaitStatus("the amendment", builder, func(s client.Status) bool { return s.Roster == 1 })
 	w.awaitStatus("the end of its lead", builder, func(s client.Status) bool { return s.Ticks > heard.Ticks+roster.LeadTicks+1 })
-	return w, builder, id
+	return builder, stop
 }
 
 // The relay hears of the amendment, and of no block after it, from a builder whose old key is gone.
