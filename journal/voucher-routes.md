@@ -59,6 +59,11 @@ On shared machines the tail is cut off at 1,750 ms, so each millisecond counts. 
 We had guessed that a builder's feeds' segments are all synced with its export. Stragglers come all the time, and used up the two early batches.
 No schedule can gain more than another 10 ms. The rest is the relay's tick, the builder's tick, the sync and four links, and only aligned ticks will shorten that.
 
+### At full size
+
+One simulated run of 12 s, healthy, on ample machines: `replicated` took 1,001 ms at p50 and 1,452 at p99, and none was `unconfirmed`. The worst relay took in 1.69 MB/s, and the worst builder used 1.4 cores.
+On real processes, with 1,000 relays and 10 builders, profiles put vouchers at about 0.025 of a builder's core, system calls apart. Most of that is cache misses in `courier.take`, and it grows with the builders.
+
 ## Asking again
 
 A relay that restarts, or was cut off, needs vouchers for old segments. We weighed three ways.
@@ -71,6 +76,7 @@ A relay that restarts, or was cut off, needs vouchers for old segments. We weigh
 
 - We first let a relay ask about 4 segments in a tick. After a long cut its stories then took 15 to 25 s to say `replicated`. The builder's budget is what bounds the work, so a relay may now ask about 64.
 - We cleared a builder's mark of a synced cell only when the cell was vacated. A clock that is set back also lets another segment take a cell. The mark is now cleared whenever a segment becomes live.
-- We expected earlier vouchers to be harmless to the old rules for leaving a builder. Five regression scenarios failed until tries replaced those rules.
+- We expected earlier vouchers to be harmless to the old rules for leaving a builder. Five regression scenarios failed, and three passed again once tries had replaced those rules.
+  The other two, seeds 3049862 and 9010151, had passed by luck: before this change they failed on 9 and 11 of the seeds 1 to 12, by bugs 84 and 85.
 
 [Bug 230](bug-230-far-from-every-builder.md) is what these routes can't do.
