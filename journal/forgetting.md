@@ -19,5 +19,5 @@ So a Beat between builders has `applied`, the newest batch that hashes link to a
 
 **A wrong guess.** It seemed enough for a wiped builder to wait for all while its disk has no witnessed batch. But it can count an old batch by the old relay's pledge, and save that. So it goes by its record of votes too, whose doubt outlives a restart.
 
-**Cost.** One absent or hostile node holds up a launch, or the return from the loss of a third of the builders' disks, until operators name it. The status does name it. The lab and the outside check start their clocks after the launch.
+**Cost.** One absent or hostile node holds up a launch, or the return from the loss of a third of the builders' disks, until operators name it. The status does name it. On one machine the lab and the outside check start their clocks after the launch. A run on many machines has a fixed start, so its warm-up must cover the launch if faults begin at once.
 A relay that the quorum needs, and whose heads are lost everywhere, needs its operator.

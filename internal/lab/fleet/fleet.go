@@ -71,7 +71,7 @@ func Launch(command []string, members []Member) (*Fleet, error) {
 const mostNamed = 5
 
 // WaitReady waits until every node is ready or has ended, or until ctx ends, and
-// says which are not ready. It then waits for the chain's launch. It is for the time before Follow.
+// says which are not ready. It is for the time before Follow.
 func (f *Fleet) WaitReady(ctx context.Context) error {
 	var late []string
 	for _, n := range f.nodes {
@@ -89,12 +89,13 @@ func (f *Fleet) WaitReady(ctx context.Context) error {
 		}
 	}
 	if len(late) == 0 {
-		return f.waitLaunched(ctx)
+		return nil
 	}
 	return fmt.Errorf("%d nodes are not ready, among them %s", len(late), strings.Join(late[:min(len(late), mostNamed)], ", "))
 }
 
-func (f *Fleet) waitLaunched(ctx context.Context) error {
+// WaitLaunched follows WaitReady, and waits until the chain no longer needs every node.
+func (f *Fleet) WaitLaunched(ctx context.Context) error {
 	for _, n := range f.nodes {
 		if n.Joins {
 			continue

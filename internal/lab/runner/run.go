@@ -79,7 +79,9 @@ func (m *machine) launchAlone(ctx context.Context) (*session, *fleet.Fleet, erro
 	if err == nil {
 		patience, cancel := context.WithTimeout(ctx, readyPatience)
 		defer cancel()
-		err = nodes.WaitReady(patience)
+		if err = nodes.WaitReady(patience); err == nil {
+			err = nodes.WaitLaunched(patience)
+		}
 	}
 	if err != nil {
 		return m.newSession(item.TimeOf(time.Now())), nodes, err
