@@ -28,8 +28,8 @@ const (
 	answerWithin = 2 * time.Second
 	answerTicks  = 4
 	uploadTime   = 3 * time.Second
-	// replicatedTicks is how long after its sync a relay that reaches the builders has replicated an item.
-	replicatedTicks = 7
+	// overdueTicks is how long a logged item may take to reach the builders, even in a shortage.
+	overdueTicks = 20
 	// After every relay has failed, the wallet pauses for as long as the most
 	// hopeful of them asked, within these bounds.
 	minPause, maxPause = 250 * time.Millisecond, 4 * time.Second
@@ -172,15 +172,15 @@ func (w *Wallet) offer(ctx context.Context, s Submission) round {
 }
 
 // insist is attempt, but if the relay has logged the item and has yet to hear of replicas, it asks by ID until they are overdue.
-// That costs the relay far less than the upload, and the network less than a second relay's copy.
+// A second relay's copy would add to the network's work just when that is late. But half of the item's spare life is left for one.
 func (w *Wallet) insist(ctx context.Context, relay *Node, s Submission) (story Story, undecided bool, err error) {
-	until := time.Now().Add(w.tick.Of(replicatedTicks))
+	until := time.Now().Add(min(w.tick.Of(overdueTicks), (lifeLeft(s.Body)-w.minLife)/2))
 	story, undecided, err = w.attempt(ctx, relay, s)
 	if p := AsProblem(err); p == nil || p.Code != "unconfirmed" {
 		return story, undecided, err
 	}
-	for overdue := false; !overdue && wait.For(ctx, pollInterval); {
-		overdue = time.Now().After(until)
+	for pause, overdue := pollInterval, false; !overdue && wait.For(ctx, min(pause, time.Until(until))); pause = min(2*pause, maxPause) {
+		overdue = !time.Now().Before(until)
 		if news, ok := ask(ctx, []*Node{relay}, s.Body.ID()); ok && (news.Replicated || news.State == StateIncluded) {
 			return news, false, nil
 		}

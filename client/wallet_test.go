@@ -131,7 +131,7 @@ func TestAfterUnconfirmedSubmitAsksByIDUntilReplicasAreOverdue(t *testing.T) {
 			if receipt, err := w.Submit(t.Context(), s); err != nil || receipt.Relay != w.relays[at] || !receipt.Story.Replicated || len(first.posts) != 1 {
 				t.Errorf("want relay %d to accept, after one upload to the first; there were %d: %v", at, len(first.posts), err)
 			}
-			if took := time.Since(start); at == 1 && (took < 3500*time.Millisecond || took > 4*time.Second) {
+			if took := time.Since(start); at == 1 && took != 8500*time.Millisecond {
 				t.Errorf("it went to the next relay after %v", took)
 			}
 		}

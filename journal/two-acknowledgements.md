@@ -17,7 +17,7 @@ So the client chooses, as in Kafka's `acks` and MongoDB's write concern. `logged
 | a decided batch | counts as replicated | waiting for its witnesses | Two thirds of the builders have voted for it, and they drop its segments, so no vouchers would come. |
 | a resend's proof | is not checked | checked among the wasteful | The ID is the body's hash, and a good proof of it is on the disk. An unchecked proof is never logged: if the first copy is lost meanwhile, the resend is refused. |
 | who ends the wait | the relay at 1.9 s, and the API 25 ms later | the relay alone | The API knows of the sync, so a stalled relay's client hears `unconfirmed`, and not `timeout`. At a long tick only a logged item gets the longer wait. |
-| when a wallet tries another relay | seven ticks after sending | two ticks, with uploads between | A second relay's copy adds work just when the network is late. |
+| when a wallet tries another relay | 20 ticks after sending, or half of the item's spare life | two ticks, with uploads between; seven | A second relay's copy adds work just when the network is late. |
 
 ## How long to wait
 
@@ -54,6 +54,9 @@ Small networks miss that bound, and `starved.toml` does too: [bug 240](bug-240-t
   The cause was the simulator: its builders kept no batches unless a disk was lost, so they could answer no search after a plain restart. With batches it was 3 of 180.
   That probably also explains much of the 14.6% of refusals that the same mend had cost in an earlier trial.
 - The lab's clients first recorded every story that they heard by ID, and the audit found final answers that changed. It was comparing what a client is told with the relay's inner story, which waits for the disk.
+- The lab's first `resend` made `stolen` collapse on 32 real machines, and the simulator showed none of it. Each try was signed and proven again, in the queue of first sends, so the generators fell 11 s behind.
+  Tries went only to relays on the generator's own machine, so a short machine got three times its load. And they went on until 3 s before the expiry, where a relay with 10 s blocks wants 13, so 7,818 were rejected.
+  A client now proves once, knows relays anywhere, and stops where the wallet does. Nearly half of the requests were unconfirmed in that run, which is why a wallet now waits 20 ticks before it tries another relay.
 
 ## A gateway's answer
 

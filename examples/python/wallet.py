@@ -70,7 +70,7 @@ def submit(relays, item, proof, ack="replicated", tick=0.5):
     """Returns the relay that accepted. Sending the same bytes again is always safe."""
     item_id, doubt = hashlib.sha256(item).hexdigest(), ""
     for relay in relays * 10:
-        due = time.monotonic() + 7 * tick  # by then a relay that reaches the builders has replicated it
+        due = time.monotonic() + 20 * tick  # even in a shortage. Another relay's copy would only add work before then
         status, answer = call(f"{relay}/v1/items?ack={ack}", item + proof, timeout=3 + max(2, 4 * tick))
         code = code_of(answer)
         if status in (200, 202) and answer.get("id") == item_id or code == "unconfirmed" and await_replicated(relay, item_id, due):
@@ -90,7 +90,7 @@ def await_replicated(relay, item_id, due):
         replicated = call(f"{relay}/v1/items/{item_id}")[1].get("replicated") is True
         if replicated or overdue:
             return replicated
-        time.sleep(0.25)
+        time.sleep(min(1, max(0, due - time.monotonic())))
 
 
 def events(stream):

@@ -224,3 +224,15 @@ func TestALaterTryIsOwedAllThatAFirstIs(t *testing.T) {
 		t.Errorf("%d were accepted and then %d; %v were refused and then %v", before.Accepted, after.Accepted, before.RefusedShare, after.RefusedShare)
 	}
 }
+
+func TestAPairStaysApartIfItsClientTakesTheItemRoundACut(t *testing.T) {
+	r := flawless(t, "0s", fault("partition", "15s", "15s", `relays = "1"`))
+	s, before := r.accepted(1, 16*second), r.passes()
+	r.Answers = append(r.Answers, record.Answer{Seq: s.Seq, Try: 1, Relay: 2, Sent: 26 * second, Answered: 26 * second, Outcome: record.Accepted})
+	r.cover(builder0, s, 29*second)
+	if after := r.passes(); after.PairsExcused != before.PairsExcused {
+		t.Errorf("%d pairs were apart, and then %d", before.PairsExcused, after.PairsExcused)
+	}
+	r.cover(builder0, s, 29*second+1)
+	r.breaks(SixTicks, "covered late")
+}

@@ -175,7 +175,7 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 			b.ackToCovered = max(b.ackToCovered, covered-s.answered)
 			b.noteWait(item, s, covered)
 		}
-		if !accepted || excuse == noExcuse {
+		if !accepted || excuse == noExcuse && !s.retry { // a later try has its own deadline, but the wait began with the first that was accepted
 			accepted, why = true, excuse
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -40,6 +41,7 @@ type Generator struct {
 	Items    *scenario.Items
 	Prover   *proof.StandIn
 	Relays   map[genesis.Node]*client.Node
+	Client   func(genesis.Node) *client.Node // of any relay: a client that resends knows some on other machines
 	Clock    record.Clock
 	Recorder *record.Recorder
 
@@ -63,7 +65,7 @@ func (g *Generator) Send(ctx context.Context) {
 	defer inFlight.Wait()
 	g.provers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	for send := range g.Plan.Sends() {
-		if !g.reaches(int(send.Relay)) {
+		if g.Relays[genesis.Node(send.Relay)] == nil {
 			continue
 		}
 		if !g.Clock.SleepUntil(ctx, send.At-headStart) {
@@ -73,35 +75,8 @@ func (g *Generator) Send(ctx context.Context) {
 	}
 }
 
-func (g *Generator) reaches(relay int) bool { return g.Relays[relay] != nil }
-
-// insist makes a send, and every later try of its client's.
+// insist makes a send, and every later try of its client's. The item is proven once, as a wallet's is.
 func (g *Generator) insist(ctx context.Context, send scenario.Send) {
-	for again := true; again && g.Clock.SleepUntil(ctx, send.At-headStart); send, again = g.Plan.Retry(send, g.Clock.Elapsed(), g.reaches) {
-		switch a := g.submit(ctx, send); {
-		case a.Code == string(core.CodeUnconfirmed) && g.awaitReplicas(ctx, send, a.Answered-a.Waited):
-			return
-		case a.Outcome != record.Refused && a.Outcome != record.Unanswered:
-			return
-		}
-	}
-}
-
-// awaitReplicas asks by ID once a tick, until an item that was logged at some time is replicated or overdue.
-func (g *Generator) awaitReplicas(ctx context.Context, send scenario.Send, logged record.Time) bool {
-	tick := g.Plan.Tick()
-	for at, until := g.Clock.Elapsed(), logged.Duration()+tick.Of(scenario.UnconfirmedTicks); at < until; {
-		if at = min(g.Clock.Elapsed()+tick.Length(), until); !g.Clock.SleepUntil(ctx, at) {
-			break
-		}
-		if story, _ := g.ask(ctx, send); story.Replicated {
-			return true
-		}
-	}
-	return false
-}
-
-func (g *Generator) submit(ctx context.Context, send scenario.Send) (answer record.Answer) {
 	g.provers <- struct{}{}
 	space, _ := spaces.Get().(*proof.Proof)
 	if most := g.Plan.ProofSizes().Most; space == nil || len(*space) < most {
@@ -111,11 +86,36 @@ func (g *Generator) submit(ctx context.Context, send scenario.Send) (answer reco
 	<-g.provers
 	if err != nil {
 		g.Recorder.Problem(err.Error())
-		return record.Answer{Outcome: record.Failed}
+		return
 	}
-	if !g.Clock.SleepUntil(ctx, send.At) {
-		return answer
+	inUse := false
+	for again := true; again && g.Clock.SleepUntil(ctx, send.At); send, again = g.Plan.Retry(send, g.Clock.Elapsed()) {
+		a, written := g.submit(ctx, send, body, itemProof)
+		inUse = inUse || !written
+		if failed := a.Outcome == record.Refused || a.Outcome == record.Unanswered; !failed || a.Code == string(core.CodeUnconfirmed) && g.awaitReplicas(ctx, send, a) {
+			break
+		}
 	}
+	if !inUse {
+		spaces.Put(space)
+	}
+}
+
+// awaitReplicas asks by ID about an item that was unconfirmed, until it is replicated or overdue.
+func (g *Generator) awaitReplicas(ctx context.Context, send scenario.Send, a record.Answer) bool {
+	for _, at := range g.Plan.Questions(send, (a.Answered - a.Waited).Duration()) {
+		if !g.Clock.SleepUntil(ctx, at) {
+			break
+		}
+		if story, _ := g.ask(ctx, send); story.Replicated {
+			return true
+		}
+	}
+	return false
+}
+
+// submit also reports whether the transport has done with the proof.
+func (g *Generator) submit(ctx context.Context, send scenario.Send, body item.Body, itemProof proof.Proof) (answer record.Answer, done bool) {
 	ctx, cancel := context.WithTimeout(ctx, Patience+core.ReplicatedWithin(g.Plan.Tick())-core.ClientPatience)
 	defer cancel()
 	// A refusal can come back while the proof is still on its way out.
@@ -127,23 +127,19 @@ func (g *Generator) submit(ctx context.Context, send scenario.Send) (answer reco
 	if answer = (record.Answer{Seq: send.Seq, Try: send.Try, Sent: g.Clock.Now()}); send.Try > 0 {
 		answer.Relay = send.Relay
 	}
-	receipt, err := g.Relays[genesis.Node(send.Relay)].WithAck(client.Ack(send.Ack.String())).Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
+	receipt, err := g.Client(genesis.Node(send.Relay)).WithAck(client.Ack(send.Ack.String())).Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
 	answer.Answered = g.Clock.Now()
 	if receipt.State == client.StateUndecided || answer.Taken && err != nil { // an unconfirmed one has no story
 		g.unsure.Store(try{send.Seq, send.Try}, true)
 	}
 	answer.Outcome, answer.Code = classify(err)
 	g.Recorder.Answer(answer)
-	if answer.Outcome != record.Unanswered && written.Load() {
-		spaces.Put(space)
-	}
-
 	if answer.Outcome == record.Accepted || answer.Taken {
 		g.mu.Lock()
 		g.accepted = append(g.accepted, send)
 		g.mu.Unlock()
 	}
-	return answer
+	return answer, answer.Outcome != record.Unanswered && written.Load()
 }
 
 type try struct {
@@ -210,7 +206,7 @@ func (g *Generator) AskStories(ctx context.Context, every int) {
 func (g *Generator) ask(ctx context.Context, send scenario.Send) (_ client.Story, inTime bool) {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	told, err := g.Relays[genesis.Node(send.Relay)].Story(ctx, g.Items.Body(send, g.Clock.Start()).ID())
+	told, err := g.Client(genesis.Node(send.Relay)).Story(ctx, g.Items.Body(send, g.Clock.Start()).ID())
 	_, unsure := g.unsure.Load(try{send.Seq, send.Try})
 	if problem := client.AsProblem(err); err == nil || problem != nil && problem.Status == http.StatusNotFound {
 		g.Recorder.Story(record.Story{

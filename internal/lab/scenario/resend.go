@@ -4,6 +4,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // A load with resend = true has clients that behave as client.Wallet does.
@@ -12,13 +15,31 @@ const (
 	walletRelays = 3
 	// roundPause, and up to half as much again, is how long it stays away once each of them has failed.
 	roundPause = time.Second
-	// UnconfirmedTicks is how long after a relay's sync any client goes on asking whether its item is replicated: promise 3's six, and one more.
-	UnconfirmedTicks = 7
+	// dueTicks after a relay's sync any client asks for the last time whether its item is replicated: promise 3's six, and one more.
+	// One that resends goes on until overdueTicks, or half of the life that its item has to spare.
+	dueTicks, overdueTicks set.Ticks = 7, 20
 )
 
-// Retry returns the send that follows one that has failed at some time, if its client makes one. It goes
-// to a relay that is in reach. No client begins a try once the scenario is over, or its item is too near its expiry.
-func (p *Plan) Retry(s Send, now time.Duration, inReach func(relay int) bool) (Send, bool) {
+func (p *Plan) spareLife(s Send, now time.Duration) time.Duration {
+	g := genesis.Genesis{TickMs: p.Network.Tick.Milliseconds(), BlockIntervalMs: p.Network.BlockInterval.Milliseconds()}
+	return s.Expiry - now - g.MinLifetime()
+}
+
+// Questions lists when a client that is told `unconfirmed` asks by ID, until it hears that its item, which was logged at some time, is replicated.
+func (p *Plan) Questions(s Send, logged time.Duration) []time.Duration {
+	tick := p.Tick()
+	times, last := []time.Duration{logged + tick.Of(5), logged + tick.Of(dueTicks)}, min(tick.Of(overdueTicks), p.spareLife(s, logged)/2)
+	for _, age := range []time.Duration{tick.Of(11), last} {
+		if p.Loads[s.Load].Resend && age <= last && logged+age > slices.Max(times) && logged+age < p.End() {
+			times = append(times, logged+age)
+		}
+	}
+	return times
+}
+
+// Retry returns the send that follows one that has failed at some time, if its client makes one.
+// No client begins a try once the scenario is over, or its item is too near its expiry.
+func (p *Plan) Retry(s Send, now time.Duration) (Send, bool) {
 	if !p.Loads[s.Load].Resend || s.Defect != Valid {
 		return Send{}, false
 	}
@@ -27,17 +48,17 @@ func (p *Plan) Retry(s Send, now time.Duration, inReach func(relay int) bool) (S
 	}
 	s.Try, s.At = s.Try+1, now
 	rng := rand.New(rand.NewPCG(mix(p.Seed), mix(streamResend<<48|uint64(s.Seq))))
-	others := slices.DeleteFunc(slices.Clone(p.loadRelays[s.Load]), func(r int) bool { return r == int(s.FirstRelay) || !inReach(r) })
-	known := []int32{s.FirstRelay}
-	for len(known) < walletRelays && len(others) > 0 {
-		i := rng.IntN(len(others))
-		known, others = append(known, int32(others[i])), slices.Delete(others, i, i+1)
+	relays, known := p.loadRelays[s.Load], []int32{s.FirstRelay}
+	for len(known) < min(walletRelays, len(relays)) {
+		if relay := int32(relays[rng.IntN(len(relays))]); !slices.Contains(known, relay) {
+			known = append(known, relay)
+		}
 	}
 	turn := int(s.Try) % len(known)
 	if s.Relay = known[turn]; turn == 0 {
 		s.At += roundPause + time.Duration(rng.Int64N(int64(roundPause/2)))
 	}
-	return s, s.At < p.End() && s.Expiry-s.At > p.Tick().Of(6)
+	return s, s.At < p.End() && p.spareLife(s, s.At) > 0
 }
 
 // Resends reports whether any load's clients do.

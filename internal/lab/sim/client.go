@@ -165,15 +165,15 @@ func (h *host) reply(r *request, outcome record.Outcome, code core.Code) {
 	h.recorder.Answer(a)
 	switch {
 	case code == core.CodeUnconfirmed:
-		h.askIfReplicated(r.Send, r.taken+h.plan.Tick().Of(scenario.UnconfirmedTicks))
+		h.askIfReplicated(r.Send, h.plan.Questions(*r.Send, r.taken))
 	case outcome == record.Refused, outcome == record.Unanswered:
 		h.resend(r.Send)
 	}
 }
 
-// askIfReplicated asks by ID once a tick, for the last time at until, and then gives the relay up.
-func (h *host) askIfReplicated(s *scenario.Send, until time.Duration) {
-	h.after(min(h.plan.Tick().Length(), until-h.now), func() {
+// askIfReplicated asks by ID at some times, and then gives the relay up.
+func (h *host) askIfReplicated(s *scenario.Send, times []time.Duration) {
+	h.after(times[0]-h.now, func() {
 		var story core.Story
 		if p := h.process; p != nil && p.running() {
 			if story, _, _ = p.relay.Tell(h.items.Body(*s, wallAt(0)).ID()); story.State != "" && !story.Final { // endings are for askStory
@@ -182,8 +182,8 @@ func (h *host) askIfReplicated(s *scenario.Send, until time.Duration) {
 		}
 		switch {
 		case story.Replicated:
-		case h.now < until:
-			h.askIfReplicated(s, until)
+		case len(times) > 1:
+			h.askIfReplicated(s, times[1:])
 		default:
 			h.resend(s)
 		}
@@ -191,7 +191,7 @@ func (h *host) askIfReplicated(s *scenario.Send, until time.Duration) {
 }
 
 func (h *host) resend(failed *scenario.Send) {
-	if s, ok := h.plan.Retry(*failed, h.now, func(int) bool { return true }); ok {
+	if s, ok := h.plan.Retry(*failed, h.now); ok {
 		next := h.hosts[s.Relay]
 		h.post(next.actor, s.At-h.now, func() { next.upload(&s) })
 	}
