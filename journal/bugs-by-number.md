@@ -1,7 +1,7 @@
 # The bugs, by number
 
 A review at 2efa78f found the first 89, and numbered them worst first. The rest were found while those were mended.
-The README's [known issues](../docs/known-issues.md) say what is left of each that is open.
+[The known issues](../docs/known-issues.md) say what is left of each that is open.
 
 | bug | | |
 | --- | --- | --- |
@@ -22,7 +22,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [15](bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open, in whole or part |
 | [16](bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
 | [17](bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | open, in whole or part |
-| [18](bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | open, in whole or part |
+| [18](bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
 | [19](bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open, in whole or part |
 | [20](bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
 | [21](bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
@@ -94,9 +94,9 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [87](bug-87-all-peers-confirm-a-wrong-clock.md) | a relay with one builder believed a wrong clock that its peers confirmed | open, in whole or part |
 | [88](bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | closed |
 | [89](bug-89-speed.md) | two bounds of speed are missed | open, in whole or part |
-| [90](bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | open, in whole or part |
+| [90](bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
 | [91](bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |
-| [92](bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | open, in whole or part |
+| [92](bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
 | [93](bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
 | [94](bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open, in whole or part |
 | [95](bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | closed |

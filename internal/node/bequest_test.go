@@ -36,10 +36,10 @@ func (w *network) vouchedBy(builder genesis.Node) item.ID {
 func TestABuilderHandsAVoidSegmentOnItsDiskToAnHeir(t *testing.T) {
 	w := newLoneChain(t)
 	w.start(1, vfs.Default)
-	builder, stop := w.removeAbsentRelay0()
+	_, stop := w.removeAbsentRelay0()
 	stop()
 	id := w.vouchedBy(theBuilder)
-	builder, _ = w.start(theBuilder, vfs.Default)
+	builder, _ := w.start(theBuilder, vfs.Default)
 	w.awaitFinal(builder, id)
 }
 
