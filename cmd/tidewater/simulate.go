@@ -27,8 +27,11 @@ import (
 
 // simulateFlags are those of run that apply only with --simulate.
 type simulateFlags struct {
-	Machines int    `group:"The simulator" placeholder:"N" help:"Place the nodes and their clients on this many machines of --cores, which they share. By default each node has an ample one."`
-	Costs    string `group:"The simulator" placeholder:"FILE" help:"Use this table from 'tidewater calibrate' in place of the built-in one."`
+	Machines int `group:"The simulator" placeholder:"N" help:"Place the nodes and their clients on this many machines of --cores, which they share. By default each node has an ample one."`
+	// Slowness is 1 by default, as for the set of real machines that the prices come from. Another set was at 1.4, and
+	// a protocol that fits only the first has no margin. Try it before a run on real machines. See journal/simulator-prices.md.
+	Slowness float64 `group:"The simulator" placeholder:"F" help:"With --machines, make them F times slower at all but proving. Sets of real ones have been from 1 to 1.4."`
+	Costs    string  `group:"The simulator" placeholder:"FILE" help:"Use this table from 'tidewater calibrate' in place of the built-in one."`
 	// Measured shows attacks that fill a builder's loop: in one it found 268 items never covered, and the table none. It is off since
 	// the run can't be replayed. Set it to judge a change to a builder's work. See journal/measured-steps.md.
 	Measured float64 `group:"The simulator" placeholder:"F" help:"Charge a builder's work F times the CPU time that it really takes here, in place of the table's price. Such a run can't be replayed."`
@@ -44,6 +47,8 @@ func (f *simulateFlags) validate(simulate bool, cores int) error {
 	switch {
 	case !simulate && *f != simulateFlags{}:
 		return errors.New("--machines, --measured, --costs, --profile and --trace need --simulate")
+	case f.Slowness != 0 && !(f.Machines > 0 && f.Slowness >= 0.1 && f.Slowness <= 100):
+		return fmt.Errorf("--slowness is %v; it needs --machines, and must be from 0.1 to 100", f.Slowness)
 	case !(f.Measured >= 0 && f.Measured <= 1000):
 		return fmt.Errorf("--measured is %v, and must be from 0 to 1000", f.Measured)
 	case simulate && (f.Machines < 0 || cores < 0 || (f.Machines == 0) != (cores == 0)):
@@ -56,7 +61,7 @@ func (f *simulateFlags) simulate(ctx context.Context, plan *scenario.Plan, cores
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(48 << 30) // or the collector lets a full-size run's heap double
 	}
-	options := sim.Options{Commit: version.Commit(), Machines: f.Machines, Cores: cores, Measured: f.Measured}
+	options := sim.Options{Commit: version.Commit(), Machines: f.Machines, Cores: cores, Slowness: f.Slowness, Measured: f.Measured}
 	if f.Costs != "" {
 		options.Costs = new(cost.Table)
 		text, err := os.ReadFile(f.Costs)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -67,7 +68,7 @@ func (w *world) rent() {
 	for i, rank := range draws(-1).Perm(len(w.machines)) {
 		m, share := w.machines[i], (float64(rank)+0.5)/float64(len(w.machines))
 		m.rental = &rental{
-			slownesses.at(share), contentions.at(share), draws(i),
+			slownesses.at(share) * cmp.Or(w.options.Slowness, 1), contentions.at(share), draws(i),
 			&pool{tenant: &tenant{on: newResource(m.cpu.clock, 1, diskSpeed)}, free: diskQueue}, &pool{tenant: &tenant{on: m.cpu}, free: m.cores},
 		}
 		m.cpu.friction = friction

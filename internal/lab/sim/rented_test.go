@@ -66,4 +66,7 @@ func TestSharedMachinesAreUnequalAndDearerThanAmpleOnes(t *testing.T) {
 	if s, a := shared.RelayLoop.Cores.Mean, ample.RelayLoop.Cores.Mean; s < 2*a {
 		t.Errorf("a relay's loop takes %.4f cores, and %.4f on an ample machine", s, a)
 	}
+	if _, slow := run(t, healthy, sim.Options{Machines: 16, Cores: 1, Slowness: 2}); slow.RelayLoop.Cores.Mean < 1.7*shared.RelayLoop.Cores.Mean {
+		t.Errorf("on machines that are twice as slow it takes %.4f cores, against %.4f", slow.RelayLoop.Cores.Mean, shared.RelayLoop.Cores.Mean)
+	}
 }
