@@ -31,3 +31,7 @@ It refuses a healthy network's rated load, which is the worse bug, so it was not
 That took what was accepted from 115% to 93%, and never under 90%. It also kept the level for about twice as long after each bunch. No network was run with that attack.
 
 **Left to try.** The count, used only while the last 10 s are near 125%, with one bucket that the builders share and that no hostile builder or feed can drain.
+
+**Seed 3049862 is an expected failure again.** It had passed by luck, and stood among the regressions. A change of timing, [vouchers by digest](voucher-routes.md), took it to 128.8%.
+A reviewer who wrote none of the code played the same file with seeds 1 to 12, in the simulator: 9 fail at dc2b026, by up to 153.5%, and 10 fail now, by up to 153.5%. So the second cause is not mended for a delay of 2 s.
+The audit is right: a delay raises no allowance. The file moved to `scenarios/open` with its seed, load and limits unchanged, so **a pass became an expected failure.**

@@ -18,3 +18,8 @@ In seed 9010151 the late refusals are `prover_busy`, from relays with one core e
 Two fewer had late refusals, and three more were over 125%. It was not kept.
 
 **Left to try.** The other seeds with late refusals have not been traced.
+
+**Seed 9010151 is an expected failure again.** It had passed by luck, and stood among the regressions, until [vouchers by digest](voucher-routes.md) changed its timing.
+A reviewer who wrote none of the code played the same file with seeds 1 to 12, in the simulator: 10 have late refusals at dc2b026, and 10 have now.
+A hostile relay's items make an overload until 10 s, and five relays share one core until 16.95 s. The audit excuses their refusals until then, but they go on saying `prover_busy` into the 19th second.
+No rule gives a relay time to recover from a shortage that the scenario asked for, so the audit is right. The file moved to `scenarios/open` with its seed, load and limits unchanged, so **a pass became an expected failure.** It shows bug 240 too.
