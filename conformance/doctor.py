@@ -57,8 +57,8 @@ def _reseal(record, facts, download, batch):
 
 
 def _calm_item(facts):
-    """An item that was accepted while the network was healthy, and sent only once."""
-    return next(s for s in facts.accepted if s.sent > facts.healthy[0] and len(facts.sent[s.id]) == 1 and s.relay not in facts.gone)
+    """An item that was replicated while the network was healthy, and sent only once."""
+    return next(s for s in facts.accepted if s.replicated and s.sent > facts.healthy[0] and len(facts.sent[s.id]) == 1 and s.relay not in facts.gone)
 
 
 def _tell(record, submission, after, status=200, **changes):
