@@ -10,6 +10,7 @@
 | a relay whose links all censor, in a small network | `3-every-link-censors` | 2.0% |
 | a delay of under a tick | `no-stand-in-under-a-delay` | 34% |
 | every builder rolled back, so none can search yet | `seed-9500491-a-new-story-is-doubted` | 2.3% |
+| relays that restart while the chain is halted, likewise (at 1.9 s) | `4-halt-then-restart` | 64% |
 | a run so short that one request is over 1% | `seed-9012567-links-held-up` | 1.3% |
 
 **Cause.** Promise 3 gives an item six ticks, and admission holds a shortage to that. A request ends before four, of which a healthy network uses about two and a half.
