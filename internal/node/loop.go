@@ -28,7 +28,8 @@ var errStopped = core.Refuse(core.CodeNotReady, "the node has stopped; try anoth
 //
 // Invariant: what the machine asked for, its wake and the results of its work, waits for at
 // most one event that it did not. Peers and clients are served in turn, and so are the peers
-// among themselves, since each link has one message waiting at most.
+// among themselves, since each link has one message waiting at most. But a builder hears the other
+// builders first: their few links bring nearly all its items, and would starve among a hundred feeds.
 func (n *node) loop(ctx context.Context) {
 	defer close(n.stopped)
 	n.alarm = time.NewTimer(math.MaxInt64)
@@ -37,7 +38,13 @@ func (n *node) loop(ctx context.Context) {
 	n.host.SeekTwin()
 	for {
 		n.serveOwn()
+		for range min(len(n.host.Urgent()), p2p.UrgentTurns) {
+			n.turn(func() { n.hear(<-n.host.Urgent()) })
+			n.serveOwn()
+		}
 		select {
+		case news := <-n.host.Urgent():
+			n.turn(func() { n.hear(news) })
 		case <-ctx.Done():
 			return
 		case <-n.alarm.C:

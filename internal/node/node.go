@@ -229,6 +229,7 @@ func (n *node) openHost() error {
 	cfg := p2p.Config{
 		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Roster: n.currentRoster, Self: n.self, Key: n.opts.Key, Listener: listeners[0], Former: listeners[1:], Dial: n.opts.Dial,
 		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
+		BuildersFirst: !n.opts.Genesis.IsRelay(n.self),
 	}
 	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {
 		cfg.Introduced, cfg.Heir = n.introduced, &p2p.Heir{MaxBytes: bequest.MaxBytes(n.opts.Genesis), Take: n.inherit}

@@ -68,7 +68,7 @@ func (s *socket) fail(malformed bool) {
 	p, peer := s.process, s.peer()
 	dialling := p.dials[peer] == s
 	s.close()
-	p.do(func() {
+	p.doFor(peer, func() {
 		switch link := p.links[peer]; {
 		case link == s:
 			delete(p.links, peer)
@@ -183,7 +183,7 @@ func (p *process) adopt(s *socket) {
 		delete(p.dials, peer)
 	}
 	p.conns[peer], s.linkedAt = s, p.now
-	p.do(func() {
+	p.doFor(peer, func() {
 		p.links[peer] = s
 		p.step(core.Connected{Peer: peer, Column: s.column})
 	})

@@ -5,10 +5,12 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/protocol/bequest"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 )
 
 // A loop is the one thread that touches a process's machine. A step takes time:
@@ -17,6 +19,8 @@ type loop struct {
 	thread  pool
 	turns   fifo[turn]
 	asked   fifo[turn]    // wakes and results, which go first, as in package node
+	urgent  fifo[turn]    // at a builder, the other builders' messages, which go next
+	streak  int           // of those, since another turn
 	ahead   int           // how many more of those do, before one of the others
 	serving bool          // a turn is running
 	paying  bool          // for a step
@@ -38,6 +42,15 @@ type turn struct {
 // do runs f on the loop as soon as it can, which is never if the process has ended. F may step once.
 func (p *process) do(f func()) { p.queue(&p.turns, f) }
 
+// doFor is do, for what happens on the link with a peer.
+func (p *process) doFor(peer genesis.Node, f func()) {
+	if p.plan.IsBuilder(p.node) && p.plan.IsBuilder(peer) {
+		p.queue(&p.urgent, f)
+	} else {
+		p.do(f)
+	}
+}
+
 // report steps the machine with the result of its own work.
 func (p *process) report(result core.Event) { p.queue(&p.asked, func() { p.step(result) }) }
 
@@ -50,12 +63,16 @@ func (p *process) queue(turns *fifo[turn], f func()) {
 
 // next takes all that the machine had asked for when the last other turn ended, and then one other.
 func (l *loop) next() turn {
-	if l.ahead < 0 || l.turns.len() == 0 {
+	if l.ahead < 0 || l.turns.len()+l.urgent.len() == 0 {
 		l.ahead = l.asked.len()
 	}
 	if l.ahead--; l.ahead >= 0 {
 		return l.asked.pop()
 	}
+	if l.streak++; l.urgent.len() > 0 && (l.streak <= p2p.UrgentTurns || l.turns.len() == 0) {
+		return l.urgent.pop()
+	}
+	l.streak = 0
 	return l.turns.pop()
 }
 
@@ -76,7 +93,7 @@ func (p *process) serve() {
 		return
 	}
 	defer p.dieOnPanic()
-	for p.serving = true; !p.paying && p.running() && p.turns.len()+p.asked.len() > 0; {
+	for p.serving = true; !p.paying && p.running() && p.turns.len()+p.urgent.len()+p.asked.len() > 0; {
 		t := p.next()
 		p.waited = p.now - t.asked
 		t.run()

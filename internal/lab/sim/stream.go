@@ -297,7 +297,7 @@ func (s *socket) quota() *p2p.ReadQuota {
 
 func (s *socket) handOver() {
 	if !s.closed {
-		s.process.do(s.heard)
+		s.process.doFor(s.peer(), s.heard)
 	}
 }
 

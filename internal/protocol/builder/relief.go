@@ -87,7 +87,7 @@ func (b *Builder) watchQueues() (backlogged bool) {
 	tick := b.cfg.Genesis.Tick()
 	in, out := b.medianWait(func(p *peers.Peer) peers.Queue { return p.In }), b.medianWait(func(p *peers.Peer) peers.Queue { return p.Out })
 	b.slowdown, b.swamped, backlogged = min(in, tick.Length()), max(0, b.swamped-1), b.backlogged()
-	begins := backlogged && b.shed > 0 && b.unstarved == 0 && in >= tick.Of(swampedAt) && out < tick.Of(longestWait)
+	begins := b.shed > 0 && b.unstarved < 2*calmTicks && in >= tick.Of(swampedAt) && out < in/8
 	if begins || b.swamped > 0 && in >= tick.Length() && out < tick.Of(swampedAt) {
 		b.swamped, backlogged = calmTicks, true
 	}
@@ -125,6 +125,7 @@ func (b *Builder) lastStep() int {
 
 // backlogged reports whether messages are waiting, on the builder's line or for its loop. Such a queue holds up feeds too.
 // If only builders are late the delay is theirs, and for all of them to shed would leave nobody exporting.
+// The loop hears builders first, so its queue may show only in the feeds' beats. Those count alone if it has lately wanted cores.
 func (b *Builder) backlogged() bool {
 	var builders, feeds int // those that are late, less those that aren't
 	for _, p := range b.mesh.Peers().Linked() {
@@ -138,7 +139,7 @@ func (b *Builder) backlogged() bool {
 			*lead--
 		}
 	}
-	return builders > 1 && feeds >= 0
+	return builders > 1 && feeds >= 0 || feeds > 0 && b.unstarved < calmTicks
 }
 
 // uplinkFull reports whether this builder's own beats are waiting on their way to most of the others. Exports are nearly
@@ -180,12 +181,12 @@ func (b *Builder) probed() {
 	b.probing, b.slow = false, b.mesh.Steady()-b.probedAt > b.cfg.Genesis.Tick().Of(longestWait)
 }
 
-// advanceBackfill has a builder that is short of time give exports a tick longer. What it lacks is most likely
+// advanceBackfill has a builder that is short of time give exports as much longer as they wait here. What it lacks is most likely
 // waiting to be read, and to fetch it again would only add to that.
 func (b *Builder) advanceBackfill() {
 	at := b.mesh.Time()
 	if b.shed > 0 && b.exports() {
-		at = at.Add(-b.cfg.Genesis.Tick().Length())
+		at = at.Add(-b.slowdown)
 	}
 	b.backfill.Advance(b.mesh.Steady(), at)
 }

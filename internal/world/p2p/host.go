@@ -68,6 +68,8 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Unspaced, if set, lets proofs go as fast as they are sent, and lifts each [ReadQuota], while it is true. It is for the lab's hostile and scripted peers.
 	Unspaced func() bool
+	// BuildersFirst is for a builder, which gets nearly all its items from the others. See Urgent.
+	BuildersFirst bool
 	// Wrote, if set, is told of each message that has gone to a socket, by its link's writer.
 	Wrote func(genesis.Node, wire.Message)
 	// Banned, if set, says what a peer that dials is to be told. Any goroutine may call it.
@@ -115,6 +117,8 @@ type Host struct {
 	// events is unbuffered: a link has one message in memory at most, and
 	// links take turns, however fast one of them sends.
 	events chan Event
+	// urgent has the builders' events, with Config.BuildersFirst. Their readers may run ahead, since each may wait long for a core.
+	urgent chan Event
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -138,6 +142,7 @@ func Start(cfg Config) (*Host, error) {
 		cfg:      cfg,
 		decoder:  wire.NewDecoder(cfg.Genesis),
 		events:   make(chan Event),
+		urgent:   make(chan Event, urgentEvents),
 		links:    make(map[genesis.Node]*Link),
 		spacings: make(map[genesis.Node]*spacing),
 		quotas:   make(map[genesis.Node]*ReadQuota),
@@ -175,6 +180,15 @@ func (c Config) closeListeners() (err error) {
 // Events delivers what happens on the links. A link is not read while its
 // last event waits here.
 func (h *Host) Events() <-chan Event { return h.events }
+
+// Urgent is the same for the builders' links, if Config.BuildersFirst is set. Events then has none of theirs.
+func (h *Host) Urgent() <-chan Event { return h.urgent }
+
+// urgentEvents is about a sixth of a tick's messages from 40 builders, and at worst 256 MiB.
+const urgentEvents = 64
+
+// UrgentTurns is how many of those a node serves for each other event, when both wait.
+const UrgentTurns = 8
 
 // Traffic returns the host's running totals.
 func (h *Host) Traffic() *Traffic { return &h.traffic }
@@ -310,8 +324,12 @@ func (h *Host) keeps(old *Link, newer *conn) bool {
 }
 
 func (h *Host) deliver(e Event) {
+	to := h.events
+	if h.cfg.BuildersFirst && !h.cfg.Genesis.IsRelay(e.Peer) {
+		to = h.urgent
+	}
 	select {
-	case h.events <- e:
+	case to <- e:
 	case <-h.ctx.Done():
 	}
 }

@@ -324,3 +324,32 @@ func TestServicesAreForBuildersAndCountedApart(t *testing.T) {
 		t.Error("a relay reached a builders' service")
 	}
 }
+
+func TestABuilderReadsAheadFromBuildersWhileItsFeedsWait(t *testing.T) {
+	w := newNetwork(t)
+	feed, other, self := w.start(0), w.start(2), w.start(3, func(c *Config) { c.BuildersFirst = true })
+	fromFeed, _ := w.link(feed, self)
+	fromFeed.Send(new(wire.Beat))
+	other.Dial(3)
+	const beats = 10
+	fromOther := w.expect(other, Up).Link
+	for i := range beats {
+		fromOther.Send(&wire.Beat{Offers: uint64(i)})
+	}
+	for end := time.Now().Add(patience); len(self.Urgent()) <= beats; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("%d of the builder's events are ready", len(self.Urgent()))
+		}
+	}
+	if e := <-self.Urgent(); e.Kind != Up {
+		t.Fatalf("the first was %+v", e)
+	}
+	for i := range beats {
+		if e := <-self.Urgent(); e.Peer != 2 || e.Message.(*wire.Beat).Offers != uint64(i) {
+			t.Fatalf("beat %d was %+v", i, e)
+		}
+	}
+	if e := w.expect(self, Received); e.Peer != 0 {
+		t.Errorf("the feed's event was %+v", e)
+	}
+}
