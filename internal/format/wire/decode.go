@@ -112,7 +112,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 }
 
 func (d *Decoder) beat(r *codec.Reader) *Beat {
-	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying|clockFresh|hasApplied)+1)
+	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying|clockFresh|hasApplied|shedding)+1)
 	m := &Beat{
 		Time:       item.Time(at),
 		Echo:       item.Time(echo),
@@ -121,6 +121,7 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Anchored:   clock&clockAnchored != 0,
 		Fresh:      clock&clockFresh != 0,
 		Surveying:  clock&surveying != 0,
+		Shedding:   clock&shedding != 0,
 		Lead:       item.Time(r.Int()),
 		Offers:     r.Uint(),
 		Wanted:     r.Bool(),

@@ -135,6 +135,9 @@ func (m *Beat) encode(w *codec.Writer) {
 	if m.Fresh {
 		clock |= clockFresh
 	}
+	if m.Shedding {
+		clock |= shedding
+	}
 	if m.Surveying {
 		clock |= surveying
 	}

@@ -66,6 +66,7 @@ const (
 	surveying
 	clockFresh
 	hasApplied
+	shedding
 )
 
 const (
@@ -88,6 +89,8 @@ type Beat struct {
 	Fresh bool
 	// Surveying, in the same byte, is a builder's for another: in an earlier life it may have served more than it now takes as witnessed.
 	Surveying bool
+	// Shedding, in the same byte, is a builder's for another: it is short of time, and has taken on less.
+	Shedding bool
 	// Lead is how many milliseconds the sender's wall clock is ahead of Time, if it has jumped. A builder
 	// says so only if most of its feeds' have jumped with it.
 	Lead item.Time

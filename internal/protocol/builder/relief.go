@@ -40,7 +40,7 @@ type relief struct {
 	muted       int // ticks for which it exports nothing, to spare its uplink
 
 	slowdown time.Duration // how much longer than usual the median builder's beats take
-	swamped  int           // ticks for which it is not ready, since for want of cores it was far behind with its messages, and the others were not
+	swamped  int           // ticks, since for want of cores it was far behind with its messages
 
 	probing  bool
 	probedAt time.Duration
@@ -85,13 +85,18 @@ func (b *Builder) relieve(overran bool) {
 // are soon read in time again, so once it is swamped only the builders' beats can show that this has ended.
 func (b *Builder) watchQueues() (backlogged bool) {
 	tick := b.cfg.Genesis.Tick()
-	in, out := b.medianWait(func(p *peers.Peer) peers.Queue { return p.In }), b.medianWait(func(p *peers.Peer) peers.Queue { return p.Out })
-	b.slowdown, b.swamped, backlogged = min(in, tick.Length()), max(0, b.swamped-1), b.backlogged()
-	begins := b.shed > 0 && b.unstarved < 2*calmTicks && in >= tick.Of(swampedAt) && out < in/8
-	if begins || b.swamped > 0 && in >= tick.Length() && out < tick.Of(swampedAt) {
+	wait := b.medianWait()
+	b.slowdown, b.swamped, backlogged = min(wait, tick.Length()), max(0, b.swamped-1), b.backlogged()
+	begins := b.shed > 0 && b.unstarved < 2*calmTicks && wait >= tick.Of(swampedAt)
+	if begins || b.swamped > 0 && wait >= tick.Length() {
 		b.swamped, backlogged = calmTicks, true
 	}
 	return backlogged
+}
+
+// laggard reports whether the builder is far behind, and one of few. When many are, the chain needs them all the same.
+func (b *Builder) laggard() bool {
+	return b.swamped > 0 && 3*(1+len(b.builders(func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < b.mesh.Roster().Builders()
 }
 
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
@@ -159,10 +164,10 @@ func (b *Builder) uplinkFull() bool {
 	return lead > 1
 }
 
-func (b *Builder) medianWait(queue func(*peers.Peer) peers.Queue) time.Duration {
+func (b *Builder) medianWait() time.Duration {
 	var waits []time.Duration
 	for _, p := range b.builders((*peers.Peer).Heard) {
-		waits = append(waits, queue(p).Wait)
+		waits = append(waits, p.In.Wait)
 	}
 	if slices.Sort(waits); len(waits) == 0 {
 		return 0
