@@ -40,3 +40,5 @@ A layout with under 8 places in a shard may leave a builder none to spare.
 But every shard has liars, and all 400 kept the relay out for 28 s, where 25 do for 50 s now. That still lets items expire, and lets guests take all of another shard's spare places. It was not kept.
 
 **Left to try.** Take a needy relay's segments on a short call that needs no place, within a budget of checks.
+
+**Since then** [tries](repair-budget.md) have replaced the round of all builders. A relay whose builder declines it dials no other unless its vouchers are overdue, so the spare places stay free. Liars can still take them.

@@ -1,4 +1,4 @@
-# Bug 192: a builder that was cut off with its relays is left with no feed (partly fixed)
+# Bug 192: a builder that was cut off with its relays is left with no feed
 
 **Found by** the keeper of the list of promises, in `conformance/run two-builders-rolled-back --seed 3096`.
 
@@ -15,8 +15,10 @@ The script was played again with that seed, once, and broke only what bug 94 is 
 
 **Cost.** A censor that can time a cut, or that honest builders are slow to answer beside, gets a second turn in ten minutes. Its relay then leaves it as it did the first time.
 
-**Still open.** A second such cut within ten minutes leaves the builder with no feed: `TestABuilderThatWasCutOffTwiceWithItsRelaysGetsThemBack` is expected to fail. By reading, so does a cut too short for a relay to try a third of many builders.
+**What was left.** A second such cut within ten minutes leaves the builder with no feed: `TestABuilderThatWasCutOffTwiceWithItsRelaysGetsThemBack` is expected to fail. By reading, so does a cut too short for a relay to try a third of many builders.
 
 **Left to try.** A builder could earn another excuse by a long run of vouched segments. A censor could then earn further turns too.
 
 **Attacked** by a tester who did not write it. On real processes a builder was cut off with its relays for 15 s, in one run. It had no relay 10 s after the cut healed, and five, as before, after 20 s. No censor was played, and the old code was not run.
+
+**Fixed** by [the budget for repair](repair-budget.md). A relay never leaves its first builder for want of vouchers, so there is nothing to forgive, and the rules above are deleted. The test of two cuts has lost its mark.

@@ -41,3 +41,6 @@ The code from before the corrections, which had passed three of them on another 
 | with hostile relays | 66.7; again, 17.8; at 2efa78f, 19.0 | 23,711 refused and 328 expired; 8,428 refused; 7,548 refused |
 | with hostile builders | 44.1 | 14,958 refused |
 | with those, and 3 cores for all builders | 104.6 | 9,092 refused and 665 expired |
+
+**Since then** repair has [a budget](repair-budget.md), and a builder's loop hears the other builders first. The scenario in `scenarios/open` still fails: its builders share one core, and the relays go on accepting.
+Its mark has one more violation. A builder that is far behind now says that it is not ready unless a third are shedding, and it hears late that they are.

@@ -38,3 +38,6 @@ That is 4.2 s of the 3, even if it knew at once. A secret order makes that unlik
 **Attacked** by someone who did not write it, with pauses of all 64 relays and 7 builders for 3 s, and of the builders for 1.3 s, on two seeds each. No item was late, and the busiest builder had at most one feed more than before the fix. A builder that lies about its round trip was not run.
 
 **Left to try.** Vouch for a segment as it comes, and not when its row is due, which could mend the case of one censor.
+
+**Since then** vouchers come as a segment is synced, and [tries](repair-budget.md) have replaced doubting and leaving. A first try begins up to a tick sooner, and the home is kept. `a-lane-of-censors` and `an-idle-relay-learns-too-late` pass, and are in `scenarios/regressions`.
+`seed-3000350-idle-and-surrounded` still fails, and each further censor that a relay tries costs about 4 ticks.

@@ -46,7 +46,9 @@ Both passed. The test of forgiveness fails without it. No test failed without th
 Another had four of 13 builders decline every relay, beside a relay whose peers all censor it, in four placings. Nothing was late, with the slower dials or without.
 Where places are few, builders that decline do keep such a relay out, for another reason: [bug 118](bug-118-builders-that-decline.md). Its second cause may add to this storm, since a relay that two builders decline hangs up on each new one.
 
-**Still open.** Builders that are short of time are also late with their vouchers, and a relay can't tell that from censorship. So it leaves, and the same test is expected to fail for the links that remain.
+**What was left.** Builders that are short of time are also late with their vouchers, and a relay can't tell that from censorship. So it leaves, and the same test is expected to fail for the links that remain.
 At full size, after a long cut with hostile relays, a builder that declined nobody still had 100 to 300 handshakes a second: see [bug 15](bug-15-a-backlog-is-no-flood.md). Any rule that keeps a relay with a builder whose vouchers are late also keeps it with a censor, and [bug 81](bug-81-censored-all-round.md) has no time to give.
 
 **Left to try.** Counting the builders that a relay has left as signs of a shortage too, from the third on.
+
+**Fixed** by [the budget for repair](repair-budget.md), which replaced the rules for a shortage above. No relay leaves a builder for lateness, and a builder bounds the sum of its strangers' handshakes. The test above now passes, with under one new link for each relay, and has lost its mark.
