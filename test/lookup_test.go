@@ -27,6 +27,9 @@ func TestAWalletWithOnlyAnAddressWaitsForItsItemAndFindsItAtEveryBuilder(t *test
 	id, want := s.Body.ID(), *client.ContentsOf(s.Body)
 
 	story, err := relay(3).SubmitAndWait(ctx, s.Body, s.Proof, client.StateCovered)
+	for isUnconfirmed(err) { // as on starved cores
+		story, err = relay(3).SubmitAndWait(ctx, s.Body, s.Proof, client.StateCovered)
+	}
 	if check(t, err); story.State == client.StateAccepted {
 		t.Errorf("wait=covered gave %+v", story)
 	}

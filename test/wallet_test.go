@@ -63,12 +63,22 @@ func TestARelayJudgesWhatProveMakes(t *testing.T) {
 			_, err = relay(0).Submit(ctx, body, make([]byte, proof.Size))
 			wantCode(t, err, "bad_proof")
 		}
-		_, err = relay(0).Submit(ctx, body, good)
+		// The relay's own judgement comes first. The builders' word may take longer than a request does.
+		_, err = relay(0).WithAck(client.AckLogged).Submit(ctx, body, good)
+		wantCode(t, err, want)
+		for again := true; again; again = isUnconfirmed(err) {
+			_, err = relay(0).Submit(ctx, body, good)
+		}
 		wantCode(t, err, want)
 		if body.Fee() != 9 {
 			t.Errorf("line %d: the fee is %d, want the flag's 9", i+1, body.Fee())
 		}
 	}
+}
+
+func isUnconfirmed(err error) bool {
+	p := client.AsProblem(err)
+	return p != nil && p.Code == "unconfirmed"
 }
 
 // wantCode takes "" for success.
