@@ -19,7 +19,8 @@ what a disk lost is judged by asking its relay. A builder's denial of an item is
 `tidewater forks` stays out of the gate: it tells a fork from a known bug by whether a batch was 3 s old.
 
 **Tried on starved cores** (real processes): `chain`, `power` and `damage` together, which are sized for 12 cores, on 5 that also ran `go test ./...`. No safety check failed. But `power` accepted 35 of 3,888 items and `damage` 58 of 3,770,
-and the floor of a tenth failed both, as it should. So in the gate real processes never run beside `go test`, and all that needs no real time runs at the lowest priority.
+and the floor of a tenth failed both, as it should. `inclusion`, sized for 13 cores, passed on 3, with 10.5% accepted and 10,000 late pairs. `shards-local`, sized for 16.5, accepted 1% on 3, and failed only the floor.
+So in the gate real processes never run beside `go test`, and all that needs no real time runs at the lowest priority.
 
 ## Virtual time for whole nodes
 
@@ -45,7 +46,18 @@ In real time, drift let a deal through now and then, and the test took 44 s. The
 
 ## Which other tests need real time
 
-Each package with sockets or timers ran five times while all its processes were frozen for half of the time, in pauses of up to 0.8 s. None failed by that.
+Each package with sockets or timers ran eight times, and `test` four times, while all its processes were frozen for half of the time, in pauses of up to 0.8 or 1.2 s. Three tests failed, all in `test`.
+Two took a first `unconfirmed` for a failure, and now send again. The guide's procedures took 230 s and then over their limit of 240, so that test went to the long tier.
+So did those that measure a window of a few seconds, a flood or the kernel's scheduler, although the pauses failed none of them: several had failed under steal before.
+
+**Two cores.** `go test ./...` took 8 min 14 s on two cores of a busy machine, with a warm build cache (14.5 min before), against an aim of five. That was before the guide's 108 s left it.
+It is 750 core-seconds of work, mostly simulations: `hostile` 110, `node` 110, `relay` 90, `comet` 80, `search` 50. `GOGC=400` saved a fifth in two of them, which is not enough. Five minutes needs some of them to leave that command.
+
+## What the gate costs
+
+In core-seconds, on a busy machine: regressions 1,320, the other simulations 1,600, planted bugs 790 before four of them were given fewer packages, and `go test ./...` 750.
+The race detector on the protocol's tests and the lab's longest was stopped at 2,600, unfinished. The protocol has no goroutines, so only the long tier runs that.
+Running each Go benchmark once took over seven minutes, nearly all of it to set up the siege's 44 cases and the prover's four. The gate runs one case of each.
 
 ## Benchmarks and planted bugs
 
