@@ -372,6 +372,40 @@ func TestEndlessBequestsMakeNoHeirsClientsLate(t *testing.T) {
 	}
 }
 
+// In an overload, what the heirs carry for a hostile builder comes out of their clients' credit, and is at most half of it.
+func TestEndlessBequestsAddNothingToAnOverload(t *testing.T) {
+	t.Parallel()
+	const relays, rating, warm, ticks = 8, 100, 20, 16 // the rating is for a tick
+	network := fixture.NewChain(relays, 1, time.Second)
+	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 2*rating, 4<<10
+	s := stage.New(network)
+	next, accepted, carried := newItems(s), 0, 0
+	for tick := range warm + ticks {
+		for relay := range relays {
+			for range 2 * rating / relays {
+				s.Submit(relay, next())
+			}
+			flood(t, s, relay, next)
+		}
+		s.Ticks(1)
+		for _, node := range s.Nodes {
+			if tick >= warm {
+				accepted += len(stage.Effects[core.Taken](node))
+				for _, e := range stage.Effects[core.Covered](node) {
+					for _, segment := range e.Segments {
+						carried += segment.Len()
+					}
+				}
+			}
+			node.Effects = nil
+		}
+	}
+	t.Log(accepted, carried, rating*ticks)
+	if salvaged := carried - accepted; carried > rating*ticks*5/4 || salvaged > carried*3/5 || salvaged < carried/4 {
+		t.Errorf("the rating is %d items, and the builder got %d, of which %d were clients'", rating*ticks, carried, accepted)
+	}
+}
+
 func TestAnHeirThatRestartsAfterASalvageReportsNoDamage(t *testing.T) {
 	s, body := removedInACut(t)
 	heir := handOn(t, s, 0, 3, nil)[0]

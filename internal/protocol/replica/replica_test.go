@@ -162,6 +162,21 @@ func TestReplicasGoAfterTheLongestLifetimeInOneLifeOrMany(t *testing.T) {
 	}
 }
 
+// The builder vouches for it again, so the time for which a fast clock made it seem expired must not count.
+func TestASegmentThatComesBackIsKeptForAWholeLifetimeAgain(t *testing.T) {
+	t.Parallel()
+	s := newStage(fixture.NewNetwork(relays, "free"))
+	began, bodies := s.Time(), feed(t, s, 1, 100*time.Second)
+	for round := range 2 {
+		restartOnTheBuildersDisk(s, time.Hour)
+		s.Ticks(ticksIn(item.MaxLifetime * 2 / 3))
+		restartOnTheBuildersDisk(s, began.Sub(s.Time())+10*time.Second)
+		if s.Ticks(24); covered(s, bodies) < len(bodies) {
+			t.Fatalf("after %d runs of a fast clock, %d of %d items are back", round+1, covered(s, bodies), len(bodies))
+		}
+	}
+}
+
 func TestASlowDiskHoldsUpNoCoveringAndIsGivenFewProofs(t *testing.T) {
 	s := newStage(fixture.NewNetwork(relays, "rated"))
 	var stuck []core.Replica
