@@ -210,6 +210,13 @@ class Facts:
         """The life in which a relay first lacked an item that it had taken, or None."""
         return self.forgot(s.node, s.synced if s.habit != "wait" else s.sent, until)
 
+    def lost_with_every_disk(self, s):
+        """Whether an item's relay and all the builders were down at once after its answer, and each came back on a disk from before it was sent."""
+        nodes = (s.node, *self.builders)
+        lives = [self.forgot(node, s.sent, s.expiry) for node in nodes]
+        return all(lives) and s.answered < (back := min(life.start for life in lives)) and all(
+            life.end <= back for new in lives for life in self.lives[new.node] if life.start < new.start)
+
     def others_well(self, s, start, end):
         """Whether nothing befell any node but an item's relay. No client can see which builders vouched for it."""
         return all(f.nodes == [s.node] for f in self.faults(start, end)) and all(

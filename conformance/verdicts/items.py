@@ -188,6 +188,9 @@ def inclusion(j):
         if not (kept or held or acknowledged):
             fates["included" if key else "only logged, and gone with their relay's disk"] += 1
             continue
+        if not (key or kept or held) and all(map(j.lost_with_every_disk, acknowledged)):
+            fates["replicated, and gone with their relay's disk and every builder's"] += 1
+            continue
         promise = 11 if kept else 10 if held else 9
         j.seen.update([11] if kept else [9, 10] if held else [9])
         missed = [height for (height, time), batch in j.batches.items() if (height, time) in j.stands and s.sent < time < s.expiry
