@@ -400,7 +400,6 @@ func TestEndlessBequestsAddNothingToAnOverload(t *testing.T) {
 			node.Effects = nil
 		}
 	}
-	t.Log(accepted, carried, rating*ticks)
 	if salvaged := carried - accepted; carried > rating*ticks*5/4 || salvaged > carried*3/5 || salvaged < carried/4 {
 		t.Errorf("the rating is %d items, and the builder got %d, of which %d were clients'", rating*ticks, carried, accepted)
 	}
