@@ -109,6 +109,32 @@ func TestOneBuildersHeadsShowWhetherThereIsAForkThoughTheBatchesArePrunedAndAnot
 	}
 }
 
+// Only a liar has the head that links the builder's own batch to the tip, and has made it name that batch as its parent.
+func TestNoBuilderOrRelayCanMakeUpAHead(t *testing.T) {
+	for _, liar := range []string{"builder", "relay"} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin()
+			forged := *r.chain[forkHeight+1]
+			forged.Head.Parent = r.rival.Head.Hash()
+			trail := append([]*chain.Draft{&forged}, r.chain[forkHeight+2:]...)
+			if liar == "builder" {
+				r.hasHeads(1, trail...)
+			} else {
+				r.group().heads = trail
+			}
+			r.leap(t, true)
+			defer r.run(t)()
+			time.Sleep(time.Minute)
+			if !r.v.Linked(forkHeight + 2) {
+				t.Errorf("it has not taken the %s's true heads", liar)
+			}
+			if head, _ := r.v.Heads.Get(forkHeight + 1); head == forged.Head || r.v.Linked(forkHeight) {
+				t.Errorf("on a %s's word it would serve a batch of another branch: %v", liar, r.v.Linked(forkHeight))
+			}
+		})
+	}
+}
+
 // With every copy of a head gone, a fork looks like none.
 func TestBelowALostHeadNothingIsServedUntilItTurnsUp(t *testing.T) {
 	for _, forked := range []bool{false, true} {
