@@ -1,7 +1,7 @@
 # Are the Go tests as strict as they were before the replicas?
 
 **Problem.** Builders' replicas, two acknowledgements, heads and the budget for repair each deleted a mechanism, and its tests with it. A test may be replaced only by one as strict.
-So a reviewer who wrote none of the code went through every `*_test.go` that was changed or deleted between dc2b026 and 05088b5e, but for `cmd` and the lab's audit, search, forks and runner.
+So a reviewer who wrote none of the code went through every `*_test.go` that was changed or deleted between dc2b026 and 781c0c9a, but for `cmd` and the lab's audit, search, forks and runner.
 The review is a model's, and no person has repeated it.
 
 **Method.** *Read* means that the whole diff was read, and for a replacement its body, unless the row says "by name". *Mutated* means that the mechanism was taken out, and the tests were run.
@@ -28,9 +28,10 @@ Each follows from a change of design, and none can be made as strict without und
 | witness `TestARelayNeedsNoHeadsThatBuildersHavePruned...`, `TestARelayLooksForTheLinks...`; relay `TestARelayTakesHeadsForLost...` | witnessing goes on across lost heads | it waits until they turn up | read |
 | validator `TestAForkShowsWithNoLinkIfOverAThird...` | an alarm though the linking notice is lost everywhere | no alarm until its head turns up; the old branch is withheld | read |
 | validator `TestBatchesComeBackFromBelowSome...`, `TestABatchComesBackThoughItsRelaysLeft...` | a batch comes back by its own mark | it needs every head between it and the tip | read |
+| `test/`: `TestARelayJudgesWhatProveMakes`, `TestAWalletWithOnlyAnAddress...` | the first answer is the verdict | they send again after `unconfirmed`, until the test's time is up | read |
 | client `TestSubmitGivesARelayTwoTicks...` | another relay after two ticks of `unconfirmed` | after 8.5 s | read |
 | docs `TestTheKnownIssuesAre...` | every marked bug is a known issue | but for those that the fault model's edges name: 18, 90 and 92 | read |
-| 12 tests with a real deadline | ran in the gate | only in the long tier, with the same bodies. So do the real sockets and clocks of most of node's and comet's tests, and bug 110's mark | script |
+| 13 tests with a real deadline | ran in the gate | only in the long tier, with the same bodies. So do the real sockets and clocks of most of node's and comet's tests, and bug 110's mark | script |
 
 Three expected failures were not mended, and now assert what happens beyond the fault model: 53 (`TestAFormerQuorumMisleads...`), half of 135 (`TestARelayOnAnOldDisk...`) and half of 162 (`TestAWitnessOnAnOldDisk...`).
 
@@ -43,6 +44,7 @@ Each new test fails with its mechanism taken out. The others that were run besid
 | A voucher is for the very segment that was synced | in part, `TestAReceiptForAnotherVersion...` | a builder keeps a name's "synced" bit when another segment becomes live under it | relay `TestNoBuilderVouchesForASegmentBecauseItSyncedAnotherOfThatName` |
 | What is promised again is kept for a whole lifetime again | `TestAKeeperTakesAnAgeBack...` | a revived segment is vouched for, and not written afresh | replica `TestASegmentThatComesBackIsKeptForAWholeLifetimeAgain` |
 | What links pieces to the chain is on the relays' disks | `TestABatchIsNotFinalUntilRelaysHaveItsMark`, whose replacement stops its relays cleanly | no sync of heads as notices are deleted; no reading of heads at a start | node `TestARelayHasEveryHeadAfterAPowerCut` |
+| Nobody can make up the link between a batch and the chain | `TestOneRelayIsEnoughToBringBackAMarkAndNoneCanMakeOneUp`, whose replacement brings its own check | a fetched head's hash is not compared with its child's parent; all of validator's and comet's tests passed | validator `TestNoBuilderOrRelayCanMakeUpAHead` |
 | A giver gets at most half of an heir's rate | `TestNoBuilderHandsOn...`, which forbade it | an unbounded portion | relay `TestEndlessBequestsAddNothingToAnOverload` |
 
 `TestEndlessBequestsMakeNoHeirsClientsLate` is not empty: it fails when both the portion and the places in a segment are unbounded, and passes if either is left.
