@@ -407,6 +407,12 @@ func (b *builderRole) Whole() error {
 	return nil
 }
 
+// Includes implements api.Builder.
+func (b *builderRole) Includes(id item.ID, expiry item.Time) bool {
+	does, _ := b.chain.app.Includes(id, expiry)
+	return does
+}
+
 // WholeFor implements api.Builder.
 func (b *builderRole) WholeFor(id item.ID, expiry item.Time) error {
 	holed := b.Whole()

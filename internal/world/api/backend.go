@@ -62,6 +62,8 @@ type Builder interface {
 	Whole() error
 	// WholeFor is Whole for a live item. It passes if no batch that is lacking can have that.
 	WholeFor(id item.ID, expiry item.Time) error
+	// Includes reports whether a batch is known to have a live item.
+	Includes(id item.ID, expiry item.Time) bool
 	// Head returns the head of a stored batch, if there is a chain.
 	Head(height uint64) (_ chain.Head, ok bool)
 	BatchFile(height uint64) ([]byte, error)

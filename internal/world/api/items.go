@@ -52,7 +52,7 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 		return pending, notIn(searchedIn(inPool), absent, "item %v is not pending here, and with no chain a builder searches no batch", id)
 	}
 	q := index.Query{Field: index.ID, Value: id}
-	if absent == nil {
+	if absent == nil && !s.Builder.Includes(id, pending.Expiry) { // after a false date, its batch may be below ones with older dates
 		q.Since = pending.Expiry.Add(-chain.Horizon)
 	} else if errors.Is(absent, ErrNotFound) {
 		absent = cmp.Or(s.Builder.Settled(ctx, q.Matches, nil), absent)

@@ -145,6 +145,8 @@ func (f *fake) Whole() error { return nil }
 
 func (f *fake) WholeFor(item.ID, item.Time) error { return nil }
 
+func (f *fake) Includes(item.ID, item.Time) bool { return false }
+
 func (f *fake) Heights(from uint64) ([]uint64, error) {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.files)), func(height uint64) bool { return height < from }), nil
 }
