@@ -97,7 +97,7 @@ func (r *relayRole) follow(f *follower.Follower) {
 	r.notices.save(f)
 	tally, clock := r.relay.Tally(), r.relay.Mesh().Clock()
 	if tip := f.Tip(); tip != nil && r.roster.Synced() && tally.MayPledge(tip) {
-		r.tip.save(tip, clock.Trusted() && r.sealedAfter(tip, clock.At(0)), tally.SureAt(tip))
+		r.tip.save(tip, r.relay.SharesABuildersTime() && r.sealedAfter(tip, clock.At(0)), tally.SureAt(tip))
 	} else {
 		r.tip.dispute(tally.DisputedAt())
 	}

@@ -164,6 +164,15 @@ func (r *Relay) clockCorroborated() bool {
 	return r.cfg.Genesis.BlockInterval() == 0 || r.backing.at > r.mesh.Clock().SetAt() || r.nearTheChain(r.mesh.Time())
 }
 
+// SharesABuildersTime reports whether the relay may compare its start with a batch's date. Its
+// peers may all be slow alike, and by a slow clock an old batch seems to have been sealed since.
+func (r *Relay) SharesABuildersTime() bool {
+	c := r.mesh.Clock()
+	return c.Trusted() && slices.ContainsFunc(r.mesh.Peers().Linked(), func(p *peers.Peer) bool {
+		return !p.IsRelay() && p.Opinion != nil && p.Beat.Sure && !c.DeniedBy(*p.Opinion)
+	})
+}
+
 // backed reports whether an honest builder must have agreed with the relay's time, since a third of them have.
 func (r *Relay) backed() bool {
 	b, c := &r.backing, r.mesh.Clock()
