@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/set"
@@ -24,6 +25,7 @@ type tries struct {
 	served  bool  // it has taken the relay's proofs
 	at      time.Duration
 	lateAt  time.Duration // when Try was last called
+	claimAt time.Duration // see claimPlace
 	made    Bucket
 	turn    int // in the secret order
 }
@@ -33,6 +35,7 @@ type tries struct {
 func (t *Table) Try(patience set.Ticks) {
 	x := &t.tries
 	anew := x.lateAt == 0 || t.now-x.lateAt > 2*t.cadence.Length()
+	t.claimPlace()
 	if x.lateAt = t.now; t.trying(patience) || !x.made.Spend(t.cadence, t.now, 0, 1.0/tryEvery, tryBurst-1) {
 		return
 	}
@@ -41,6 +44,26 @@ func (t *Table) Try(patience set.Ticks) {
 		x.builder, x.served, x.at = next, false, t.now
 		t.dial(next)
 		t.Plan()
+	}
+}
+
+// claimPlace has a relay with no builder dial its home, however long its lane is resting. That is the one builder which
+// must believe its need, and does so once in needEvery. Liars may take the place again each time, so this is not rationed further.
+func (t *Table) claimPlace() {
+	if t.now < t.tries.claimAt || slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() }) {
+		return
+	}
+	lane := t.lanes[len(t.lanes)-1]
+	for step := range lane.Length {
+		p := t.peer(lane.Candidate(step))
+		if p.dial.unreachable || p.dial.active && !p.awaited() || t.now < p.bannedUntil {
+			continue
+		}
+		if !p.dial.active && !t.rationed(p) {
+			t.tries.claimAt = t.now + t.cadence.Of(needEvery)
+			t.dial(p)
+		}
+		return
 	}
 }
 
@@ -57,7 +80,10 @@ func (t *Table) trying(patience set.Ticks) bool {
 // After that the order is the relay's secret, so that nobody can have arranged for all to be hostile.
 func (t *Table) nextToTry(anew bool) *Peer {
 	x, lane := &t.tries, t.lanes[len(t.lanes)-1]
-	free := func(p *Peer) bool { return p.Link == nil && !p.dial.active && t.now >= p.bannedUntil }
+	free := func(p *Peer) bool {
+		down := p.dial.unreachable && t.now-p.dial.at < t.cadence.Of(doubtFor)
+		return p.Link == nil && !p.dial.active && !down && t.now >= p.bannedUntil
+	}
 	if anew && x.served && free(x.builder) {
 		return x.builder
 	}

@@ -1,6 +1,7 @@
 package peers_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -111,5 +112,35 @@ func TestAShortBuilderDeclinesStrangersThatHaveAnotherWay(t *testing.T) {
 	n.Short = true
 	if n.pass(0); !n.Find(own).Subscribed || !n.Find(needy).Subscribed || n.Find(idle).Subscribed {
 		t.Errorf("of its own %d, the needy %d and the idle %d, it takes %v", own, needy, idle, n.inputs())
+	}
+}
+
+// Its first builder is dead, and liars have the places at the next.
+func TestALateRelayWithNoBuilderDialsItsHomeAsOftenAsItIsBelieved(t *testing.T) {
+	s := newSeeker()
+	lane := overlay.NewLayout(s.g).Lanes(self)[genesis.Rings]
+	dead, home := lane.Candidate(0), lane.Candidate(1)
+	dialsIn := func(ticks int, late bool) (dials int) {
+		for range 4 * ticks {
+			if s.pass(set.DefaultTick / 4); late {
+				s.Try(patience)
+			}
+			for _, builder := range slices.Sorted(maps.Keys(s.flying)) {
+				if delete(s.flying, builder); builder == dead {
+					s.DialFailed(builder)
+					continue
+				}
+				if builder == home {
+					dials++
+				}
+				s.Connected(builder, false)
+				s.Disconnected(core.Disconnected{Peer: builder})
+			}
+		}
+		return dials
+	}
+	dialsIn(100, false)
+	if late, served := dialsIn(40, true), dialsIn(40, false); late < 10 || late > 12 || served > 2 {
+		t.Errorf("in 40 ticks it dialled %d times while it was late, and %d while the mesh served it", late, served)
 	}
 }
