@@ -45,10 +45,12 @@ Each new test fails with its mechanism taken out. The others that were run besid
 | What is promised again is kept for a whole lifetime again | `TestAKeeperTakesAnAgeBack...` | a revived segment is vouched for, and not written afresh | replica `TestASegmentThatComesBackIsKeptForAWholeLifetimeAgain` |
 | What links pieces to the chain is on the relays' disks | `TestABatchIsNotFinalUntilRelaysHaveItsMark`, whose replacement stops its relays cleanly | no sync of heads as notices are deleted; no reading of heads at a start | node `TestARelayHasEveryHeadAfterAPowerCut` |
 | Nobody can make up the link between a batch and the chain | `TestOneRelayIsEnoughToBringBackAMarkAndNoneCanMakeOneUp`, whose replacement brings its own check | a fetched head's hash is not compared with its child's parent; all of validator's and comet's tests passed | validator `TestNoBuilderOrRelayCanMakeUpAHead` |
+| A batch that may be of another branch is not served | the tests of setting it aside, whose replacements ask only the validator's `Linked` | the node ignores `Linked`; all of node's tests passed | node `TestABuilderServesNoBatchThatNoHeadsLinkToItsTip` |
 | A giver gets at most half of an heir's rate | `TestNoBuilderHandsOn...`, which forbade it | an unbounded portion | relay `TestEndlessBequestsAddNothingToAnOverload` |
 
 `TestEndlessBequestsMakeNoHeirsClientsLate` is not empty: it fails when both the portion and the places in a segment are unbounded, and passes if either is left.
 **Still not caught:** unbounded places alone, and an heir that takes no credit for what it salvages. The other bounds hide both.
+Nor is a stored head that doesn't fit, where the builder should read its notice instead; the hash is checked again after that, so it can cost only time.
 
 ## The rest
 
@@ -64,7 +66,7 @@ Each new test fails with its mechanism taken out. The others that were run besid
 | peers: leaving, excusing and forgiving (3 tests) | mechanism deleted; `TestLatenessCostsFewLinksAndNeverTheFirstBuilder` | mutated |
 | marks in deposit, roster, witness and validator (8 tests) | mechanism deleted; `TestOneRelayIsEnoughToBringBackHeads...`, `TestOneBuildersHeadsShow...`, and the power cut above | read |
 | deposit and validator: dealing again | replaced by `TestARelayThatIsBackIsGivenWhatItHasMissed`. Its pace of one batch a block went with it | read |
-| comet and validator: batches that were set aside are withheld; the liar is impersonated; the awaited lock | as strict | read |
+| comet and validator: batches that were set aside are withheld; the liar is impersonated; the awaited lock | as strict, with the node's new test above | mutated |
 | marks that became assertions: 19, 44, 95, 141, 185, 192, 225, and the other halves of 135 and 162 | stricter | read |
 | verify: bug 53's mark | its case remains in the same test, and `TestABuilderKeepsAndFetchesTheHeads...` has the mend | read |
 | p2p: bug 67's mark moved to edge | stricter: the guard is engaged | read |
