@@ -21,7 +21,7 @@ Each follows from a change of design, and none can be made as strict without und
 | relay `TestNoBuilderHandsOnTheSegmentOfARelayThatIsDown...` | no builder may do that | the rule is reversed, and only the cost is bounded. A segment that is on its way is still refused | mutated |
 | relay: two tests in resend_test.go | a new relay that can't search says success and `undecided` | `unconfirmed`, unless `logged` was asked for | read |
 | peers `TestARelayWhoseSegmentsAreNotVouchedForTriesEveryBuilderInTurn` | all 40 within 41 s | within 156 s. The bound on links is tighter: 19 a minute | mutated |
-| peers `TestARelayWithNoBuilderAsksItsHomeEveryTick...` | 40 dials in 40 ticks | nothing: asking is deleted | read |
+| peers `TestARelayWithNoBuilderAsksItsHomeEveryTick...` | 40 dials in 40 ticks | 10 to 12, and only while it is late: `TestALateRelayWithNoBuilderDialsItsHome...` | read |
 | peers `TestTwoBuildersThatDeclineARelay...` | it moves on when they decline | only once its vouchers are late | read |
 | witness `TestAChainIsLaunchedByAQuorum...`, `TestTheRelaysThatLaunch...`; node `TestBatchesBecomeFinalInASmallNetwork...`, `TestAWipedRelayWitnessesNothing...` | a launch with a fifth of the relays away and a tenth lying | one absent or hostile node stops a launch until an operator gives up on it | read |
 | node `TestARelayThatWasAwayCannotVouch...`, and five that now give up on a relay; witness `TestABuilderNeedsNoFounders...` | a wiped builder goes on once a quorum of relays has answered | it waits for every relay, unless the chain goes on without it | read |
