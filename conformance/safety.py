@@ -1,9 +1,7 @@
 """Judges a timetable's record by the checks that need no deadline, so that the verdict holds on starved cores."""
 
 from collections import Counter
-from collections.abc import Iterator
 
-import doctor
 from checks import applicable, evidence
 from checks.facts import Facts
 from record import Record
@@ -30,32 +28,20 @@ MUST_BE_SEEN = ("bad submissions", "stories", "batches", "items sealed", "proofs
 
 
 def judge(record: Record) -> Result:
+    """It tries no forgery: each presumes a calm start, which starved nodes may not have had."""
     facts = Facts(record)
     found = {check: list(check(facts)) for check in applicable(facts) if check.__name__ in CHECKS}
     seen = evidence.counts(facts)
-    tried = dict(_try_forgeries(facts, found))
-    blind = [f"{name} was missed" for name, caught in tried.items() if not caught]
-    blind += [f"no {what}" for what in MUST_BE_SEEN if seen.get(what) == 0]
+    blind = [f"no {what}" for what in MUST_BE_SEEN if seen.get(what) == 0]
     if len(facts.accepted) < LEAST_ACCEPTED * len(facts.valid):
         blind.append(f"only {len(facts.accepted)} of {len(facts.valid)} valid items were accepted")
     lines = [
         "seen: " + ", ".join(f"{count} {what}" for what, count in seen.items()),
-        f"only safety was judged: {len(found)} checks, tried on {len(tried)} doctored records",
+        f"only safety was judged: {len(found)} checks",
         *(f"{FAILED}: {why}" for why in blind),
     ]
     misses = [Miss(PROMISE_OF[check.__name__], f"{check.__name__}: {check.__doc__}", text) for check, texts in found.items() for text in texts]
     return Result(record.scenario, lines, Counter(PROMISE_OF[check.__name__] for check in found), misses)
-
-
-def _try_forgeries(facts: Facts, found: dict) -> Iterator[tuple[str, bool]]:
-    """Whether each forgery was caught. One that needs an event which starved nodes never got to is left out."""
-    for forgery, check in doctor.FORGERIES:
-        if check in found:
-            try:
-                caught = doctor.is_caught(forgery, check, facts, found[check])
-            except StopIteration:
-                continue
-            yield forgery.__name__, caught
 
 
 def was_kept(result: Result) -> bool:

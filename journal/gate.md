@@ -22,6 +22,9 @@ what a disk lost is judged by asking its relay. A builder's denial of an item is
 and the floor of a tenth failed both, as it should. `inclusion`, sized for 13 cores, passed on 3, with 10.5% accepted and 10,000 late pairs. `shards-local`, sized for 16.5, accepted 1% on 3, and failed only the floor.
 So in the gate real processes never run beside `go test`, and all that needs no real time runs at the lowest priority.
 
+A later run on starved cores found two more ways to fail by chance. A forgery was missed, since it presumed that batch 3 came before the first damage; so only the long tier tries forgeries.
+And the outside decoder did not know a flag that only a builder which is short of time sets.
+
 ## Virtual time for whole nodes
 
 `testing/synctest` needs CometBFT's locks to be channels (two build tags), and a process for each test, since one lock is global.
