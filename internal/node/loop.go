@@ -232,7 +232,7 @@ func (n *node) noteReplica(err error) error {
 
 // logChanges says when the node's readiness, its shedding or its trust in its clock changes.
 func (n *node) logChanges() {
-	was, is := n.logged, n.status()
+	was, is := n.logged, n.statusWithoutChain()
 	n.logged = is
 	n.told.Store(&is)
 	n.logLosses(was, is)

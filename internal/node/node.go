@@ -355,9 +355,16 @@ func (n *node) Status(ctx context.Context) (status core.Status, err error) {
 
 // status is the machine's, with what only the links know. It runs on the loop.
 func (n *node) status() core.Status {
+	s := n.statusWithoutChain()
+	s.Chain = n.chainStatus()
+	return s
+}
+
+// statusWithoutChain is cheap enough for every wake. The chain's part has a builder walk all relays.
+func (n *node) statusWithoutChain() core.Status {
 	s := n.machine.Status()
 	s.Twins = n.host.Twins(time.Now().Add(-twinMemory))
-	s.Damage, s.Chain = s.Damage+int(n.damage.Load()), n.chainStatus()
+	s.Damage += int(n.damage.Load())
 	n.role.amend(&s)
 	n.addBans(&s)
 	return s
