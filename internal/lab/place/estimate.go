@@ -1,6 +1,7 @@
 package place
 
 import (
+	"math"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
@@ -16,6 +17,8 @@ const (
 	inputCores       = 0.00125 // a proof each way through TLS
 	fullRelayCores   = 0.10
 	fullBuilderCores = 2.0 // with its observer and its traffic; see journal/measured-steps.md
+	// feedCores is a builder's loop, links, replicas and kernel for one feed; see journal/the-gap-to-ca3703d.md.
+	feedCores = 0.0085
 
 	// uploadCost is signing and proving an item, both ends of HTTP, and the disk.
 	uploadCost = time.Millisecond
@@ -58,7 +61,15 @@ func estimate(plan *scenario.Plan) ([]float64, error) {
 	}
 
 	feeds := len(plan.Neighbours(n.Relays)) // the first builder's
-	builder := carrying(max(peers, n.Shards), carried) + fullBuilderCores*carried/fullRate + perTick(time.Duration(feeds)*profile.Check)
+	own := fullBuilderCores * carried / fullRate
+	if n.Shards > 1 { // a feed is exported in every tick in which it accepted anything, however little
+		exported := 0.0
+		for _, rate := range offered {
+			exported -= math.Expm1(-rate*plan.Tick().Length().Seconds()) / float64(len(offered))
+		}
+		own = max(own, float64(feeds)*(feedCores+exported*perTick(profile.PerInput)))
+	}
+	builder := carrying(max(peers, n.Shards), carried) + own + perTick(time.Duration(feeds)*profile.Check)
 	for range plan.Network.Builders {
 		need = append(need, builder)
 	}

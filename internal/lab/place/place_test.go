@@ -179,3 +179,19 @@ func TestAMachinesRelaysFoldInBothHalvesOfATick(t *testing.T) {
 		}
 	}
 }
+
+// On real machines a builder with 100 feeds took 2 cores at a quarter of the full rate.
+func TestABuilderOfShardsNeedsRoomForItsFeedsAtAnyRate(t *testing.T) {
+	plan := read(t, "sharded-quarter")
+	l, err := New(plan, hosts(32, 8), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	builder := plan.Network.Relays
+	if need := l.Need[builder]; need < 1.8 || need > 2.2 {
+		t.Errorf("a builder needs %.2f cores", need)
+	}
+	if beside, usual := len(l.Machines[l.MachineOf(builder)].Nodes)-1, len(l.Machines[31].Nodes); beside > usual-10 {
+		t.Errorf("%d relays run beside a builder, and %d on a machine without one", beside, usual)
+	}
+}
