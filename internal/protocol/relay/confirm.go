@@ -64,9 +64,13 @@ func (r *Relay) vouched(segment *set.Segment) {
 	r.answerConfirming()
 }
 
-// replicated reports whether enough builders have synced the item: they have vouched for it, or have voted for a batch with it.
+// replicated reports whether enough builders will keep the item: they have vouched for it, or it is in a witnessed batch.
+// Their votes alone won't do, since they delete a batch that is replaced.
 func (s *story) replicated() bool {
-	return s.State == core.StateIncluded || s.decidedBy != nil || s.vouched && s.pending()
+	if s.State == core.StateIncluded {
+		return s.Final || s.vouched
+	}
+	return s.vouched && s.pending()
 }
 
 // answerConfirming answers those whose items are replicated, or whose time is up. A story that is

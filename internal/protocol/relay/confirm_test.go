@@ -164,3 +164,20 @@ func TestAtALongTickNoStoryWaitsLongForTheDisk(t *testing.T) {
 		t.Errorf("the first story is %+v, and they waited for %v ticks of 3 s", story, waited)
 	}
 }
+
+// A builder deletes a batch that is replaced, so a vote for one is no replica.
+func TestABatchThatMayBeReplacedMakesNoItemReplicated(t *testing.T) {
+	s := newSaga(t)
+	s.unsaved, s.Nodes[sagaBuilder].DiskError = true, errors.New("full")
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, body)
+	if s.blocks(6); s.included[body.ID()] == 0 {
+		t.Fatal("no batch has the item")
+	}
+	code := told(t, s.Stage, 0, body)
+	s.Nodes[sagaBuilder].DiskError = nil
+	loseRelay0(s.Stage) // and the batch, as when it has been replaced
+	if s.Ticks(20); code == "" && !s.Covered(body) {
+		t.Error("the item was told as replicated, and its relay's disk was the only one that was lost")
+	}
+}
