@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -428,5 +429,50 @@ func TestReplicasGoOnceTheirBatchIsWitnessed(t *testing.T) {
 	confirm(t, s.Stage, 0, lasting(s.Stage, time.Minute))
 	if s.blocks(8); len(s.Nodes[sagaBuilder].Replicas) > 0 {
 		t.Errorf("the builder still has %d replicas", len(s.Nodes[sagaBuilder].Replicas))
+	}
+}
+
+func TestAnOrphanIsOfferedAgainIfItsHeirsSegmentGoesBeforeItIsSynced(t *testing.T) {
+	const relays, builder = 5, 5
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	seats, ledger := roster.New(s.Genesis), new(chain.Ledger)
+	removal := func(seat genesis.Node) (finalize func()) {
+		d := fixture.Must(ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
+		if err := d.Grant(seats, s.ID, roster.AppendRequests(nil, s.Request(seats, seat, genesis.Member{}, fixture.Key(builder)))); err != nil {
+			t.Fatal(err)
+		}
+		return func() {
+			n := chaintest.Commits{}.Sign(&d.Block)
+			seats = n.Amend(seats)
+			s.Kill(seat)
+			s.Post(builder, core.Finalized{Notice: n, Census: ledger.Apply(d.Head, d.Batch)})
+		}
+	}
+	finalize := removal(0)
+	s.Ticks(roster.LeadTicks + 2)
+	body := lasting(s, 110*time.Second)
+	confirm(t, s, 0, body)
+	finalize()
+
+	// The next block removes the next turn's heir, and is decided late.
+	ignoreOffers(s, 100)
+	row := func() set.Tick { return s.Genesis.Tick().At(s.Time()) }
+	for s.Ticks(4); row()%bequest.TurnTicks != 0; {
+		s.Ticks(1)
+	}
+	heir, _ := bequest.HeirAt(s.Genesis, seats, 0, row()+2*bequest.TurnTicks)
+	finalize = removal(heir)
+	s.Ticks(2 * bequest.TurnTicks)
+	s.Intercept, s.Nodes[builder].DiskError = nil, errors.New("full")
+	if s.Ticks(bequest.TurnTicks); !s.Covered(body) {
+		t.Fatal("the heir has not salvaged the item")
+	}
+	finalize()
+	s.Nodes[builder].DiskError = nil
+	if s.Ticks(2); s.Covered(body) {
+		t.Fatal("the builder carries a void segment")
+	}
+	if s.Ticks(8 * bequest.TurnTicks); !s.Covered(body) {
+		t.Error("the item was told as replicated, and the builder that has it on its disk offers it to nobody")
 	}
 }

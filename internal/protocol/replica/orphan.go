@@ -16,7 +16,7 @@ import (
 // An orphan is a segment on the disk that the builder can't count on a batch to take: its key had been removed, or another
 // segment has its name. Its relay may be gone, so the builder bequeaths it.
 //
-// Invariant: an orphan is offered to each turn's heir until every item in it has expired, or has come again in another segment.
+// Invariant: an orphan is offered to each turn's heir until every item in it has expired, or has been synced in another segment.
 // However many there are, a builder sends one bequest of bounded size to each shard in a turn.
 const (
 	// waitTicks lets a twin that is alive salvage its own segment first.
@@ -72,12 +72,15 @@ func (l *Log) adopt(s *set.Segment, under *fold.Whole) {
 	}
 }
 
-// cameAgain takes segments that have become live. The builder will sync them, and answer for those in turn.
+// cameAgain takes segments that have been synced, so that the builder answers for those in turn. One that is only live may turn out void and leave no trace.
 func (l *Log) cameAgain(segments []*set.Segment) {
 	if len(l.awaited) == 0 {
 		return
 	}
 	for _, s := range segments {
+		if l.adopted[s.Digest()] { // it has only been written again, after a restart
+			continue
+		}
 		for _, id := range s.EachID() {
 			delete(l.awaited, id)
 		}

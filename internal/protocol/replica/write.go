@@ -69,10 +69,7 @@ func (c cells) take(name set.Name) bool {
 }
 
 // Covered takes segments that have become live.
-func (l *Log) Covered(segments []*set.Segment) {
-	l.unsynced.put(segments)
-	l.cameAgain(segments)
-}
+func (l *Log) Covered(segments []*set.Segment) { l.unsynced.put(segments) }
 
 // Exported writes what is waiting of a verified export.
 func (l *Log) Exported(a proof.Aggregate) {
@@ -153,6 +150,7 @@ func (l *Log) written(e core.ReplicaSynced) {
 	}
 	r := l.records[i]
 	if r.writing = false; e.Err == nil {
+		l.cameAgain(r.segments)
 		if l.synced(r.segments); l.missed && len(l.underWay) == 0 {
 			l.Gather(everything)
 		}
