@@ -124,6 +124,10 @@ func (n *node) hasEstate(r *roster.Roster) bool {
 		return false
 	}
 	defer disk.Close()
+	alive := func(logged core.Log) bool { return logged.Body.Expiry() > now }
+	if next := r.Latest(n.self); next.Vacant() && slices.ContainsFunc(recovered.Items, alive) { // or else the log may be the next key's
+		return true
+	}
 	return slices.ContainsFunc(slices.Collect(recovered.Column.Set.Segments()), func(s *set.Segment) bool { return s.Expiry() > now && r.Former(s) })
 }
 

@@ -164,12 +164,32 @@ func TestARemovedRelayHandsItsItemsToAMember(t *testing.T) {
 
 func TestARelayThatKnowsItsRemovalToBeWitnessedStartsToHandOn(t *testing.T) {
 	w, builder, id := removedWithTheOnlyCopy(t)
+	w.startRemovedRelay0(vfs.Default, builder)
+	w.awaitFinal(builder, id)
+}
+
+func TestARemovedRelayStartsToHandOnWhatOnlyItsLogHas(t *testing.T) {
+	w, disk := newLoneChain(t), vfs.NewCrashableMem()
+	_, stopOther := w.start(1, vfs.NewMem())
+	removed, stop := w.start(0, disk)
+	id := w.submit(removed.WithAck(client.AckLogged))
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	stop()
+	stopOther()
+
+	w.start(1, vfs.NewMem())
+	builder, _ := w.removeAbsentRelay0()
+	w.startRemovedRelay0(disk, builder)
+	w.awaitFinal(builder, id)
+}
+
+// startRemovedRelay0 gives it a checkpoint by which its removal is witnessed.
+func (w *network) startRemovedRelay0(disk vfs.FS, builder *client.Node) {
 	var witnessed verify.Checkpoint
 	w.awaitStatus("a witnessed removal", builder, func(s client.Status) bool {
 		return witnessed.UnmarshalText([]byte(s.Chain.Checkpoint)) == nil && witnessed.Amendments > 0
 	})
-	w.start(0, vfs.Default, func(o *Options) { o.Checkpoint, o.Join = witnessed, []string{builder.URL()} })
-	w.awaitFinal(builder, id)
+	w.start(0, disk, func(o *Options) { o.Checkpoint, o.Join = witnessed, []string{builder.URL()} })
 }
 
 // removedWithTheOnlyCopy has relay 0 accept an item and stop. Its only peer loses its memory, and the builder starts only then, and removes it.

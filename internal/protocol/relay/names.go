@@ -31,7 +31,8 @@ type names struct {
 func (r *Relay) freshName() (set.Name, bool) {
 	row, used := r.mesh.Row(), max(r.lastName, r.startRow()+restartGap)
 	name := set.Name{Tick: max(row, used+1), Shard: r.seat.Shard, Origin: r.seat.Origin}
-	return name, r.mesh.Clock().Confirmed() && used <= row && !r.spanned(name.Tick) && !r.behindTheChain()
+	timely := r.mesh.Clock().Confirmed() || r.termIsOver() // a removed relay has no peer to confirm its clock, and no batch takes its names
+	return name, timely && used <= row && !r.spanned(name.Tick) && !r.behindTheChain()
 }
 
 func (r *Relay) startRow() set.Tick { return r.cfg.Genesis.Tick().At(r.mesh.Clock().At(r.startedAt)) }

@@ -163,9 +163,10 @@ func (r *Relay) fold() {
 	}
 }
 
+// closeSegment makes void segments once the relay's term is over, since only a segment can be bequeathed.
 func (r *Relay) closeSegment() *proof.Own {
 	name, fresh := r.freshName()
-	if !fresh || !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, name.Tick) {
+	if !fresh || !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, name.Tick) && !r.termIsOver() {
 		return nil
 	}
 	if r.setAsideEarly(name.Tick); len(r.waiting) == 0 {
@@ -193,7 +194,7 @@ func (r *Relay) segmentFolded() {
 		r.stories.cover(id, r.closedName)
 		r.stories.resume(id, r.mesh.Time())
 	}
-	if !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, r.closedName.Tick) { // it has heard during the fold
+	if !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, r.closedName.Tick) {
 		for _, id := range r.closed.IDs {
 			r.stories.lose(id)
 		}

@@ -37,7 +37,7 @@ func (r *Relay) termIsOver() bool {
 // cannotEnd is for an item that has a story. A relay whose term is over hears no more of the chain.
 func (r *Relay) cannotEnd(id item.ID) bool { return !r.stories.byID[id].Final && r.termIsOver() }
 
-// loseUnsignable is for the items that are in no segment when the key can sign no more.
+// loseUnsignable is for the items that are in no segment when the key's term is over.
 func (r *Relay) loseUnsignable() {
 	if !r.termIsOver() {
 		return

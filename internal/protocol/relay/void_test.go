@@ -380,3 +380,33 @@ func TestARelayPutsTheItemsOfASegmentWhoseNameWentToATwinInAnother(t *testing.T)
 		t.Errorf("it is in batch %d; its story is %+v", s.included[body.ID()], last)
 	}
 }
+
+func TestARemovedRelayHandsOnWhatItHadOnlyLogged(t *testing.T) {
+	for name, restarts := range map[string]bool{"while it runs": false, "as it starts": true} {
+		t.Run(name, func(t *testing.T) {
+			s, amended := removedUnawares(t)
+			body := lasting(s, time.Minute)
+			accept(t, s, 0, body)
+			s.Intercept = func(from int, e core.Effect) core.Effect { // the others refuse its key
+				if dial, ok := e.(core.Dial); ok && (from == 0 || dial.Peer == 0) {
+					s.Post(from, core.DialFailed{Peer: dial.Peer})
+					return nil
+				}
+				return e
+			}
+			if restarts {
+				s.Kill(0)
+				s.Nodes[0].Roster = amended
+				s.StartAs(0, 0)
+			}
+			for relay := range s.Genesis.Relays {
+				s.Relay(relay).Follower().Adopt(chain.TrustIn(amended))
+			}
+			s.Ticks(20)
+			handOn(t, s, 0, 1, nil)
+			if s.Ticks(8); !s.Covered(body) {
+				t.Error("its relay runs and has it on its disk, and no member has it")
+			}
+		})
+	}
+}
