@@ -181,3 +181,32 @@ func TestABatchThatMayBeReplacedMakesNoItemReplicated(t *testing.T) {
 		t.Error("the item was told as replicated, and its relay's disk was the only one that was lost")
 	}
 }
+
+// Two builders of four are no quorum, and are enough to vouch.
+func TestWhatFastClocksVouchedForIsKeptUntilItsRowComes(t *testing.T) {
+	t.Parallel()
+	const relays, fast, ahead = 3, 2, 200 * time.Second
+	network := fixture.NewChain(relays, 4, time.Second)
+	network.Genesis.MaxProofBytes = 4 << 10
+	s := stage.New(network)
+	for n := range s.Nodes {
+		s.Kill(n)
+	}
+	for n := range relays + fast {
+		s.Nodes[n].Skew = ahead
+		s.Start(n)
+	}
+	s.Ticks(30)
+	body := lasting(s, ahead+time.Minute)
+	confirm(t, s, 0, body)
+	for _, node := range s.Nodes {
+		node.Skew = 0
+	}
+	for _, life := range []time.Duration{150 * time.Second, 70 * time.Second} {
+		loseRelay0(s)
+		s.Ticks(ticksIn(life))
+	}
+	if !s.Covered(body) {
+		t.Error("it was told as replicated, and has not expired, and no builder has it")
+	}
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -13,6 +14,8 @@ const (
 	reviewTicks = 4
 	// An idle builder writes an empty replica after markTicks, to say how long it has run and what may go.
 	markTicks = 4
+	// longestLead is how far ahead a clock may have been, if what it covered is to be kept until its true time.
+	longestLead = 11 * time.Minute
 )
 
 type retention struct {
@@ -63,15 +66,19 @@ func (l *Log) ClockSet() {
 
 // trim lets go of the front of the log.
 func (l *Log) trim() {
-	now, lifetime := l.read(l.mesh.Steady()), uint64(item.MaxLifetime.Milliseconds())
-	aged := now - min(now, lifetime)
-	l.scanned = max(l.scanned, min(l.inherited, aged))
+	now := l.read(l.mesh.Steady())
+	ago := func(d time.Duration) uint64 { return now - min(now, uint64(d.Milliseconds())) }
+	aged, dead := ago(item.MaxLifetime), ago(item.MaxLifetime+longestLead)
+	needed := func(r *record) bool {
+		return r.seq > aged || slices.ContainsFunc(r.segments, func(s *set.Segment) bool { return l.live(s) || r.seq > dead && s.Expiry() > l.mesh.Time() })
+	}
+	l.scanned = max(l.scanned, min(l.inherited, dead))
 	end := l.last
 	if l.scanned < l.inherited {
 		end = l.scanned
 	}
 	for len(l.records) > 0 && l.records[0].seq <= end {
-		if r := l.records[0]; r.writing || !l.decided(r) && (r.seq > aged || slices.ContainsFunc(r.segments, l.live)) {
+		if r := l.records[0]; r.writing || !l.decided(r) && needed(r) {
 			end = r.seq - 1
 			break
 		}
