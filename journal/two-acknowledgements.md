@@ -14,7 +14,7 @@ So the client chooses, as in Kafka's `acks` and MongoDB's write concern. `logged
 | the status of `logged` | 202 | 200 | A program that knows only 200 can't take the weaker answer for the safer. |
 | how a client asks again | `replicated` in the story | a second endpoint; a long poll | Stories already have a route, a stream and a bound on their cost. |
 | the flag after a restart | vouchers are asked for again | saving it | It needs no format. The price is [bug 241](bug-241-old-items-are-told-as-replicated-late.md). |
-| a decided batch | counts as replicated | waiting for its witnesses | Two thirds of the builders have voted for it, and they drop its segments, so no vouchers would come. |
+| a decided batch | counts only once it is witnessed | counting it at once, as we first did | Builders drop its segments, so no more vouchers come. But they also delete a batch that is replaced, and [a review](review-of-replicas.md) lost an item so. |
 | a resend's proof | is not checked | checked among the wasteful | The ID is the body's hash, and a good proof of it is on the disk. An unchecked proof is never logged: if the first copy is lost meanwhile, the resend is refused. |
 | who ends the wait | the relay at 1.9 s, and the API 25 ms later | the relay alone | The API knows of the sync, so a stalled relay's client hears `unconfirmed`, and not `timeout`. At a long tick only a logged item gets the longer wait. |
 | when a wallet tries another relay | 20 ticks after sending, or half of the item's spare life | two ticks, with uploads between; seven | A second relay's copy adds work just when the network is late. |
