@@ -6,6 +6,17 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | | the question |
 | --- | --- |
 | [bugs-by-number](bugs-by-number.md), [suspicions](suspicions.md), [cost-of-corrections](cost-of-corrections.md), [the tests that changed](changed-tests-of-the-corrections.md) and [later](changed-tests-of-the-later-corrections.md) | How did each bug show, what caused it, and what did its fix cost? |
+| [collapse](collapse.md), [real-machines-again](real-machines-again.md), [the-gap-to-ca3703d](the-gap-to-ca3703d.md) | Why did the main job fail at full size after the corrections, and how far is it mended? |
+| [replicas](replicas.md), [heirs](heirs.md) | Where is the second copy of a pending item, and who gets it included? These supersede the relays' copies of bug 25. |
+| [two-acknowledgements](two-acknowledgements.md), [voucher-routes](voucher-routes.md) | What is a client told, and how does the builders' word reach its relay in time? |
+| [secrets](secrets.md) | How do 4,000 relays and 40 builders share post-quantum secrets, with no new genesis? |
+| [repair-budget](repair-budget.md), [slow-disks](slow-disks.md) | How is lateness kept from making work? The first supersedes what [vouchers](vouchers.md) says of leaving a builder. |
+| [heads](heads.md), [forgetting](forgetting.md) | Which batches may a builder serve, and when does a node that lost its disk count again? |
+| [answers-that-say-what-is-known](answers-that-say-what-is-known.md) | When may a node say 404, `included` or `expired`? |
+| [formats](formats.md) | Which folders does a node open? |
+| [gate](gate.md), [simulator-prices](simulator-prices.md) | Which tests can't fail by chance, and what should a simulated machine cost? |
+| [review-of-replicas](review-of-replicas.md), [review-of-answers](review-of-answers.md), [changed-tests-of-the-replicas](changed-tests-of-the-replicas.md), [changed-judges](changed-judges.md) | What did reviewers who wrote none of that find, and which tests are now weaker? |
+| [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
 | [second-design](second-design.md) | How can the promises hold by construction, and a relay cost a fifth as much? |
 | [shards](shards.md), [thin-lines](thin-lines.md) | How many shards and inputs, and will a home line do? |
 | [real-machines](real-machines.md) | What happened on 1,024 real cores? |
