@@ -40,7 +40,7 @@ The storm was not played again after vouchers changed. The later changes were ea
 | a step back every 2 ticks, not 8 | the same, alone | +13% | +13%: the muting hid it |
 | step 1 also declines feeds whose first builder is another | `builders-on-thin-lines`, worst wait in ticks on 8 seeds | 4 seeds over 6 | 4.6 to 5.95 |
 | a swamped builder says that it is not ready | `stolen` on 32 machines, late pairs on the worst one | 20,104 of 39,332 | under 1% |
-| a builder hears builders first | `sharded` on 128 machines, 20 s, all late pairs | 40,146 | 4,893 |
+| a builder hears builders first | `sharded` on 128 machines, 20 s, all late pairs | 40,146 | 4,893; 5,039 at the last |
 | of two strange builders, the nearer exports | `two-builders-outvote-a-clock`, p99 in ticks | 3.97 | 2.55 |
 | a stranger's segments are left to its own builder | `TestATryThatWasNotNeededAddsToNoExport`, exported twice | 12 of 16 | 0 |
 | the door | every relay dials one builder for 20 ticks, handshakes | 15,500 | at most 144 |
@@ -55,6 +55,7 @@ The worst pairs were at one builder whose loop waited for a core. That is how we
 
 - **That any builder which exports a stranger's segments relieves the others.** Two strange builders each saw the other's export, and both stopped. Only a nearer builder's counts now.
 - **That a place is needed only if the builder lacks a segment.** Hostile peers can pass the segments on and keep the vouchers back. A relay's home now takes its word, and a hello names only what is overdue.
+- **That tries could replace every dial at home.** A relay that liars had evicted spent its ration on a dead builder and on one that need not believe it, and a pair took 9.4 ticks. A late relay with no builder now dials its home once in 4 ticks, and tries skip builders that are down.
 - **That a try is always cheap.** Where the layout gives a relay two builders, a try takes the place of one. After a cut of 98 s, tries broke off the backlog's transfers, and 29,000 pairs were not covered by the run's end. A backlog that is getting its vouchers now buys none.
 - **That a builder which lied about the time could be doubted for 16 ticks like any other.** Relays kept going back to it. A lie is evidence, and still costs 10 minutes.
 - **That a builder's late echoes mean a full uplink.** Stolen cores look the same, and muted its exports for 20 to 32 s after they were back.
