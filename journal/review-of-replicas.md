@@ -35,11 +35,13 @@ In some rounds the survivor lost power again as it read its log back.
 | 4, 1, 77310 | 5 | 943 | 1,030 | 1,871 | 0 | 13 |
 | 7, 2, 55023 | 6 | 1,369 | 1,493 | 2,703 | 0 | 21 |
 | 4, 2, 31982 | 6 | 1,347 | 1,418 | 2,593 | 0 | 42 |
+| 7, 1, 66141 | 5 | 731 | 871 | 1,602 | 0 | 7 |
 
-The first two were before the fixes, and the third after three of them. The recorder does not hold a 202 against a relay whose disk went within 30 s of it.
+The first two were before the fixes, the third after three of them, and the last after all. The recorder does not hold a 202 against a relay whose disk went within 30 s of it.
 
 `conformance/run` played 21 scripts on disks, replicas, power, the roster and twins, with seed 90417. Two lost an item, as above. Two more had too many `unconfirmed`, which is [bug 240](bug-240-too-many-unconfirmed.md), and three had no verdict on timing.
-After the first three fixes, seven were played with that seed, those two among them, and broke nothing. In `twin-relays` the second process accepted nothing, so twins were not really tried on processes.
+After the first three fixes, seven were played with that seed, those two among them, and broke nothing. After all four, six with seed 41877 broke nothing, and two of those had no verdict on timing.
+In several scripts some items expired before any batch owed them a place, which the judges allow: 590 in `churn-builders-disks`, where the chain stands still. In `twin-relays` the second process accepted nothing, so twins were not really tried on processes.
 
 ## Attacks that found nothing
 
