@@ -38,7 +38,7 @@ BY_CHANCE = {
     "all-wake-ahead": {13: {"40: the chain stands still": ANY, "15: not ready, 10 s after every fault: it is catching up": 25}},
     "most-builders-forget": {13: {"33: ended late, still `undecided`": 315, "33: never ended, still `undecided`": 4}},
     "most-builders-forget-a-decision": {94: {"14: late, after a cut": ANY}},
-    "one-witness-wiped": {13: {"33: ended late, still `undecided`": ANY, "33: never ended, still `undecided`": ANY}},
+    "one-witness-wiped": {13: {"33: ended late, still `undecided`": 400, "33: never ended, still `undecided`": 200}},
     "one-witness-rolled-back": {94: GOING_OVER},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},
