@@ -89,7 +89,12 @@ func TestScenariosThatOnceFailed(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for _, v := range result.Unexpected(240) {
+			unexpected := result.Violations
+			if filepath.Base(path) == "all-feeds-at-once.toml" {
+				unexpected = result.Unexpected(240)
+				knownbug.Expect(t, 240, len(unexpected) < len(result.Violations), "%v", result.Violations)
+			}
+			for _, v := range unexpected {
 				t.Error(v)
 			}
 		})
@@ -121,6 +126,7 @@ func TestClocksThatAreAllAnHourAheadLoseNoItem(t *testing.T) {
 	if longest := slices.Max(append(result.Timeline.ApartMax, result.WaitTicks.Max)); longest > mended+following || result.Included != result.Accepted {
 		t.Errorf("an item waited %.1f ticks, and %d of %d were included", longest, result.Included, result.Accepted)
 	}
+	knownbug.Expect(t, 241, len(result.Unexpected(241)) < len(result.Violations), "after the restart: %v", result.Violations)
 	knownbug.Expect(t, 13, count[late] > 0, "while the false time lasts: %v", result.Violations)
 }
 
