@@ -9,3 +9,26 @@ With the second copy at the builders, post-quantum vouchers and one budget for r
 
 `sharded-quarter` has as many feeds at each builder as the target, so 32 machines of 8 cores are the fewest that can tell. Only full size has 39 exports into each builder, so that comes after, if the quarter holds.
 Each set of machines is taken as it comes, with default settings, and plays a control.
+
+## A quarter, on 32 machines
+
+One run each, in this order, on one set. These machines were about 1.4 times slower than those of the collapse.
+
+| | commit | p99 wait, ticks | late pairs, nothing apart | `prover_busy` | `unconfirmed` | a relay's cores without its prover |
+| --- | --- | --- | --- | --- | --- | --- |
+| [sharded-quarter](../docs/results/sharded-quarter-1.json), void | 60dd530 | 5.74 | 16,286 | 6,010 | 17,460 | 0.047 |
+| [the control](../docs/results/sharded-quarter-control-1.json), failed | dc2b026 | 9.43 | 183,219 | 7,312 | 3,223 | 0.054 |
+| [stolen](../docs/results/stolen-1.json), failed | 60dd530 | infinite | 643,823, some never covered | 134,186 | 78,180 | 0.050 |
+
+The launch ended, and builders stayed under two cores. Late pairs were a tenth of the control's, and nearly all at two builders whose machines were 90% busy, so that their loops waited for a core.
+Four machines lost 20 to 43% of their time to their hosts, and had nearly all of the `prover_busy`.
+
+**`stolen` collapsed, and the lab's own clients were part of it.** They proved each retry again, failed over only to relays of the same short machine, and retried past an item's least lifetime. Hosts also stole 15% on top of the scenario's share.
+
+What these runs changed: the clients' retries; the probe, which had timed a fresh machine's first touch of its memory; a builder's loop, which now reads other builders before its feeds; shedding, which had muted exports for 20 to 32 s
+after each want of cores; the wait for vouchers, from 1.75 s to 1.9; and the lab's estimate of a builder, from 0.8 core to 2.
+
+## Full size
+
+**The question, written before the machines were started.** The quarter did not collapse, but it has 9 exports into a builder where the target has 39, and 10 builders' vouchers where the target has 40.
+Does `sharded` leave no pair uncovered on 128 machines as they come, and how do its late pairs and refusals compare with ca3703d's on the same machines? The order is this commit, ca3703d, this commit.
