@@ -108,7 +108,7 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 	switch below := tip.Height() - uint64(len(notices)); {
 	case errors.Is(err, ErrLost) && unsupplied != nil:
 		err = v.skip(ctx, tip, unsupplied.Head, unsupplied)
-	case errors.Is(err, ErrLost): // nobody has that head, and the next tells enough of it
+	case errors.Is(err, ErrLost) && len(notices) > 0: // nobody has that head, and the next tells enough of it
 		err = v.skip(ctx, tip, standIn(notices[0].Head.LossBelow()), nil)
 	case err != nil && unsupplied != nil:
 		v.linger(ctx, unsupplied.Height())
