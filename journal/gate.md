@@ -43,6 +43,9 @@ And the outside decoder did not know a flag that only a builder which is short o
 `validator` was in virtual time already. Eight tests stay in real time and in the gate: six need the kernel's sockets, and two hang a write under a mutex.
 One of those two passed in virtual time at first and hung on a later run, for the whole timeout, which is why a stopped clock now fails a test after 30 s.
 
+**Repeats.** The aim was 50 of each. On the cores that were free, `comet`'s tests ran 17 to 19 times each, and `node`'s about 10 times. One run of 2,890 failed, by a fault of the product:
+`catchUp` panicked when it could place no notice, not even its tip's. It now tries again. No test brings that about at will.
+
 **The race detector** can't join them. Two of about 190 tests died in ThreadSanitizer's own check of its epochs, in one run of 1,320 core-seconds. It reported no race. Only the long tier runs it on whole nodes, in real time.
 
 **The stall of `final`.** In virtual time the test of barred items always failed: no batch became final for 70 s. The first guess was a fault in the witnesses. It was the test's own injector.
