@@ -32,3 +32,25 @@ after each want of cores; the wait for vouchers, from 1.75 s to 1.9; and the lab
 
 **The question, written before the machines were started.** The quarter did not collapse, but it has 9 exports into a builder where the target has 39, and 10 builders' vouchers where the target has 40.
 Does `sharded` leave no pair uncovered on 128 machines as they come, and how do its late pairs and refusals compare with ca3703d's on the same machines? The order is this commit, ca3703d, this commit.
+
+[docs/performance.md](../docs/performance.md) has the three runs, of b30d4cf and ca3703d. **The collapse is gone, and the gap to ca3703d is not.** No pair was left uncovered, where dc2b026 had left some in both of its runs on other machines.
+But the control passed with no late pair, and this commit had 13,121 and 192,230. The control had the quietest two minutes: 0.11 core stolen from the mean machine, against 0.27 and 0.40.
+Part of that may be our own doing, since a busier machine has more to steal. Apart from steal, the mean machine was busy for 5.7 cores against 5.0.
+
+These are the profiles of builders 10 to 39 in the first two runs, in cores for each builder. Rows that are indented are part of the one above.
+
+| | b30d4cf | ca3703d | |
+| --- | --- | --- | --- |
+| all | 1.90 | 1.32 | |
+| the prover | 1.07 | 0.93 | probably repair: feeds filled to 128, where the control's stayed at 100 |
+| the loop | 0.22 | 0.08 | |
+| &emsp;taking other builders' vouchers | 0.03 | | `courier.take` |
+| &emsp;`Tally.Unsurveyed` | 0.02 | | it still walks all 4,000 relays |
+| reading and writing links | 0.17 | 0.10 | vouchers: many small messages |
+| syncing replicas | 0.07 | | |
+| dealing pieces | 0.06 | | each batch still goes out 80 times over |
+
+No one cause is over a quarter of the 0.58 core. A relay takes 0.039 core without its prover against 0.029, which is 0.3 core on each machine.
+
+**Our wrong guess** was that the relays' copies were most of what relays had gained since ca3703d. Deleting them gave back about a third, and the vouchers that now pass through every peer cost much of that again.
+[The gap](the-gap-to-ca3703d.md) has what to try next. The scenarios with faults and attacks were not run at this size, since the healthy one still fails.

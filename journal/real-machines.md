@@ -1,7 +1,7 @@
 # The second design on real machines
 
 **Problem.** The first version passed in the simulator and collapsed on real machines. So this time we went up in steps, and took each failure as a question.
-[performance.md](../docs/performance.md#every-run-on-real-machines) lists the runs. The machines were virtual, of 8 cores; hashing 300 MB took from 0.76 to 2.2 s on them.
+[A table](runs-to-dc2b026.md#every-run-on-real-machines) lists the runs. The machines were virtual, of 8 cores; hashing 300 MB took from 0.76 to 2.2 s on them.
 
 ## One shard: refusals on a machine that was merely busy
 
