@@ -60,3 +60,11 @@ In several scripts some items expired before any batch owed them a place, which 
 
 - **Flooding heirs.** By reading, hostile origins with many orphans in one shard can fill a bequest before a large honest segment has its turn. Their credit bounds that, and it was not measured.
 - Hostile builders, wrong clocks and a replaced batch on real processes; more than 17 nodes in the recorder; any load near the rating.
+
+## A second reading, of these fixes
+
+Another model that wrote none of the code read the four fixes, and ran nothing. Three were right. **The fix for fast clocks held only if they were mended within 120 s.** After that the builders took the item for expired, and deleted its replica.
+`TestItIsKeptThoughThoseClocksHaveTakenItForExpired` confirmed it. A builder can't tell that case from a halt, so with a chain it now keeps every replica that no witnessed batch has ended for 13 minutes.
+That raises the log in a long halt from 2.2 GB to 14 GB at the rating, by calculation. No log of that size has been read back.
+
+It also found a case of bug 38 that is not mended, and has no test: a relay that is replaced while stopped, and has only logged items, won't start to hand them on (`hasEstate`).

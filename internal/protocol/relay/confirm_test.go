@@ -184,6 +184,15 @@ func TestABatchThatMayBeReplacedMakesNoItemReplicated(t *testing.T) {
 
 // Two builders of four are no quorum, and are enough to vouch.
 func TestWhatFastClocksVouchedForIsKeptUntilItsRowComes(t *testing.T) {
+	keptThroughFastClocks(t, 0, 150*time.Second, 70*time.Second)
+}
+
+func TestItIsKeptThoughThoseClocksHaveTakenItForExpired(t *testing.T) {
+	keptThroughFastClocks(t, 130*time.Second, 20*time.Second, 70*time.Second)
+}
+
+// keptThroughFastClocks mends the clocks some time after the answer. Then the relay loses its disk before each of some lives.
+func keptThroughFastClocks(t *testing.T, mendedAfter time.Duration, lives ...time.Duration) {
 	t.Parallel()
 	const relays, fast, ahead = 3, 2, 200 * time.Second
 	network := fixture.NewChain(relays, 4, time.Second)
@@ -199,10 +208,11 @@ func TestWhatFastClocksVouchedForIsKeptUntilItsRowComes(t *testing.T) {
 	s.Ticks(30)
 	body := lasting(s, ahead+time.Minute)
 	confirm(t, s, 0, body)
+	s.Ticks(ticksIn(mendedAfter))
 	for _, node := range s.Nodes {
 		node.Skew = 0
 	}
-	for _, life := range []time.Duration{150 * time.Second, 70 * time.Second} {
+	for _, life := range lives {
 		loseRelay0(s)
 		s.Ticks(ticksIn(life))
 	}

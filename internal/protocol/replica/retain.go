@@ -70,7 +70,9 @@ func (l *Log) trim() {
 	ago := func(d time.Duration) uint64 { return now - min(now, uint64(d.Milliseconds())) }
 	aged, dead := ago(item.MaxLifetime), ago(item.MaxLifetime+longestLead)
 	needed := func(r *record) bool {
-		return r.seq > aged || slices.ContainsFunc(r.segments, func(s *set.Segment) bool { return l.live(s) || r.seq > dead && s.Expiry() > l.mesh.Time() })
+		// To builders whose clocks are ahead, the chain seems to stand. So with a chain, their word that an item has expired is not enough.
+		return r.seq > aged || r.seq > dead && l.cfg.Genesis.BlockInterval() > 0 ||
+			slices.ContainsFunc(r.segments, func(s *set.Segment) bool { return l.live(s) || r.seq > dead && s.Expiry() > l.mesh.Time() })
 	}
 	l.scanned = max(l.scanned, min(l.inherited, dead))
 	end := l.last
