@@ -268,8 +268,9 @@ def a_false_height(record, facts):
 
 @caught_by(stories.stories_are_true)
 def an_inclusion_that_is_not_final(record, facts):
-    item = next(s for s in facts.accepted if s.id in facts.inclusion)
-    _tell(record, item, after=1, state="included", final=False, height=facts.inclusion[item.id].height)
+    item = next((s for s in facts.accepted if s.id in facts.inclusion), None) or _calm_item(facts)   # with no chain none is included
+    batch = facts.inclusion.get(item.id)
+    _tell(record, item, after=1, state="included", final=False, height=batch.height if batch else 1)
 
 
 @caught_by(stories.expired_means_never_included)
