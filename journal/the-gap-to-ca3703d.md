@@ -50,7 +50,7 @@ The estimate at full size stays 2.54. **So this mends the quarter as a model of 
 
 ## Each change alone
 
-All are simulated, one run each, from da25455. Late pairs include those that were apart, and every run is void. The trials other than the placement were switches in a scratch build, and only bound what a real change could gain.
+All are simulated, one run each, from da25455. Late pairs include those that were apart, and every run is void. The trials other than the placement were switches in [a scratch build](results/gap-trials.patch), and only bound what a real change could gain.
 
 | `sharded-quarter`, 32 machines, `--slowness 1.4`, 30 s | late pairs | unconfirmed | `prover_busy` | p99 with nothing apart, ticks | a builder's cores: loop, rest |
 | --- | --- | --- | --- | --- | --- |
