@@ -41,7 +41,7 @@ type Generator struct {
 	Items    *scenario.Items
 	Prover   *proof.StandIn
 	Relays   map[genesis.Node]*client.Node
-	Client   func(genesis.Node) *client.Node // of any relay: a client that resends knows some on other machines
+	Client   func(genesis.Node) *client.Node // of a relay on another machine, for a client that resends
 	Clock    record.Clock
 	Recorder *record.Recorder
 
@@ -127,7 +127,7 @@ func (g *Generator) submit(ctx context.Context, send scenario.Send, body item.Bo
 	if answer = (record.Answer{Seq: send.Seq, Try: send.Try, Sent: g.Clock.Now()}); send.Try > 0 {
 		answer.Relay = send.Relay
 	}
-	receipt, err := g.Client(genesis.Node(send.Relay)).WithAck(client.Ack(send.Ack.String())).Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
+	receipt, err := g.relay(send).WithAck(client.Ack(send.Ack.String())).Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
 	answer.Answered = g.Clock.Now()
 	if receipt.State == client.StateUndecided || answer.Taken && err != nil { // an unconfirmed one has no story
 		g.unsure.Store(try{send.Seq, send.Try}, true)
@@ -140,6 +140,13 @@ func (g *Generator) submit(ctx context.Context, send scenario.Send, body item.Bo
 		g.mu.Unlock()
 	}
 	return answer, answer.Outcome != record.Unanswered && written.Load()
+}
+
+func (g *Generator) relay(send scenario.Send) *client.Node {
+	if own := g.Relays[genesis.Node(send.Relay)]; own != nil {
+		return own
+	}
+	return g.Client(genesis.Node(send.Relay))
 }
 
 type try struct {
@@ -206,7 +213,7 @@ func (g *Generator) AskStories(ctx context.Context, every int) {
 func (g *Generator) ask(ctx context.Context, send scenario.Send) (_ client.Story, inTime bool) {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	told, err := g.Client(genesis.Node(send.Relay)).Story(ctx, g.Items.Body(send, g.Clock.Start()).ID())
+	told, err := g.relay(send).Story(ctx, g.Items.Body(send, g.Clock.Start()).ID())
 	_, unsure := g.unsure.Load(try{send.Seq, send.Try})
 	if problem := client.AsProblem(err); err == nil || problem != nil && problem.Status == http.StatusNotFound {
 		g.Recorder.Story(record.Story{
