@@ -140,11 +140,20 @@ def owed_lookups(facts):
         first = next((a for a in announced[name] if a.at > blackout), None)
         if first is None or name[1:] in facts.hostile_seats:
             continue
+        if lookup.node in facts.record.relays and name[0] * TICK < blackout and _renamed(facts, first, blackout):
+            continue  # only builders' disks brought this name back, and relays owe the new one
         expiry = max((facts.sent[item][0].expiry for item in first.items if item in facts.sent), default=0)
         troubled = {node for fault in facts.faults(start - SIX_TICKS, lookup.answered) if fault.kind not in ATTACKS for node in fault.nodes}
         if (first.at + SIX_TICKS <= start and lookup.answered + CLOCK_SLACK < min(expiry, settled.get(name, NEVER))
                 and troubled & set(facts.record.relays) <= {lookup.node}):
             yield lookup
+
+
+def _renamed(facts, announced, since):
+    """Whether a segment's origin has carried any of its items again in a later one."""
+    items = set(announced.items)
+    return any(a.at > since and a.name[1:] == announced.name[1:] and a.name[0] > announced.name[0] and not items.isdisjoint(a.items)
+               for a in facts.record.announcements)
 
 
 def p99_wait(facts):
