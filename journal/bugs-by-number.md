@@ -241,3 +241,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [291](bug-291-the-offenders-beat-was-short.md) | the outside check sent a valid Beat as an offence | closed |
 | [292](bug-292-a-generator-with-no-client.md) | the race against GossipSub panicked | closed |
 | [293](bug-293-a-name-that-only-builders-have.md) | the outside check owed a relay a segment that no relay had | closed |
+| [294](bug-294-a-devnet-before-its-launch.md) | a new devnet answered `unconfirmed` | closed |

@@ -140,7 +140,7 @@ def owed_lookups(facts):
         first = next((a for a in announced[name] if a.at > blackout), None)
         if first is None or name[1:] in facts.hostile_seats:
             continue
-        if lookup.node in facts.record.relays and name[0] * TICK < blackout and _renamed(facts, first, blackout):
+        if lookup.node in facts.record.relays and name[0] * TICK < blackout and _renamed(facts, first, blackout, start, lookup.answered):
             continue  # only builders' disks brought this name back, and relays owe the new one
         expiry = max((facts.sent[item][0].expiry for item in first.items if item in facts.sent), default=0)
         troubled = {node for fault in facts.faults(start - SIX_TICKS, lookup.answered) if fault.kind not in ATTACKS for node in fault.nodes}
@@ -149,11 +149,16 @@ def owed_lookups(facts):
             yield lookup
 
 
-def _renamed(facts, announced, since):
-    """Whether a segment's origin has carried any of its items again in a later one."""
-    items = set(announced.items)
-    return any(a.at > since and a.name[1:] == announced.name[1:] and a.name[0] > announced.name[0] and not items.isdisjoint(a.items)
-               for a in facts.record.announcements)
+def _renamed(facts, announced, since, start, until):
+    """Whether no relay was seen to hold a segment, and its origin had carried all its live, taken items again."""
+    name = announced.name
+    if any(seen.name == name and seen.status == 200 and seen.node in facts.record.relays
+           and since < seen.answered <= start - SIX_TICKS for seen in facts.record.lookups):
+        return False
+    again = {item for a in facts.record.announcements
+             if since < a.at < until and a.name[1:] == name[1:] and a.tick > name[0] for item in a.items}
+    live = {item for item in announced.items if any(s.taken and s.expiry > until for s in facts.sent.get(item, ()))}
+    return not again.isdisjoint(announced.items) and live <= again
 
 
 def p99_wait(facts):

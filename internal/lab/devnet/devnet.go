@@ -165,6 +165,12 @@ func (d *devnet) start(ctx context.Context) error {
 			return fmt.Errorf("%s ended: %s", n.name, launch.LastWords(n.latest(), n.log))
 		}
 	}
+	for _, n := range d.nodes { // until the launch is over, a relay answers `unconfirmed`
+		if err := launch.AwaitLaunch(patience, n.api); err != nil && ctx.Err() == nil {
+			d.say("The chain is still launching after %v, so the first answers may be `unconfirmed`.", readyPatience)
+			break
+		}
+	}
 	return nil
 }
 
@@ -196,7 +202,7 @@ func (d *devnet) urls() (urls []string) {
 }
 
 // announce writes endpoints.json. It appears whole, and only once every node is
-// ready, so a script can wait for it.
+// ready and the chain has launched, so a script can wait for it.
 func (d *devnet) announce() error {
 	for _, n := range d.nodes {
 		d.say("  %-10s %s", n.name, n.api.URL())

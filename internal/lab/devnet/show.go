@@ -109,7 +109,7 @@ func (s *show) send(ctx context.Context, nonce uint64, narrate bool) {
 	switch {
 	case !narrate || ctx.Err() != nil:
 	case err != nil:
-		s.tell("item %.8s not accepted by %s: %v", id, relay.name, err)
+		s.tell("item %.8s got no acknowledgement from %s: %v", id, relay.name, err)
 	default:
 		s.tell("item %.8s accepted by %s after %d ms: its proof is checked and on disk", id, relay.name, time.Since(sent).Milliseconds())
 	}

@@ -2,7 +2,7 @@
 //
 // Invariant: a segment that has been reported as synced is on the disk under a verified proof, until a witnessed batch settles it
 // or closes its expiry, or else until the builder has run for the longest lifetime and the pool no longer has it.
-// What a fast clock covered stays for up to longestLead more, until its true time.
+// With a chain, or if it has yet to expire, it stays for longestLead more, since the clock that covered it may have been ahead.
 // No wall clock deletes anything. Whenever the pool lacks the segment, as after a restart, it is made live again.
 // If it can't be, or no other builder would propose it, its items are handed to relays until they come back in another (orphan.go).
 //
