@@ -73,3 +73,14 @@ Running each Go benchmark once took over seven minutes, nearly all of it to set 
 which lets the node fall behind and lose links. Under pauses of up to 1.5 s it failed without that, by links that were replaced and by a builder that asked for what it had missed.
 
 A planted bug used to count as caught if any test ran out of time. At a low priority that would have caught every bug, so now a test must fail.
+
+## The first whole runs
+
+| tier | commit | machine | time | result |
+| --- | --- | --- | --- | --- |
+| gate | 9a5689d | 32 cores under a load of 100 to 200, and 16% stolen | 663 s | Only the race detector on whole nodes failed, by its own crashes and one fault of the network in memory. That step has left the gate. |
+| long | 6ef1988 | 32 cores, 5% stolen | 3,062 s | [30 steps passed and 4 failed](../docs/results/long-6ef19886a748.txt), which are bugs 290 to 294. |
+| gate | 5aab0b6 | the same, beside the end of that run | 370 s | passed |
+
+The fault in the network in memory was a deadline's timer that fired after the deadline had been replaced, so that net/http cancelled the next request. It could have failed any test in virtual time.
+After its mends, `no-chain` ran three times. The first two met bug 293, and the second also missed its deadlines while the race detector ran beside it. The third, alone, passed.
