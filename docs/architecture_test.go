@@ -81,7 +81,7 @@ func TestImportsPointOnlyDownwards(t *testing.T) {
 func TestTheProtocolCannotReachTheWorld(t *testing.T) {
 	world := []string{"os", "net", "sync", "syscall", "context", "log", "crypto/rand"}
 	for path, imported := range imports(t) {
-		if !strings.HasPrefix(path, "internal/protocol/") {
+		if !regexp.MustCompile(`^internal/(machine|mempool|finality|boundary|core)(/|$)`).MatchString(path) {
 			continue
 		}
 		for _, other := range imported {

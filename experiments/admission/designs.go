@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/experiments/admission/estimator"
 	"github.com/tidewater-chain/tidewater/experiments/admission/forecast"
-	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
+	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/set"
 )
 

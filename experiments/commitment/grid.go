@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
+	"github.com/tidewater-chain/tidewater/internal/mempool/publish"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"

@@ -21,8 +21,8 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
-	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 // redial is how often a node looks for the peers that it still lacks.

@@ -61,7 +61,8 @@ var (
 )
 
 func (m mutant) pure() bool {
-	return strings.HasPrefix(m.file, "format/") || strings.HasPrefix(m.file, "protocol/")
+	layer, _, _ := strings.Cut(m.file, "/")
+	return slices.Contains([]string{"format", "core", "boundary", "mempool", "finality", "machine"}, layer)
 }
 
 func (m mutant) path() string { return filepath.Join("internal", m.file) }

@@ -1,11 +1,11 @@
 package main
 
 const (
-	roster = "./internal/format/... ./internal/protocol/follower"
+	roster = "./internal/format/... ./internal/finality/follower"
 	links  = "./internal/world/p2p"
 
-	builder  = "./internal/protocol/builder ./internal/protocol/mesh"
-	follower = "./internal/protocol/follower"
+	builder  = "./internal/machine/builder ./internal/mempool/mesh"
+	follower = "./internal/finality/follower"
 	ledger   = "./internal/format/chain"
 )
 
@@ -22,23 +22,23 @@ var mutants = []mutant{
 	{"relay-gets-services", "world/p2p/service.go", "if h.cfg.Genesis.IsRelay(peer) {", "if false {", links},
 	{"removed-keeps-calls", "world/p2p/members.go", "if !h.seated(c) {", "if false {", links},
 
-	{"foreign-shard-offer", "protocol/fetch/view.go", "case change.Shard != s.seat.Shard:", "case change.Shard >= f.g.ShardCount():", builder},
-	{"patch-unpaced", "protocol/builder/exchange.go", " && b.mesh.Steady() >= to.nextProof", "", builder},
-	{"column-unpaced", "protocol/builder/exchange.go", " || b.mesh.Steady() < to.nextProof", "", builder},
-	{"patch-unbounded", "protocol/builder/exchange.go", "b.patching >= b.patchTime()", "false", builder},
+	{"foreign-shard-offer", "mempool/fetch/view.go", "case change.Shard != s.seat.Shard:", "case change.Shard >= f.g.ShardCount():", builder},
+	{"patch-unpaced", "machine/builder/exchange.go", " && b.mesh.Steady() >= to.nextProof", "", builder},
+	{"column-unpaced", "machine/builder/exchange.go", " || b.mesh.Steady() < to.nextProof", "", builder},
+	{"patch-unbounded", "machine/builder/exchange.go", "b.patching >= b.patchTime()", "false", builder},
 
-	{"rider-not-carried", "protocol/export/ride.go", " && !slices.ContainsFunc(p.segments, lacks)", "", "./internal/protocol/export"},
-	{"ride-never-ends", "protocol/export/ride.go", "p.ride.Until <= now", "p.ride.Until <= now-now", "./internal/protocol/export"},
-	{"recap-takes-rival", "protocol/fold/cover.go", "live != nil && live.Digest() == s.Digest()", "live != nil", "./internal/protocol/fold"},
-	{"loan-in-overload", "protocol/credit/loan.go", "if b.terms.overloaded() {", "if false {", "./internal/protocol/credit"},
-	{"loan-unasked", "protocol/relay/borrow.go", "min(loan.Lent, loan.Asked, r.asked)", "loan.Lent", "./internal/protocol/relay"},
-	{"inrush-unbounded", "protocol/credit/defer.go", " && l.rushIn(a, weight)", "", "./internal/protocol/credit"},
-	{"expired-charged", "protocol/mesh/shards.go", "m.clock.Trusted() && s.Expiry() <= m.Time()", "false", "./internal/lab/siege"},
-	{"never-outwaited", "protocol/mesh/ready.go", "m.behindSince >= outwaitedAfter", "m.behindSince >= 100*outwaitedAfter", builder},
-	{"future-export", "protocol/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
-	{"rash-proposer", "protocol/builder/propose.go", ", unavailable: e.Unavailable}", "}", builder},
-	{"one-witness", "protocol/witness/witness.go", "(t.chain.Roster().Builders()-1)/3 + 1", "1", "./internal/protocol/witness"},
-	{"uninvited-witness", "protocol/follower/witness.go", ".uninvited = !chosen", ".uninvited = false", follower},
+	{"rider-not-carried", "mempool/export/ride.go", " && !slices.ContainsFunc(p.segments, lacks)", "", "./internal/mempool/export"},
+	{"ride-never-ends", "mempool/export/ride.go", "p.ride.Until <= now", "p.ride.Until <= now-now", "./internal/mempool/export"},
+	{"recap-takes-rival", "mempool/fold/cover.go", "live != nil && live.Digest() == s.Digest()", "live != nil", "./internal/mempool/fold"},
+	{"loan-in-overload", "mempool/credit/loan.go", "if b.terms.overloaded() {", "if false {", "./internal/mempool/credit"},
+	{"loan-unasked", "machine/relay/borrow.go", "min(loan.Lent, loan.Asked, r.asked)", "loan.Lent", "./internal/machine/relay"},
+	{"inrush-unbounded", "mempool/credit/defer.go", " && l.rushIn(a, weight)", "", "./internal/mempool/credit"},
+	{"expired-charged", "mempool/mesh/shards.go", "m.clock.Trusted() && s.Expiry() <= m.Time()", "false", "./internal/lab/siege"},
+	{"never-outwaited", "mempool/mesh/ready.go", "m.behindSince >= outwaitedAfter", "m.behindSince >= 100*outwaitedAfter", builder},
+	{"future-export", "mempool/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
+	{"rash-proposer", "machine/builder/propose.go", ", unavailable: e.Unavailable}", "}", builder},
+	{"one-witness", "finality/witness/witness.go", "(t.chain.Roster().Builders()-1)/3 + 1", "1", "./internal/finality/witness"},
+	{"uninvited-witness", "finality/follower/witness.go", ".uninvited = !chosen", ".uninvited = false", follower},
 
 	{"gap-forgotten", "format/chain/ledger.go", "l.blanks.choose(head, l.Blank(), Loss{}, claimed.Barred)", "Loss{}", ledger},
 	{"any-loss-conceded", "format/chain/gap.go", "by.bound(had) == claimed", "by.bound(had) == claimed || claimed != Loss{}", ledger},

@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/core"
 )
 
 // requests pairs the events that clients cause with the effects that answer

@@ -3,9 +3,9 @@ package audit
 import (
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // What `replicated` promises on top of `logged`. Nothing here excuses an item that a relay has logged, only the client's not being told of replicas.

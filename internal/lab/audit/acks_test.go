@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // replicating is flawless on a network whose clients all ask for `replicated`, and hear it as soon as the builders have covered their items.

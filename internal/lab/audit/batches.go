@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // checkBatches checks promise 1, and that the chain includes each item once and soon.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // slowed starves builder 0 from 10 s to 15 s, so all must be normal from 25 s. Each node uses a core and 3 MB/s.

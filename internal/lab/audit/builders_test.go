@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // ofFour has four builders, of which one is under a third. Each uses some cores.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // rented puts each of four relays and four builders on a machine of 8 cores, which is half busy. A builder uses one core.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // Each test here stands on both sides of the edge of one row of docs/concessions.md.

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
@@ -26,7 +27,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // The terms that each kind of measurement prices.

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/search"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 const tenth = `

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/byzantine"
 	"github.com/tidewater-chain/tidewater/internal/lab/hostile"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
@@ -27,7 +28,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
 	"github.com/tidewater-chain/tidewater/internal/lab/tap"
 	"github.com/tidewater-chain/tidewater/internal/node"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 )
 
 // These name builders by number, and mean a relay's own. When feeds were dealt anew they went on passing, and attacked nobody.

@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
-	"github.com/tidewater-chain/tidewater/internal/protocol/bequest"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 )
 
 // bequeath has a builder's offer cost both ends a handshake and its bytes. It takes no time on a line, and a hostile heir ignores it.

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // Each of these broken networks once passed the audit; journal/audit.md says why.

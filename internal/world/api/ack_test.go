@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/core"
 )
 
 func TestEachAcknowledgementHasItsStatus(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"sync"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // keptTrees batches have their IDs in memory, at 6.4 MB each at rated load.

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 

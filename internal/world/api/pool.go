@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/tidewater-chain/tidewater/client"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/world/index"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-chain/tidewater/client"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/core"
 )
 
 // The codes that the API adds to those of the protocol.

@@ -9,7 +9,7 @@ import (
 	"net/netip"
 
 	"github.com/tidewater-chain/tidewater/client"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/client"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/core"
 )
 
 // Invariant: an answer that lacks an item says what was searched, so that no client takes "not here" for "never included".

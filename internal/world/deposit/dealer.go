@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 )
 
 // redialPause spares a relay that is down a dial for each block.

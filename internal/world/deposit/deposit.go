@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 )
 
 // Service names the stream that a builder opens to each relay of its group.

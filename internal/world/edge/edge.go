@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
 )
 
 // SourceOf returns the source of a remote address. Those that are not TCP's are all one.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
 )
 
 func at(address string) fair.Source {

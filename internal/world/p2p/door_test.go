@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
-	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 )
 
 func (h *Host) knockAt(peer genesis.Node) string {

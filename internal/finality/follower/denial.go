@@ -1,0 +1,193 @@
+package follower
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// No head commits to what is in no batch yet, so that can only be somebody's word.
+//
+// Invariant: a relay takes it from so many builders that one is honest, each under a secret that those two
+// share, and for the very search that it began. Its own builder gathers those denials. It can hold them back, and can't make them up.
+
+// canvassTicks is how long a builder waits for others that neither answer nor hang up.
+const canvassTicks = 5 * lateTicks
+
+// maxSeconding searches may be unanswered on a link between builders, and as many be sent in a tick, which its reader's quota has room for.
+const maxSeconding = wire.MaxPullsPerTick
+
+// seconding is another builder's part in this one's canvasses. It answers in the order that it was asked.
+type seconding struct {
+	seconds      []*consultation // unanswered
+	polledAt     uint64          // in ticks
+	polledInTick int
+}
+
+// take reports whether the link has room for another search, and if so notes it.
+func (s *seconding) take(c *consultation, tick uint64) bool {
+	if s.polledAt != tick {
+		s.polledAt, s.polledInTick = tick, 0
+	}
+	if max(len(s.seconds), s.polledInTick) >= maxSeconding {
+		return false
+	}
+	s.seconds, s.polledInTick = append(s.seconds, c), s.polledInTick+1
+	return true
+}
+
+// denials is a follower's part in them.
+type denials struct {
+	keys       *vouch.Keys
+	canvassing []*consultation // a builder's, oldest first: one for each relay at most
+}
+
+// canvass is where a builder has got to in gathering the others' denials.
+type canvass struct {
+	began   uint64 // in ticks
+	polled  map[*peer]bool
+	awaited int
+}
+
+// TagWith takes the secrets that the node shares with those of the other role.
+func (h *Follower) TagWith(keys *vouch.Keys) { h.keys = keys }
+
+func (h *Follower) oneIsHonest() int { return (h.Roster().Builders()-1)/3 + 1 }
+
+// deny adds this builder's denial to a reply, if it has one. It reports whether the asker needs others too.
+func (h *Follower) deny(c *consultation) bool {
+	found := c.lookup
+	if found.Absence == nil {
+		return false
+	}
+	d := wire.Denial{Builder: h.self, Through: found.Absence.Through, Absent: bitsOf(found.Absence.Absent, c.asked)}
+	if n := h.witnessed(); n != nil {
+		d.Witnessed = markOf(n.Head)
+	}
+	h.addTraced(&d, found.Traced, c.asked)
+	tag, ok := h.keys.DenialTag(c.asked.Asker, c.asked, d)
+	if d.Tag = tag; ok {
+		c.reply.Denials = []wire.Denial{d}
+	}
+	return h.genesis.IsRelay(c.from.node) && h.oneIsHonest() > 1 && (d.Absent|d.Never != 0 || d.Heights != nil || len(c.asked.IDs) == 0)
+}
+
+// addTraced speaks only as far as the chain is witnessed, since that ends stories. But it always says how far the tags reach.
+func (h *Follower) addTraced(d *wire.Denial, t chain.Traced, asked *wire.Inquiry) {
+	if d.After = t.After; len(t.Untagged)+len(t.Tagged) == 0 || h.jury == nil {
+		return
+	}
+	firm := h.jury.Witnessed()
+	if firm == nil || firm.Height() > d.Through {
+		return
+	}
+	d.Never, d.Until = bitsOf(t.Untagged, asked), firm.Head.Cleared()
+	for i, id := range asked.IDs {
+		if height := t.Tagged[id]; 0 < height && height <= firm.Height() {
+			if d.Heights == nil {
+				d.Heights = make([]uint64, len(asked.IDs))
+			}
+			d.Heights[i] = height
+		}
+	}
+}
+
+func bitsOf(some []item.ID, asked *wire.Inquiry) (bits uint64) {
+	for i, id := range asked.IDs {
+		if slices.Contains(some, id) {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+// poll gives each builder the oldest searches that it has not had and has room for, and answers those that need wait no more.
+// This builder can't check a tag, so it waits for a quorum, of which enough are honest.
+func (h *Follower) poll() {
+	relays, _ := h.find(len(h.genesis.Relays))
+	h.canvassing = slices.DeleteFunc(h.canvassing, func(c *consultation) bool {
+		left := slices.DeleteFunc(slices.Clone(h.peers[relays:]), func(p *peer) bool { return c.polled[p] })
+		if len(c.reply.Denials) >= chain.Quorum(h.Roster().Builders()) || len(left)+c.awaited == 0 || h.ticks-c.began >= canvassTicks || !h.linked(c.from) {
+			h.reply(c)
+			return true
+		}
+		for _, p := range left {
+			if p.take(c, h.ticks) {
+				c.polled[p], c.awaited = true, c.awaited+1
+				h.send(p, c.asked)
+			}
+		}
+		return false
+	})
+}
+
+// seconded takes another builder's answer, which is empty if its link has ended.
+func (h *Follower) seconded(from *peer, m *wire.Verdict) {
+	c, by := from.seconds[0], from.node
+	from.seconds = slices.Delete(from.seconds, 0, 1)
+	again := slices.ContainsFunc(c.reply.Denials, func(d wire.Denial) bool { return d.Builder == by })
+	if c.awaited--; len(m.Denials) == 1 && m.Denials[0].Builder == by && !again {
+		c.reply.Denials = append(slices.Clip(c.reply.Denials), m.Denials[0])
+	}
+}
+
+// valid returns the denials that present builders have made of a search: one of each at most.
+func (h *Follower) valid(asked *wire.Inquiry, denials []wire.Denial) (valid []wire.Denial) {
+	for _, d := range denials {
+		tag, ok := h.keys.DenialTag(d.Builder, asked, d)
+		again := slices.ContainsFunc(valid, func(v wire.Denial) bool { return v.Builder == d.Builder })
+		if ok && tag == d.Tag && !again && h.keys.MemberKey(d.Builder) == h.Roster().Latest(d.Builder).MemberKey {
+			valid = append(valid, d)
+		}
+	}
+	return valid
+}
+
+// fate returns what enough builders say for good of an item.
+func (h *Follower) fate(asked *wire.Inquiry, valid []wire.Denial) func(item.ID, item.Time) (uint64, bool) {
+	needed := h.oneIsHonest()
+	return func(id item.ID, expiry item.Time) (height uint64, known bool) {
+		i, said := slices.Index(asked.IDs, id), map[uint64]int{}
+		if i < 0 {
+			return 0, false
+		}
+		for _, d := range valid {
+			switch {
+			case i < len(d.Heights) && d.Heights[i] != 0:
+				height = d.Heights[i]
+			case d.Never>>i&1 != 0 && d.After < expiry && expiry <= d.Until:
+				height = 0
+			default:
+				continue
+			}
+			if said[height]++; said[height] == needed {
+				return height, true
+			}
+		}
+		return 0, false
+	}
+}
+
+// absence returns what enough builders deny, or nil if too few have answered.
+func (h *Follower) absence(asked *wire.Inquiry, valid []wire.Denial) *chain.Absence {
+	needed := h.oneIsHonest()
+	if len(valid) < needed {
+		return nil
+	}
+	slices.SortStableFunc(valid, func(a, b wire.Denial) int { return cmp.Compare(a.Through, b.Through) })
+	a := &chain.Absence{Through: valid[needed-1].Through}
+	for i, id := range asked.IDs {
+		if of := slices.DeleteFunc(slices.Clone(valid), func(d wire.Denial) bool { return d.Absent>>i&1 == 0 }); len(of) >= needed {
+			a.Absent, a.Through = append(a.Absent, id), max(a.Through, of[needed-1].Through)
+			slices.SortFunc(of, func(a, b wire.Denial) int { return cmp.Compare(a.After, b.After) })
+			if after := of[needed-1].After; after >= asked.Expiry {
+				a.Untold = max(a.Untold, after)
+			}
+		}
+	}
+	return a
+}

@@ -1,0 +1,118 @@
+package follower_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// A past is a history's length, and the seat that changes hands at some of its heights.
+type past struct {
+	height  uint64
+	changes map[uint64]genesis.Node
+}
+
+// tell gives a node a history that begins at a time.
+func (t *town) tell(to genesis.Node, start item.Time, p past) {
+	h := chaintest.NewHistory(network.Genesis, start, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
+	for h.Height < p.height {
+		var changes []roster.Change
+		if seat, changed := p.changes[h.Height+1]; changed && seat == builder {
+			changes = []roster.Change{{Node: seat, Member: fixture.Key(100 + int(h.Height)).Builder("new:1")}}
+		} else if changed {
+			changes = []roster.Change{{Node: seat}}
+		}
+		h.Add(changes...)
+		t.nodes[to].Finalized(core.Finalized{Notice: h.Notices[h.Height]})
+	}
+}
+
+// misled has the victim start at a time, follow a forgery, and some ticks later meet an honest peer. It returns what the victim then says.
+func misled(truth, forgery past, started item.Time, isNew bool, ticks int) string {
+	const honest = 2
+	town := newTown([2]int{victim, liar})
+	town.tell(honest, fixture.Now, truth)
+	town.tell(liar, fixture.Now+1, forgery)
+	n, tip := town.nodes[victim], town.nodes[honest].Tip().Head
+	if isNew {
+		n.Arrive()
+	}
+	town.now = started
+	hash := tip.Hash()
+	for tick := range ticks + 40 {
+		if tick >= ticks {
+			town.links = [][2]int{{victim, honest}}
+			n.Heard(honest, tip.Height)
+			n.Named(honest, wire.Mark{Height: tip.Height, Time: tip.Time, Hash: [wire.MarkBytes]byte(hash[:])})
+		}
+		town.now = town.now.Add(network.Genesis.Tick().Length())
+		town.tick(1)
+	}
+	return n.NotReady()
+}
+
+var later = fixture.Now.Add(2 * time.Minute)
+
+func TestANewNodeThatHearsTwoHistoriesAsksForACheckpoint(t *testing.T) {
+	truth := past{30, map[uint64]genesis.Node{2: 3, 5: builder}}
+	for name, forgery := range map[string]past{
+		"it is shorter":              {height: 20},
+		"it is as long":              {height: 30},
+		"it is far longer":           {height: 90},
+		"it has one amendment":       {20, map[uint64]genesis.Node{3: builder}},
+		"it has as many":             {20, map[uint64]genesis.Node{3: builder, 9: builder}},
+		"it has more, and is longer": {90, map[uint64]genesis.Node{3: builder, 9: builder, 40: 3}},
+	} {
+		if said := misled(truth, forgery, later, true, 5); !strings.Contains(said, "--checkpoint") {
+			t.Errorf("it has followed a forgery, %s, and after the true history it says %q", name, said)
+		}
+	}
+}
+
+func TestNoOtherHistoryStopsANodeThatCouldNotHaveBeenMisledByIt(t *testing.T) {
+	own, other := past{height: 20}, past{30, map[uint64]genesis.Node{5: builder}}
+	for name, said := range map[string]string{
+		"it had a checkpoint":              misled(other, own, later, false, 5),
+		"it has run for long":              misled(other, own, later, true, int(chain.MaxDrift/network.Genesis.Tick().Length())),
+		"the builders changed in its life": misled(other, own, fixture.Now, true, 5),
+		"the other has the same builders":  misled(past{30, map[uint64]genesis.Node{5: 3}}, own, later, true, 5),
+	} {
+		if said != "" {
+			t.Errorf("%s, and it says %q", name, said)
+		}
+	}
+}
+
+// An honest peer would ban it for the forgery, before the true amendment had come.
+func TestANewNodeShowsNoNoticeToAPeerWhoseAmendmentsItAwaits(t *testing.T) {
+	const honest = 2
+	for _, answers := range []bool{false, true} {
+		town := newTown([2]int{victim, liar})
+		town.tell(honest, fixture.Now, past{height: 30})
+		town.tell(liar, fixture.Now+1, past{height: 90})
+		town.now = later
+		town.nodes[victim].Arrive()
+		town.tick(5)
+		town.nodes[honest].tamper = func(m wire.Message) wire.Message {
+			if m.Kind() == wire.KindAmendment && !answers {
+				return nil
+			}
+			return m
+		}
+		town.links = [][2]int{{victim, honest}}
+		town.nodes[victim].Heard(honest, 30)
+		town.nodes[victim].Named(honest, wire.Mark{})
+		if town.tick(1); (town.nodes[honest].received > 0) != answers {
+			t.Errorf("the peer has said that it has no amendment: %v; and it has been sent %d notices", answers, town.nodes[honest].received)
+		}
+	}
+}

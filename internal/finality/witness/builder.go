@@ -1,0 +1,196 @@
+package witness
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// rostersInTick bounds the juries that one tick draws: 4,000 seats take about a millisecond.
+const rostersInTick = 16
+
+// Quorum is how many of a jury it takes. Two such share more than a tenth of it, which is
+// as many as may be hostile. It is also few enough to be had with a third of the relays dead, or
+// with that tenth silent while a third of the builders hold back their feeds' pledges.
+func Quorum(jurors int) int { return (jurors+jurors/10)/2 + 1 }
+
+// inEveryQuorum is how many of a jury it takes for an honest one of them to be in any quorum.
+func inEveryQuorum(jurors int) int { return jurors - Quorum(jurors) + jurors/10 + 1 }
+
+// counting is a builder's count of relays.
+type counting struct {
+	life    uint64         // relays repeat it, which shows that they have answered since the builder started
+	givenUp []genesis.Node // relays and builders that its operator says are gone for good
+
+	forgetful bool // see NoteForgetful
+	unlinked  bool // see NoteUnlinked
+
+	unwitnessed []sighting // oldest first
+	juryAt      uint64     // when a quorum of the jury last spoke: see echo
+	missed      uint64     // ticks, in pauses
+	staleUntil  uint64
+	informed    bool   // see noteInformed
+	surveyEnded bool   // once, in this life
+	surveyedTip uint64 // its tip then: no earlier life has served more
+
+	layout *overlay.Layout
+	latest jury
+	// oldest is of the first roster whose jury may not know that its term is over.
+	oldest   jury
+	recalled uint64 // a height that an earlier life took as witnessed
+	dealt    uint64 // see NoteDealt
+}
+
+// Recall takes a witnessed height from a builder's disk. The juries from before it have done their part, and may have died since.
+func (t *Tally) Recall(height uint64) { t.recalled = height }
+
+// NoteForgetful says whether a builder may have lost its disk, and has yet to see a batch that was sealed since. One relay on an old disk could mislead its survey.
+func (t *Tally) NoteForgetful(forgetful bool) { t.forgetful = forgetful }
+
+// A jury is the relays whose pledges count, under the roster with so many amendments.
+type jury struct {
+	number uint32
+	keys   map[genesis.Node]item.Hash // nil until it is drawn
+}
+
+func (t *Tally) ownDate(genesis.Node) (life, clock uint64) { return t.life, t.ticks + t.missed }
+
+func (t *Tally) draw(j *jury, number uint32) {
+	if j.keys != nil && j.number == number {
+		return
+	}
+	if t.layout == nil {
+		t.layout = overlay.NewLayout(t.g)
+	}
+	members := t.chain.Roster().Members(roster.Epoch{Relays: number, Builders: number})
+	seated := func(n genesis.Node) bool { return !members[n].Vacant() }
+	*j = jury{number, map[genesis.Node]item.Hash{}}
+	for _, relay := range t.layout.Placed(seated) {
+		j.keys[relay] = members[relay].MemberKey
+	}
+}
+
+// countRelays takes the rosters in turn. A builder that has lost its disk surveys the jury of whichever
+// it has, so the next one's count for nothing until that jury could tell it of the amendment.
+func (t *Tally) countRelays() {
+	t.raise(t.byOtherBuilders(t.oneIsHonest()))
+	r := t.chain.Roster()
+	t.draw(&t.latest, r.Number())
+	t.draw(&t.oldest, max(t.oldest.number, r.InForceAfter(max(t.recalled, t.witnessed.Height(), t.byFeeds()))))
+	for range rostersInTick {
+		begins, ends := term(r, t.oldest.number)
+		if reached := t.reached(t.oldest, false); reached >= begins {
+			t.raise(min(reached, ends, t.rebuildable()))
+		}
+		if t.oldest.number == r.Number() || t.reached(t.oldest, true) < ends {
+			return
+		}
+		t.draw(&t.oldest, t.oldest.number+1)
+	}
+}
+
+// term returns the heights of the blocks that began and ended a roster.
+func term(r *roster.Roster, number uint32) (begins, ends uint64) {
+	if ends = math.MaxUint64; number < r.Number() {
+		ends = r.Amendments()[number].Height
+	}
+	if number > 0 {
+		begins = r.Amendments()[number-1].Height
+	}
+	return begins, ends
+}
+
+// reached is the height that a quorum of a jury has saved, with enough that are sure of their pledges, or with nobody left to wait for.
+// Those who have since left it may be excused, or dead relays could never be removed.
+func (t *Tally) reached(j jury, excusing bool) uint64 {
+	var heights, sure []uint64
+	byAll := t.agreedByAll()
+	for relay, key := range j.keys {
+		w := t.words[relay]
+		if excusing && t.latest.keys[relay] != key {
+			w = word{reached: math.MaxUint64, sure: math.MaxUint64}
+		} else if w.memberKey != key {
+			w = word{}
+		}
+		if heights, sure = append(heights, w.reached), append(sure, w.sure); !slices.Contains(t.givenUp, relay) {
+			byAll = min(byAll, w.reached)
+		}
+	}
+	all := len(j.keys)
+	return min(reachedBy(Quorum(all), heights), max(reachedBy(inEveryQuorum(all), sure), byAll))
+}
+
+// byOtherBuilders is the height that so many of them take as witnessed.
+func (t *Tally) byOtherBuilders(count int) uint64 {
+	var heights []uint64
+	for _, builder := range t.builders() {
+		if l := t.links[builder]; l != nil {
+			heights = append(heights, t.place(l.named))
+		}
+	}
+	return reachedBy(count, heights)
+}
+
+// byFeeds is the height that so many of the latest jury take as witnessed that one is honest. So an honest builder once did,
+// and the juries from before it have done their part. That is all it shows here: the builder still counts its own quorum.
+func (t *Tally) byFeeds() uint64 {
+	var heights []uint64
+	for relay, key := range t.latest.keys {
+		if w := t.words[relay]; w.memberKey == key && w.witnessed > 0 {
+			heights = append(heights, w.witnessed)
+		}
+	}
+	return reachedBy(len(t.latest.keys)/10+1, heights)
+}
+
+// Unsurveyed says why a batch that was witnessed before this builder started may be above its tip, or returns "".
+func (t *Tally) Unsurveyed() string {
+	if why := t.chain.Short(); why != "" {
+		return why
+	}
+	r, tip := t.chain.Roster(), t.chain.Tip()
+	if begins, _ := term(r, r.Number()); tip.Height() < begins || tip != nil && tip.Head.Roster > r.Number() {
+		return "its roster and its newest notice are of different times"
+	}
+	t.draw(&t.latest, r.Number())
+	var absent []genesis.Node
+	blank := 0
+	// A notice that is lower than the tip and later is of another chain: the tip may be one that was replaced.
+	ahead := func(m wire.Mark) bool { return m.Height > tip.Height() || m.Height > 0 && m.Time > tip.Head.Time }
+	for relay, key := range t.latest.keys {
+		switch w := t.words[relay]; {
+		case slices.Contains(t.givenUp, relay):
+		case w.memberKey != key || !w.surveyed, ahead(w.newest):
+			absent = append(absent, relay)
+		case !w.recalls:
+			blank++
+		}
+	}
+	all := len(t.latest.keys)
+	confirmed := all - len(absent)
+	if !t.forgetful && confirmed-blank >= Quorum(all) {
+		return ""
+	}
+	why := fmt.Sprintf("%d of %d relays have confirmed that the chain is no higher than it knows, and it waits for ", confirmed, all)
+	if !t.forgetful && blank == 0 {
+		return fmt.Sprint(why, Quorum(all), t.awaiting(absent))
+	}
+	for builder, a := range t.assents {
+		if !a.answered || a.tip > tip.Height() {
+			absent = append(absent, builder)
+		}
+	}
+	if absent == nil {
+		return ""
+	}
+	if t.forgetful {
+		blank++
+	}
+	return fmt.Sprintf("%severy relay and builder, since %d nodes are new, or started on empty disks or copies%s", why, blank, t.awaiting(absent))
+}

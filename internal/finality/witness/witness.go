@@ -1,0 +1,358 @@
+// Package witness tells when a batch would outlive every builder's disk.
+//
+// Builders that forget a batch can replace it, until relays have its notice. So a batch is *witnessed*, and
+// clients are told that it is final, only once a quorum of the jury has synced that notice or a later one.
+// And a starting builder *surveys* a quorum of the jury before it votes at a height that it may have forgotten.
+//
+// Invariant: those two quorums share more than a tenth of the jury. The jury follows from the roster
+// alone, a relay that is away counts against, and every node counts for itself, by pledges that only
+// their makers can tag. So a builder that passes pledges on can hold them back, and can't make them up.
+// Where nodes have lost their disks, or are new, neither quorum counts until there is nobody left to wait for: see unsure.go.
+//
+// Pledges go the other way too. A relay takes a batch as witnessed when so many builders do that one is honest,
+// and never on the word of relays. One that has no builder asks through its peers: see Unfed.
+package witness
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// repeatTicks is how soon a pledge that says nothing new is made again, for a node that missed it or could not yet place it.
+const repeatTicks = 4
+
+// Chain is what the node has verified.
+type Chain interface {
+	Roster() *roster.Roster
+	Tip() *chain.Notice
+	// Kept returns a recent notice that the node has acted on, or nil. Those of neighbouring heights are linked by their hashes.
+	Kept(height uint64) *chain.Notice
+	Fork() string
+	// Short says which batch the node has been told of and has yet to reach, or returns "".
+	Short() string
+	// Disputes reports whether the node has refused a notice of the next height, for having another parent.
+	Disputes(chain.Head) bool
+	// Descend seeks, for one tick, the heads down to just above a height. The notice at top descends from low.
+	Descend(floor uint64) (top uint64, low chain.Head)
+}
+
+// Tally is one node's pledges, and its count of the others'. It is a part of a core.Machine, and as pure.
+type Tally struct {
+	g     *genesis.Genesis
+	self  genesis.Node
+	term  set.Term // of its key
+	chain Chain
+	keys  *vouch.Keys
+
+	ticks     uint64
+	links     map[genesis.Node]*link
+	words     map[genesis.Node]word // by their makers, which are of the other role
+	marks     map[*chain.Notice]wire.Mark
+	witnessed *chain.Notice
+	firm      map[*chain.Notice]bool
+
+	counting // a builder's
+	saving   // a relay's
+}
+
+// A word is the most that one key has pledged.
+type word struct {
+	memberKey item.Hash
+	reached   uint64 // the highest that it has named, of the notices that this node has
+	sure      uint64 // the same, of the pledges that rule out a rival
+	// witnessed is the highest of them that a relay has named as that, on its own link with this builder.
+	witnessed uint64
+	// early came before its notice did. It is looked at again until earlyUntil, or a node that lags could miss every one.
+	early      wire.Mark
+	earlySure  bool
+	earlyUntil uint64
+	// surveyed says that a relay has answered this life of a builder, and newest is the highest that it has named in doing so.
+	// Of a builder, newest is the highest that it has named at all.
+	surveyed   bool
+	newest     wire.Mark
+	recalls    bool   // one of those answers was not blank
+	answeredAt uint64 // when the last of those answers was made, at the earliest: see echo
+	knowingAt  uint64 // the same, of those that leave out nothing which it has pledged
+}
+
+type link struct {
+	chosen  bool
+	named   wire.Mark // witnessed, by its last Beat
+	feeds   []genesis.Node
+	reports []report // a builder's, at another
+	assent  assent   // likewise
+
+	pledged  wire.Mark // what this node last pledged on it
+	dueAt    uint64
+	newFeeds []genesis.Node               // since then
+	echoes   map[genesis.Node]echo        // at a relay: the builders', by the pledges that came this way
+	passing  map[genesis.Node]wire.Pledge // at a builder: for its next Beat, by their makers
+}
+
+// New returns a tally that has heard nothing.
+func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
+	t := &Tally{
+		g: cfg.Genesis, self: cfg.Self, term: cfg.Term, chain: c, keys: keys,
+		links: map[genesis.Node]*link{}, words: map[genesis.Node]word{}, marks: map[*chain.Notice]wire.Mark{}, firm: map[*chain.Notice]bool{},
+	}
+	life := sha256.Sum256(append(cfg.Random[:], "life"...))
+	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.GivenUp
+	t.dealt = math.MaxUint64
+	return t
+}
+
+// Witnessed returns the newest notice that is known to be, or nil. It never falls, and stands still after a fork.
+func (t *Tally) Witnessed() *chain.Notice { return t.witnessed }
+
+// Firm reports whether a notice that is kept is, or has led by hashes to, a witnessed one. It is false of nil.
+func (t *Tally) Firm(n *chain.Notice) bool { return t.firm[n] }
+
+// Attest reports whether so many builders that one is honest take as witnessed a batch that passes a test. It need not be of this node's chain.
+func (t *Tally) Attest(passes func(wire.Mark) bool) bool {
+	count := 0
+	for _, builder := range t.builders() {
+		var named wire.Mark
+		if w := t.words[builder]; w.memberKey == t.chain.Roster().Latest(builder).MemberKey {
+			named = w.newest
+		} else if l := t.links[builder]; l != nil && !t.g.IsRelay(t.self) {
+			named = l.named
+		}
+		if named.Height > 0 && passes(named) {
+			count++
+		}
+	}
+	return count >= t.oneIsHonest()
+}
+
+// Tick is called once a tick, before the Beats.
+func (t *Tally) Tick() {
+	t.ticks++
+	maps.DeleteFunc(t.marks, func(n *chain.Notice, _ wire.Mark) bool { return t.chain.Kept(n.Height()) != n })
+	switch {
+	case t.g.BlockInterval() == 0 || t.chain.Fork() != "":
+	case t.g.IsRelay(t.self):
+		t.advancePledge()
+		t.countBuilders()
+	default:
+		t.countRelays()
+		t.noteJury()
+		t.noteTip()
+		t.noteInformed()
+	}
+	maps.DeleteFunc(t.firm, func(n *chain.Notice, _ bool) bool { return t.chain.Kept(n.Height()) != n })
+	for n := t.chain.Kept(t.witnessed.Height()); n != nil; n = t.chain.Kept(n.Height() - 1) {
+		t.firm[n] = true
+	}
+}
+
+// Forget is called when a link ends. What was pledged on it stays true.
+func (t *Tally) Forget(peer genesis.Node) { delete(t.links, peer) }
+
+func (t *Tally) link(peer genesis.Node) *link {
+	if t.links[peer] == nil {
+		t.links[peer] = &link{echoes: map[genesis.Node]echo{}, passing: map[genesis.Node]wire.Pledge{}}
+	}
+	return t.links[peer]
+}
+
+func (t *Tally) mark(n *chain.Notice) wire.Mark {
+	m, known := t.marks[n]
+	if !known && n != nil {
+		hash := n.Head.Hash()
+		m = wire.Mark{Height: n.Height(), Time: n.Head.Time, Hash: [wire.MarkBytes]byte(hash[:])}
+		t.marks[n] = m
+	}
+	return m
+}
+
+// place returns the height of a mark if it names a notice of this node's, and otherwise 0.
+func (t *Tally) place(m wire.Mark) uint64 {
+	if t.mark(t.chain.Kept(m.Height)) != m {
+		return 0
+	}
+	return m.Height
+}
+
+func (t *Tally) raise(height uint64) {
+	if n := t.chain.Kept(height); n.Height() > t.witnessed.Height() {
+		t.witnessed = n
+	}
+}
+
+// Beat adds to one that is about to go to a peer.
+func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
+	if t.g.BlockInterval() == 0 {
+		return
+	}
+	l := t.link(peer)
+	b.Witnessed, b.Surveying = t.mark(t.witnessed), !t.informed && !t.g.IsRelay(t.self) && !t.g.IsRelay(peer)
+	if !t.g.IsRelay(t.self) && !t.g.IsRelay(peer) {
+		b.Applied = t.applied()
+	}
+	for _, maker := range slices.Sorted(maps.Keys(l.passing)) {
+		b.Pledges = append(b.Pledges, l.passing[maker])
+	}
+	clear(l.passing)
+	switch relay := t.g.IsRelay(t.self); {
+	case t.chain.Fork() != "", relay && t.chain.Short() != "": // its pledge would say that it knows of nothing higher
+	case relay && !t.g.IsRelay(peer):
+		if t.remembered.Height > b.Witnessed.Height {
+			b.Witnessed = t.remembered
+		}
+		b.Pledges = t.pledge(l, t.mark(t.pledged), t.audience(), func(builder genesis.Node) (life, clock uint64) { return l.echoes[builder].asOf(t.ticks) })
+	case !relay && t.g.IsRelay(peer):
+		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, []genesis.Node{peer}, t.ownDate)...)
+	case !relay:
+		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, l.feeds, t.ownDate)...)
+	}
+}
+
+// pledge names a notice to some nodes by way of a link, if that is due. A builder's new feeds don't wait for the rest.
+func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, date func(genesis.Node) (life, clock uint64)) (pledges []wire.Pledge) {
+	due := m != l.pledged || t.ticks >= l.dueAt
+	if !due {
+		to = l.newFeeds
+	}
+	l.newFeeds = nil
+	for _, n := range to {
+		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Blank: t.isBlank(), SureAt: t.SureAt(t.pledged)}, false
+		p.Life, p.Clock = date(n)
+		if p.Tag, ok = t.keys.PledgeTag(n, p); ok {
+			pledges = append(pledges, p)
+		}
+	}
+	if due && len(pledges) > 0 {
+		if l.pledged, l.dueAt = m, t.ticks+repeatTicks; t.g.IsRelay(t.self) {
+			l.dueAt = t.ticks + echoTicks
+		}
+	}
+	return pledges
+}
+
+// Heard takes a peer's Beat.
+func (t *Tally) Heard(peer genesis.Node, b *wire.Beat) {
+	if t.g.BlockInterval() == 0 {
+		return
+	}
+	l := t.link(peer)
+	builders := !t.g.IsRelay(t.self) && !t.g.IsRelay(peer)
+	if builders && !slices.Equal(l.feeds, b.Feeds) {
+		l.newFeeds = slices.DeleteFunc(slices.Clone(b.Feeds), func(n genesis.Node) bool {
+			_, known := slices.BinarySearch(l.feeds, n)
+			return known && !slices.Contains(l.newFeeds, n)
+		})
+	}
+	l.named, l.feeds = b.Witnessed, b.Feeds
+	if builders {
+		l.noteReport(b)
+		t.noteAssent(&l.assent, b)
+	}
+	for _, p := range b.Pledges {
+		switch next := t.links[p.To]; {
+		case t.g.IsRelay(p.From) == t.g.IsRelay(p.To), t.g.IsRelay(peer) && p.From != peer:
+		case p.To == t.self:
+			t.take(l, p)
+		case p.From == peer && !t.g.IsRelay(t.self) && next != nil && len(next.passing) < wire.MaxListed(t.g):
+			next.passing[peer] = p
+		}
+	}
+}
+
+func (t *Tally) take(by *link, p wire.Pledge) {
+	if tag, ok := t.keys.PledgeTag(p.From, p); !ok || tag != p.Tag {
+		return
+	}
+	sure := p.SureAt <= max(t.recalled, t.witnessed.Height())
+	t.told(p.From, p.Mark, sure)
+	w := t.words[p.From]
+	switch {
+	case t.g.IsRelay(t.self): // an old one, replayed, spoils only the link that it came by
+		if by.echoes[p.From].life != p.Life {
+			by.dueAt = 0
+		}
+		by.echoes[p.From] = echo{p.Life, p.Clock, t.ticks}
+	case p.Life == t.life:
+		if by == t.links[p.From] { // the tag doesn't cover it, so no builder may pass it on
+			w.witnessed = max(w.witnessed, t.place(by.named))
+		}
+		made := min(p.Clock, t.hearing())
+		if w.answeredAt = max(w.answeredAt, made); sure || !p.Blank {
+			w.knowingAt = max(w.knowingAt, made)
+		}
+		if w.surveyed, w.recalls = true, w.recalls || !p.Blank; p.Mark.Height >= w.newest.Height {
+			w.newest = p.Mark
+		}
+	}
+	t.words[p.From] = w
+}
+
+// Told takes a mark from one of the other role, once its tag has been checked.
+func (t *Tally) Told(from genesis.Node, m wire.Mark) { t.told(from, m, true) }
+
+func (t *Tally) told(from genesis.Node, m wire.Mark, sure bool) {
+	w := t.words[from]
+	if key := t.keys.MemberKey(from); key != w.memberKey {
+		w = word{memberKey: key}
+	}
+	w.reached = max(w.reached, t.place(m), t.place(w.early))
+	if sure {
+		w.sure = max(w.sure, t.place(m))
+	}
+	if w.earlySure {
+		w.sure = max(w.sure, t.place(w.early))
+	}
+	if m.Height > w.reached && (w.early.Height <= w.reached || t.ticks > w.earlyUntil) {
+		w.early, w.earlySure, w.earlyUntil = m, sure, t.ticks+earlyTicks
+	}
+	if t.g.IsRelay(t.self) && m.Height >= w.newest.Height {
+		w.newest = m
+	}
+	t.words[from] = w
+}
+
+// builders lists those that have seats.
+func (t *Tally) builders() (seated []genesis.Node) {
+	for n := len(t.g.Relays); n < t.g.Nodes(); n++ {
+		if holder := t.chain.Roster().Latest(n); !holder.Vacant() {
+			seated = append(seated, n)
+		}
+	}
+	return seated
+}
+
+// audience lists the builders that a relay pledges to. One that has left still votes on the next block, and may have to survey the jury for that.
+func (t *Tally) audience() (builders []genesis.Node) {
+	r := t.chain.Roster()
+	voters := r.Epoch(0, t.chain.Tip().Height())
+	for n := len(t.g.Relays); n < t.g.Nodes(); n++ {
+		if latest, voter := r.Latest(n), r.Holder(n, voters); !latest.Vacant() || !voter.Vacant() {
+			builders = append(builders, n)
+		}
+	}
+	return builders
+}
+
+// oneIsHonest is the fewest builders of which that is so.
+func (t *Tally) oneIsHonest() int { return (t.chain.Roster().Builders()-1)/3 + 1 }
+
+// reachedBy returns the greatest height that so many of some are at or above.
+func reachedBy(count int, heights []uint64) uint64 {
+	if count > len(heights) {
+		return 0
+	}
+	slices.SortFunc(heights, func(a, b uint64) int { return cmp.Compare(b, a) })
+	return heights[count-1]
+}

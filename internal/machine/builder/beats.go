@@ -1,0 +1,42 @@
+package builder
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+)
+
+// Beat tells a feed what the builder has of it, and another builder whose pledges and vouchers this one passes on.
+func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
+	if !b.seconded {
+		beat.Lead = 0
+	}
+	if !p.IsRelay() {
+		beat.Shedding = b.shed > 0
+		beat.Feeds, beat.Fresh = b.feeds, true
+		if tip := b.mesh.Follower().Tip(); tip != nil {
+			watch := b.Watch()
+			beat.Anchored = watch.Vouches(tip.Head, beat.Time)
+			beat.Fresh = tip.Head.Date().Sub(watch.Since) < b.cfg.Genesis.Tick().Length() // Since moves as the clock slews
+		}
+		beat.Routes, beat.Unvouched = b.courier.routes, b.courier.unvouched
+		return
+	}
+	if _, behind := b.mesh.Behind(); !behind && b.mesh.Clock().Trusted() {
+		terms := b.budget.Terms()
+		beat.Report = &wire.Report{Reached: b.mesh.Reached(b.cfg.Genesis.Seat(p.Node)), Level: wire.Thousandths(terms.Level), Spare: wire.Thousandths(terms.Spare)}
+	}
+}
+
+// listFeeds is for each tick's beats.
+func (b *Builder) listFeeds() {
+	b.feeds = nil
+	for i := range b.shards {
+		b.shards[i].feeds = nil
+	}
+	for _, p := range b.mesh.Peers().Linked() {
+		if p.IsRelay() {
+			s := &b.shards[b.cfg.Genesis.Seat(p.Node).Shard]
+			b.feeds, s.feeds = append(b.feeds, p.Node), append(s.feeds, p)
+		}
+	}
+}

@@ -1,0 +1,303 @@
+// Package builder is the protocol of a builder, as a state machine.
+//
+// An item is covered the moment that any verified proof is opened down to its body. It has three ways here:
+//
+//  1. Its relay feeds some builder, which exports it to all the others (exchange.go).
+//  2. It spreads through its shard, in which this builder has feeds (feeds.go).
+//  3. Any builder that has it says so, and is asked for it (package backfill).
+//
+// Each is used only where the one before has failed, so a builder's work follows what is new, and
+// not what it is offered. Now and then it folds what it has into an aggregate of its own,
+// which lets it release other proofs and makes sealing a short fold.
+package builder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/mempool/backfill"
+	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
+	"github.com/tidewater-chain/tidewater/internal/mempool/export"
+	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/internal/mempool/replica"
+	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// sealTicks is how often a builder with no chain seals by itself.
+	sealTicks = 4
+	// foldTime is what a fold of the aggregate may take. It has no peer's turn to catch.
+	foldTime set.Ticks = 0.7
+)
+
+// Builder is a core.Machine.
+type Builder struct {
+	cfg      core.Config
+	mesh     *mesh.Mesh
+	ledgers  []*credit.Ledger
+	budget   *credit.Budget
+	lender   *credit.Lender
+	backfill *backfill.Backfill
+	exporter *export.Exporter
+	issuer   *issuer
+	courier  *courier
+	replicas *replica.Log
+
+	partners map[*peers.Peer]*partner
+	feeds    []genesis.Node // as of this tick
+	shards   []shard
+	exchange
+	aggregation
+	relief
+	index   index
+	expired Expired
+	sealer
+	proposing bool
+	seconded  bool          // its feeds' wall clocks have jumped with its own, or it has none
+	oldAt     time.Duration // when a segment that is not fresh last became live
+}
+
+// New returns a builder that holds nothing. Its peers bring the pool back, and its disk whatever they don't.
+func New(cfg core.Config) *Builder {
+	g := cfg.Genesis
+	b := &Builder{cfg: cfg, partners: map[*peers.Peer]*partner{}}
+	b.sealer = newSealer()
+	for index := range g.ShardCount() {
+		b.ledgers, b.shards = append(b.ledgers, credit.NewLedger(g, index, true)), append(b.shards, shard{exported: map[set.Tick]exported{}})
+	}
+	b.budget = credit.NewBudget(b.ledgers...)
+	b.lender = credit.NewLender(b.budget)
+	keys := vouch.NewKeys(cfg, 0, len(g.Relays))
+	b.mesh = mesh.New(cfg, mesh.Duty{Vouching: keys, Ledgers: b.ledgers, Places: overlay.MaxFeeds(g), FoldTime: g.Tick().Of(foldTime)}, role{b})
+	b.courier = newCourier(cfg, b.mesh)
+	b.issuer = newIssuer(cfg, b.mesh, keys, b.courier)
+	b.index.pool = b.mesh.Pool()
+	b.mesh.Follower().Consult(func(id item.ID) bool { story, _ := b.Story(id); return story.State == core.StateCovered })
+	b.backfill = backfill.New(g, cfg.Self, b.mesh.Pool(), func(id set.RowID) set.Bitmap { return b.ledgers[id.Shard].Waiting(id.Tick) })
+	b.exporter = export.New(g, cfg.Cores, role{b})
+	b.replicas = replica.New(cfg, b.mesh, b.vouchFor)
+	return b
+}
+
+// Step implements core.Machine.
+func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
+	b.mesh.Advance(now)
+	b.advanceBackfill()
+	switch e := event.(type) {
+	case core.Connected:
+		b.mesh.Connected(e.Peer, b.inNeed(e.Peer, e.Column))
+	case export.Proven:
+		b.exporter.Proven(e)
+	case patched:
+		b.send(e.to, e.aggregate)
+	case indexed:
+		e.fill(e.contents)
+	case probed:
+		b.probed()
+	case core.Seal:
+		b.request(e)
+	case sealed:
+		b.sealed(e)
+	case core.Unstored:
+		b.unstored = append(b.unstored, e.Batch)
+	case core.Propose:
+		b.propose(e)
+	case selected:
+		b.proveProposal(e)
+	case proposed:
+		b.proposed(e)
+	case follower.Checked:
+		b.mesh.Followered(e)
+	case core.FetchPart:
+		b.mesh.Follower().FetchPart(e)
+	case core.Finalized:
+		b.budget.Included(e.Notice.Head)
+		b.expired.apply(e.Notice.Head)
+		b.mesh.Finalized(e)
+	default:
+		if !b.replicas.Handle(e) {
+			b.mesh.Handle(e)
+		}
+	}
+	b.issuer.sendBatches()
+	return b.mesh.Effects()
+}
+
+// Status implements core.Machine.
+func (b *Builder) Status() core.Status {
+	s := b.mesh.Status(b.notReady())
+	s.Role, s.Index, s.Shedding = "builder", b.cfg.Self-len(b.cfg.Genesis.Relays), b.shedding()
+	return s
+}
+
+// Time is the builder's time at a reading of its clocks, which is not the wall clock's if that has jumped.
+func (b *Builder) Time(now core.Now) item.Time { return b.mesh.Clock().At(now.Steady) }
+
+// Watch is what the builder can vouch for of the chain's time.
+func (b *Builder) Watch() chain.Watch { return b.mesh.Watch() }
+
+// ClockTrusted reports whether its feeds agree with Time.
+func (b *Builder) ClockTrusted() bool { return b.mesh.Clock().Trusted() }
+
+// InDoubt reports whether it may have dropped live items, by a time that has leapt.
+func (b *Builder) InDoubt() bool { return b.mesh.Leapt() || b.mesh.Regaining() }
+
+// Follower is what the builder has heard of the chain.
+func (b *Builder) Follower() *follower.Follower { return b.mesh.Follower() }
+
+// Tally says which batches are witnessed.
+func (b *Builder) Tally() *witness.Tally { return b.mesh.Tally() }
+
+// Story tells of an item that the builder holds, unless that has expired by a clock which may be wrong.
+func (b *Builder) Story(id item.ID) (core.Story, bool) {
+	story, ok := b.story(id)
+	if story.State == core.StateCovered && story.Expiry <= b.mesh.Time() {
+		return core.Story{}, false
+	}
+	return story, ok
+}
+
+func (b *Builder) story(id item.ID) (core.Story, bool) {
+	body, s := b.index.find(id)
+	if s == nil {
+		return core.Story{}, false
+	}
+	story := core.Story{ID: id, State: core.StateCovered, Segment: s.Name(), Expiry: body.Expiry()}
+	if story.Expiry <= b.mesh.Time() && b.mesh.Clock().Trusted() {
+		story.State = core.StateUndecided // a batch from before its expiry may have it
+	}
+	return story, true
+}
+
+// Coverage returns the evidence that an item is covered.
+func (b *Builder) Coverage(id item.ID) (*batch.Coverage, bool) {
+	story, ok := b.story(id)
+	if !ok || story.State != core.StateCovered {
+		return nil, false
+	}
+	// Until its clock is confirmed, a builder holds items that a proof's cutoff has passed.
+	coverage, ok := b.Cover(b.mesh.Live(story.Segment))
+	return coverage, ok && coverage.Cutoff < story.Expiry
+}
+
+// Cover returns the evidence for a live segment.
+func (b *Builder) Cover(s *set.Segment) (*batch.Coverage, bool) { return b.mesh.Folder().Coverage(s) }
+
+// Segment returns a segment that the builder holds under a verified proof, or nil.
+func (b *Builder) Segment(name set.Name) *set.Segment { return b.mesh.Live(name) }
+
+// ShowUp takes segments whose origins have proven others of the same names.
+func (b *Builder) ShowUp(rivals []*set.Segment) {
+	for _, s := range rivals {
+		if b.Segment(s.Name()) != nil { // or else its seat may have changed hands
+			b.mesh.Pool().Shard(s.Name().Shard).Equivocators.Add(s.Name().Origin)
+		}
+	}
+}
+
+// Equivocators returns a copy of the origins in a shard that are known to have made rivals.
+func (b *Builder) Equivocators(shard int) set.Bitmap {
+	return slices.Clone(b.mesh.Pool().Shard(shard).Equivocators)
+}
+
+// Pool lists covered segments in order from after a name, until they hold at least limit items.
+func (b *Builder) Pool(after set.Name, limit int) []*set.Segment { return b.mesh.Page(after, limit) }
+
+// role is the builder as its mesh and its exporter see it.
+type role struct{ *Builder }
+
+func (b role) Emit(effect core.Effect) { b.mesh.Emit(effect) }
+
+func (b role) Time() item.Time { return b.mesh.Time() }
+
+func (b role) UntilTick() time.Duration { return b.mesh.UntilTick() }
+
+func (b role) Within(d time.Duration) int { return b.mesh.Folder().Within(d) }
+
+func (b role) Account() {
+	b.advanceBackfill() // the clock may have been corrected
+	b.mesh.TickLedgers()
+	b.budget.Tick()
+	b.lender.Tick(b.mesh.Roster().Builders())
+	for _, ledger := range b.ledgers {
+		ledger.Heed(b.budget.Terms())
+	}
+	b.judgeRows()
+	b.listFeeds()
+	b.courier.tick()
+	b.issuer.tick(b.feeds)
+}
+
+func (b role) Tick() {
+	if b.checksNothing() { // so that the first verdict does not make it ready
+		b.mesh.FallBehind()
+	}
+	b.expired.tick(b.Time(), b.notReady() == "")
+	b.backfill.Tick(b.builders(func(*peers.Peer) bool { return true }))
+	b.relieve(b.tickExchange())
+	b.askRecaps()
+	if b.cfg.Genesis.BlockInterval() == 0 && b.mesh.Ticks()%sealTicks == 0 && len(b.queue) == 0 {
+		b.request(core.Seal{})
+	}
+	b.index.prune()
+	b.tendReplicas()
+}
+
+func (b role) Wake() {
+	b.exporter.Wake()
+	b.courier.wake()
+	b.ask()
+	b.serveWants(b.builders((*peers.Peer).Heard)...)
+	b.replicas.Gather(b.unexported)
+	b.aggregate()
+	b.index.flush(b.mesh.Emit)
+}
+
+func (b role) Proven(c fold.Claim, segments []*set.Segment) {
+	b.issuer.covered(segments)
+	if !b.mesh.Pool().Fresh(segments[len(segments)-1].Name().Row()) { // they come youngest first
+		b.oldAt = b.mesh.Steady()
+	}
+	b.index.add(segments)
+	b.replicas.Covered(segments)
+	b.route(c, segments)
+	b.mesh.Emit(core.Covered{Segments: segments})
+}
+
+func (role) Folded() {}
+
+func (b role) Heard(p *peers.Peer) {
+	if !p.IsRelay() {
+		b.backfill.Greet(p)
+		b.issuer.heard(p.Node, p.Beat)
+	}
+}
+
+func (b role) Vacated(name set.Name) { b.backfill.Vacated(name) }
+
+func (b role) Unlinked(p *peers.Peer) {
+	if !p.IsRelay() {
+		b.backfill.Unlinked(p)
+	}
+}
+
+// builders lists the other builders that are linked and pass a test.
+func (b *Builder) builders(pass func(*peers.Peer) bool) (list []*peers.Peer) {
+	for _, p := range b.mesh.Peers().Linked() {
+		if !p.IsRelay() && pass(p) {
+			list = append(list, p)
+		}
+	}
+	return list
+}

@@ -1,0 +1,310 @@
+package builder
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/backfill"
+	"github.com/tidewater-chain/tidewater/internal/mempool/export"
+	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Each other builder is sent one proof a tick. That is the export, or a patch if it has asked for something: the
+// export and what it wants. Those that want little, or find the prover busy, share one patch. Under attack nearly all of them do, at every tick.
+const (
+	// A want of up to smallWant cells is little, and a shared patch is full at sharedBytes.
+	smallWant, sharedBytes = 48, 96 << 10
+	// A builder's own patches may have patchInputs in a tick, and it may save up to savedInputs.
+	// The least patch has two, the export and the aggregate.
+	patchInputs, savedInputs = 3, 18
+	// patchShare is a quarter of a core, which is room for one shared patch of savedInputs and a few more in each tick.
+	patchShare set.Ticks = 0.25
+	// columnEvery is how often a feed may have its column back: no sooner than it could have restarted and be ready again.
+	columnEvery set.Ticks = 20
+)
+
+// exchange is a builder's proofs for the others.
+type exchange struct {
+	patching time.Duration // the price of the patches begun, less the time that past ticks had for them
+}
+
+// partner is a peer, in the exchange. Its limits outlive its links.
+type partner struct {
+	nextProof time.Duration // when it may be sent one
+	proving   bool          // a patch for it
+	patchedAt time.Duration // when it last had one of its own
+	spent     int           // inputs
+}
+
+func (b *Builder) partner(p *peers.Peer) *partner {
+	if b.partners[p] == nil {
+		b.partners[p] = new(partner)
+	}
+	return b.partners[p]
+}
+
+// exports reports whether builders make exports, to judge by this one.
+func (b *Builder) exports() bool {
+	return export.Pays(b.cfg.Genesis, b.cfg.Profile, len(b.feeds), b.cfg.Cores)
+}
+
+// exporting reports whether this one does now.
+func (b *Builder) exporting() bool { return b.shed < b.lastStep() && b.muted == 0 && b.exports() }
+
+// tickExchange reports whether the last export has run into this tick.
+func (b *Builder) tickExchange() (overran bool) {
+	b.patching = max(0, b.patching-b.patchTime())
+	for _, p := range b.partners {
+		p.spent = max(0, p.spent-patchInputs)
+	}
+	return !b.exporter.Tick()
+}
+
+// patchTime is how much proving a builder may give to patches in a tick. With no bound, patches make builders late, and those ask for more.
+// Beside exports they are repair, and have patchShare. With none they are the usual way, and have half of the cores less the builder's own fold.
+// Either is cut to a quarter for each step of relief.
+func (b *Builder) patchTime() time.Duration {
+	tick := b.cfg.Genesis.Tick()
+	budget := tick.Of(patchShare)
+	if !b.exports() {
+		budget = max(budget, tick.Of(set.Ticks(b.cfg.Cores)/2)-b.mesh.Folder().Price(len(b.shards)+1))
+	}
+	return budget >> (2 * b.felt())
+}
+
+func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
+	if a.Proof != nil {
+		b.mesh.Folder().Supersede(&fold.Whole{Aggregate: a, From: b.cfg.Self}, madeFrom)
+		b.noteExported(a.Set, b.cfg.Self, b.feeds)
+		b.replicas.Exported(a)
+	}
+	b.serve(a, b.builders((*peers.Peer).Heard))
+}
+
+func (b *Builder) ask() {
+	b.backfill.Ask(b.builders((*peers.Peer).Live), backfill.Pace{Exports: b.exports(), Patient: b.shed > 0})
+}
+
+// serveWants doesn't wait for an export where there will be none.
+func (b *Builder) serveWants(of ...*peers.Peer) {
+	if !b.exporting() {
+		b.serve(proof.Aggregate{}, of)
+	}
+}
+
+// serve sends some builders their proofs. Those that want much have half of the prover's time for patches of their own,
+// the longest unserved first. All others that want anything share one.
+func (b *Builder) serve(export proof.Aggregate, builders []*peers.Peer) {
+	var due []*peers.Peer
+	for _, p := range builders {
+		if to := b.partner(p); !to.proving && b.mesh.Steady() >= to.nextProof {
+			due = append(due, p)
+		} else if export.Proof != nil { // too soon after one that was late, so it goes with the next
+			b.backfill.Owe(p, export.Set)
+		}
+	}
+	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(b.partner(p).patchedAt, b.partner(q).patchedAt) })
+	var sharing []asker
+	for _, p := range due {
+		a, to := b.asker(p, export.Set), b.partner(p)
+		if a.cells > smallWant && b.patching < b.patchTime()/2 {
+			if inputs := b.patch(export, []asker{a}, a.wanted, savedInputs-to.spent); inputs > 0 {
+				to.spent, to.patchedAt = to.spent+inputs, b.mesh.Steady()
+			}
+		}
+		if a.cells > 0 && !to.proving {
+			sharing = append(sharing, a)
+		}
+	}
+	b.patch(export, sharing, b.union(sharing), savedInputs)
+	if export.Proof != nil {
+		b.send(slices.DeleteFunc(due, func(p *peers.Peer) bool { return b.partner(p).proving }), export)
+	}
+}
+
+// asker is a builder, and what it is waiting for beyond an export.
+type asker struct {
+	*peers.Peer
+	wanted []wire.Cells
+	cells  int
+}
+
+// asker costs nothing while the prover has no time for patches.
+func (b *Builder) asker(p *peers.Peer, export set.Set) asker {
+	a := asker{Peer: p}
+	if b.patching >= b.patchTime() {
+		return a
+	}
+	for _, cells := range b.backfill.Wanted(p) {
+		if cells.Origins = cells.Origins.Minus(export.Row(cells.RowID).Origins()); cells.Origins != nil {
+			a.wanted, a.cells = append(a.wanted, cells), a.cells+cells.Origins.Len()
+		}
+	}
+	return a
+}
+
+// union lists what a shared patch should have. The askers choose in turn, each by rank, so neither a flood nor a backlog crowds out anybody.
+func (b *Builder) union(askers []asker) []wire.Cells {
+	choices := make([][]*set.Segment, len(askers))
+	for i, a := range askers {
+		for _, cells := range slices.Backward(a.wanted) { // the youngest, which can still be on time
+			if len(choices[i]) < smallWant {
+				choices[i] = append(choices[i], b.mesh.Pool().Find(cells.RowID).Pick(cells.Origins)...)
+			}
+		}
+		slices.SortStableFunc(choices[i], func(s, t *set.Segment) int { return cmp.Compare(b.rank(s), b.rank(t)) })
+		choices[i] = append(choices[i], b.sequels(choices[i])...)
+	}
+	chosen, weight := map[set.RowID]set.Bitmap{}, 0
+	for turn := range smallWant {
+		for _, choice := range choices {
+			if turn >= len(choice) || weight >= sharedBytes {
+				continue
+			}
+			if name := choice[turn].Name(); !chosen[name.Row()].Has(name.Origin) {
+				origins := chosen[name.Row()]
+				origins.Add(name.Origin)
+				chosen[name.Row()], weight = origins, weight+wire.Weight(choice[turn])
+			}
+		}
+	}
+	var union []wire.Cells
+	for _, id := range slices.SortedFunc(maps.Keys(chosen), set.RowID.Compare) {
+		union = append(union, wire.Cells{RowID: id, Origins: chosen[id]})
+	}
+	return union
+}
+
+// sequels are the next segments of the origins of some fresh ones. A builder that lacks one is likely to want its sequel in a tick,
+// and one that is patched at every tick has used up its link's proofs: each of its wants then waits for the next.
+func (b *Builder) sequels(wanted []*set.Segment) (next []*set.Segment) {
+	if b.shed > 0 || b.muted > 0 { // it has nothing to spare for a guess
+		return nil
+	}
+	for _, s := range wanted[:min(len(wanted), smallWant)] {
+		name := s.Name()
+		name.Tick++
+		if sequel := b.mesh.Live(name); sequel != nil && b.mesh.Pool().Fresh(s.Name().Row()) && !slices.Contains(wanted, sequel) {
+			next = append(next, sequel)
+		}
+	}
+	return next
+}
+
+// rank puts fresh segments first, from the smallest. Old ones keep their order: their askers may long have had them from the mesh.
+func (b *Builder) rank(s *set.Segment) int {
+	if b.mesh.Pool().Fresh(s.Name().Row()) {
+		return wire.Weight(s)
+	}
+	return math.MaxInt
+}
+
+// patch starts to prove some cells with an export, for some builders, if the prover has time. It returns the inputs that it takes.
+func (b *Builder) patch(export proof.Aggregate, askers []asker, cells []wire.Cells, most int) (inputs int) {
+	g, folder := b.cfg.Genesis, b.mesh.Folder()
+	if most = min(most, folder.Within(g.Tick().Of(0.25))); len(cells) == 0 || most < patchInputs || b.patching >= b.patchTime() {
+		return 0
+	}
+	weight := wire.MaxExportBytes
+	for s := range export.Set.Segments() {
+		weight -= wire.Weight(s)
+	}
+	e, leftOut := folder.Extract(cells, b.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(g)))
+	if b.pressing = b.pressing || leftOut; len(e.Segments) == 0 {
+		return 0
+	}
+	if export.Proof != nil {
+		e = e.Join(fold.All(export))
+	}
+	to := make([]*peers.Peer, len(askers))
+	for i, a := range askers {
+		to[i] = a.Peer
+	}
+	b.prove(e, to...)
+	return len(e.Inputs)
+}
+
+type patched struct {
+	to        []*peers.Peer
+	aggregate proof.Aggregate
+}
+
+func (b *Builder) prove(e fold.Extract, to ...*peers.Peer) {
+	for _, p := range to {
+		b.partner(p).proving = true
+	}
+	b.patching += b.mesh.Folder().Price(len(e.Inputs))
+	b.mesh.Emit(e.Task(core.LaneSpare, b.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{to, a} }))
+}
+
+// send keeps each peer's proofs a tick apart on average, and never less than half of one.
+func (b *Builder) send(to []*peers.Peer, a proof.Aggregate) {
+	tick, export, proof := b.cfg.Genesis.Tick().Length(), &wire.Export{Cutoff: a.Cutoff, Set: a.Set}, &wire.Proof{Proof: a.Proof}
+	for _, p := range to {
+		partner := b.partner(p)
+		if partner.proving = false; p.Heard() {
+			partner.nextProof = max(partner.nextProof, b.mesh.Steady()-tick/2) + tick
+			p.Send(export)
+			p.Send(proof)
+			b.backfill.Sent(p, a.Set)
+		}
+	}
+}
+
+// Receive takes the exchange's messages, and leaves the exports that may be sent to the mesh.
+func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
+	switch message := message.(type) {
+	case *wire.Export:
+		if p.IsRelay() {
+			offence := mesh.CheckColumn(b.cfg.Genesis.Seat(p.Node), message.Set)
+			return offence != nil, offence
+		}
+	case *wire.Ask:
+		if p.IsRelay() {
+			p.Send(&wire.Loan{Asked: message.Items, Lent: b.lender.Lend(p.Node, message.Items)})
+			return true, nil
+		}
+	case *wire.Have:
+		if !p.IsRelay() {
+			if overdue := b.backfill.Have(p, message); overdue && !b.exports() { // with exports, asking waits for the next one anyway
+				b.ask()
+			}
+			return true, nil
+		}
+	case *wire.Vouchers:
+		if !p.IsRelay() {
+			b.courier.take(p.Node, message.List)
+			return true, nil
+		}
+	case *wire.Want:
+		if p.IsRelay() {
+			b.returnColumn(p)
+		} else {
+			b.backfill.Want(p, message)
+			b.serveWants(p)
+		}
+		return true, nil
+	}
+	return false, nil
+}
+
+// returnColumn gives a feed that has lost its disk its own segments back. Its peers would, unless they are all hostile.
+func (b *Builder) returnColumn(p *peers.Peer) {
+	to, g := b.partner(p), b.cfg.Genesis
+	if to.proving || b.mesh.Steady() < to.nextProof || b.patching >= b.patchTime() {
+		return
+	}
+	to.nextProof = b.mesh.Steady() + g.Tick().Of(columnEvery)
+	if e, _ := b.mesh.Folder().Extract(b.mesh.Pool().Column(g.Seat(p.Node)), b.mesh.Claims(), patchInputs, wire.MaxExportBytes); len(e.Segments) > 0 {
+		b.prove(e, p)
+	}
+}

@@ -1,0 +1,194 @@
+package builder_test
+
+import (
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/mempool/export"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// The other builder has nothing but exports to go by.
+func TestAnExportThatFollowsALateOneIsNotLost(t *testing.T) {
+	const relays, exporter, items = 8, 8, 4
+	n := fixture.NewChain(relays, 2, 0)
+	n.Genesis.Shards = 2
+	s := stage.New(n)
+	var late core.Event
+	var due item.Time
+	s.Intercept = func(from int, effect core.Effect) core.Effect {
+		if late != nil && s.Time() >= due {
+			s.Post(exporter, late)
+			late = nil
+		}
+		switch e := effect.(type) {
+		case core.Send:
+			if kind := e.Message.Kind(); e.Peer > exporter && (kind == wire.KindHave || from < relays && kind != wire.KindBeat) {
+				return nil
+			}
+		case core.Task:
+			if run := e.Run; from == exporter && due == 0 {
+				e.Run = func(p proof.System) core.Event {
+					event := run(p)
+					if _, first := event.(export.Proven); first {
+						late, due, event = event, s.Time().Add(set.DefaultTick*3/4), core.Wake{}
+					}
+					return event
+				}
+				return e
+			}
+		}
+		return effect
+	}
+	for i := range items {
+		s.Submit(0, s.Body(i))
+		s.Ticks(1)
+	}
+	s.Ticks(3)
+	for i := range items {
+		if due == 0 || !s.Covered(s.Body(i)) {
+			t.Errorf("item %d did not come; an export was held until %v", i, due)
+		}
+	}
+}
+
+// sentTo counts the messages of a kind that a node has sent to another since its effects were last cleared.
+func sentTo(n *stage.Node, peer int, kind wire.Kind) (count int) {
+	for _, e := range stage.Effects[core.Send](n) {
+		if e.Peer == peer && e.Message.Kind() == kind {
+			count++
+		}
+	}
+	return count
+}
+
+func TestInAHealthyNetworkOneProofServesAllBuildersAndNoneAsks(t *testing.T) {
+	const relays, builders, ticks = 8, 4, 8
+	n := fixture.NewChain(relays, builders, 0)
+	n.Genesis.Shards = 2
+	s := stage.New(n)
+	for i := range ticks {
+		s.Submit(i%relays, s.Body(i))
+		s.Ticks(1)
+	}
+	s.Ticks(3)
+	exports := 0
+	for from := relays; from < relays+builders; from++ {
+		receivers := map[string]int{}
+		for _, e := range stage.Effects[core.Send](s.Nodes[from]) {
+			switch m := e.Message.(type) {
+			case *wire.Want:
+				t.Errorf("builder %d asked for %v", from-relays, m.Rows)
+			case *wire.Proof:
+				receivers[string(m.Proof)]++
+			}
+		}
+		for _, count := range receivers {
+			if exports++; count != builders-1 {
+				t.Errorf("a proof of builder %d went to %d others", from-relays, count)
+			}
+		}
+	}
+	if exports < ticks {
+		t.Errorf("%d exports for %d items, a tick apart", exports, ticks)
+	}
+}
+
+func TestABuilderThatIsShortOfTimeTakesOnLessAndComesBackByItself(t *testing.T) {
+	const relays, other, slow = 8, 8, 9
+	n := fixture.NewChain(relays, 2, 0)
+	n.Genesis.Shards = 2
+	s := stage.New(n)
+	var asked, running []core.Task // each takes a tick or two
+	s.Intercept = func(from int, effect core.Effect) core.Effect {
+		if task, ok := effect.(core.Task); ok && from == slow {
+			asked = append(asked, task)
+			return nil
+		}
+		return effect
+	}
+	items := 0
+	run := func(ticks int) (exports int) {
+		s.Nodes[slow].Effects = nil
+		for range ticks {
+			for _, task := range running {
+				s.Post(slow, task.Run(s.Prover))
+			}
+			running, asked = asked, nil
+			for relay := range relays {
+				s.Submit(relay, s.Body(items))
+				items++
+			}
+			s.Ticks(1)
+		}
+		return sentTo(s.Nodes[slow], other, wire.KindExport)
+	}
+	run(10)
+	if exports := run(4); exports > 0 || s.Builder().Status().Shedding == "" {
+		t.Errorf("while it was slow it made %d exports, and said %q", exports, s.Builder().Status().Shedding)
+	}
+	for i := range 6 * relays {
+		if !s.Covered(s.Body(i)) {
+			t.Errorf("it lacks item %d", i)
+		}
+	}
+	s.Intercept = nil
+	run(50)
+	if exports := run(4); exports < 4 || s.Builder().Status().Shedding != "" {
+		t.Errorf("afterwards it made %d exports in 4 ticks, and said %q", exports, s.Builder().Status().Shedding)
+	}
+}
+
+func TestASharedPatchBringsTheSegmentThatWouldBeWantedNext(t *testing.T) {
+	const relays, asked, asker = 2, 2, 3
+	s := stage.New(fixture.NewChain(relays, 2, 0))
+	for nonce := range 2 {
+		s.Submit(0, s.Body(nonce))
+		s.Ticks(1)
+	}
+	s.Ticks(2)
+	column := s.Relay(0).Mesh().Pool().Column(s.Genesis.Seat(0))
+	if patch := firstPatch(t, s, asked, asker, column[:1]); patch.Row(column[1].RowID) == nil {
+		t.Error("the patch has only what was asked for, so the next want must wait for the link's next proof")
+	}
+}
+
+// firstPatch returns what a builder first sends another for a want.
+func firstPatch(t *testing.T, s *stage.Stage, asked, asker int, want []wire.Cells) set.Set {
+	s.Nodes[asked].Effects = nil
+	s.Post(asked, core.Received{Peer: asker, Message: &wire.Want{Rows: want}})
+	s.Ticks(2)
+	for _, e := range stage.Effects[core.Send](s.Nodes[asked]) {
+		if patch, ok := e.Message.(*wire.Export); ok {
+			return patch.Set
+		}
+	}
+	t.Fatal("no patch was sent")
+	return set.Set{}
+}
+
+func TestASharedPatchTakesAFreshSegmentBeforeSmallerOldOnes(t *testing.T) {
+	const relays, asked, asker = 2, 2, 3
+	s, nonce := stage.New(fixture.NewChain(relays, 2, 0)), 0
+	submit := func(items, ticks int) {
+		for range items {
+			s.Submit(0, s.Body(nonce))
+			nonce++
+		}
+		s.Ticks(ticks)
+	}
+	for range 30 { // two patches' worth
+		submit(20, 1)
+	}
+	s.Ticks(10)
+	submit(30, 3)
+	column := s.Relay(0).Mesh().Pool().Column(s.Genesis.Seat(0))
+	if patch := firstPatch(t, s, asked, asker, column); patch.Row(column[len(column)-1].RowID) == nil {
+		t.Errorf("the first patch has %d old rows, and not the one that can still be on time", len(patch.Rows()))
+	}
+}

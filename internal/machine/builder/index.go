@@ -1,0 +1,144 @@
+package builder
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/pool"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// index finds live segments by their items, and knows the order that they came in.
+//
+// The loop never looks at an item. What comes between two wakes gets a table, which a task sorts. Nothing
+// is taken out of one: the pool says what is still live, and a table goes when none of it is.
+type index struct {
+	pool   *pool.Pool
+	tables []*table // oldest first
+	open   *table   // the last, while it is being added to
+}
+
+type table struct {
+	fresh    set.Tick       // the oldest row that was, when they came
+	names    []set.Name     // in the order that they came
+	segments []*set.Segment // the same, until they are sorted
+	sorted
+}
+
+type sorted struct {
+	entries []entry
+	cells   []wire.Cells // that may still be live
+}
+
+// entry is one item. Its key is the start of its ID.
+type entry struct {
+	key               uint64
+	segment, position uint32
+}
+
+// indexed is a table's contents, from a task.
+type indexed struct {
+	*table
+	contents sorted
+}
+
+func keyOf(id item.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+func sortItems(segments []*set.Segment) (s sorted) {
+	for i, segment := range segments {
+		for position, id := range segment.EachID() {
+			s.entries = append(s.entries, entry{keyOf(id), uint32(i), uint32(position)})
+		}
+		name := segment.Name()
+		if n := len(s.cells); n == 0 || s.cells[n-1].RowID != name.Row() {
+			s.cells = append(s.cells, wire.Cells{RowID: name.Row()})
+		}
+		s.cells[len(s.cells)-1].Origins.Add(name.Origin)
+	}
+	slices.SortFunc(s.entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.segment, b.segment)) })
+	return s
+}
+
+func (t *table) fill(contents sorted) {
+	if t.segments != nil {
+		t.segments, t.sorted = nil, contents
+	}
+}
+
+func (x *index) add(segments []*set.Segment) {
+	if x.open == nil || x.open.segments == nil {
+		x.open = new(table)
+		x.open.fresh, _ = x.pool.Young()
+		x.tables = append(x.tables, x.open)
+	}
+	x.open.segments = append(x.open.segments, segments...)
+	for _, s := range segments {
+		x.open.names = append(x.open.names, s.Name())
+	}
+}
+
+// flush has what has been added sorted.
+func (x *index) flush(emit func(core.Effect)) {
+	if t := x.open; t != nil && t.segments != nil {
+		segments := t.segments
+		emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return indexed{t, sortItems(segments)} }})
+	}
+	x.open = nil
+}
+
+// prune lets go of the tables that have nothing live.
+func (x *index) prune() {
+	x.tables = slices.DeleteFunc(x.tables, func(t *table) bool {
+		for len(t.cells) > 0 && t.cells[0].Origins.Common(x.pool.Find(t.cells[0].RowID).Live) == 0 {
+			t.cells = t.cells[1:]
+		}
+		return t.segments == nil && len(t.cells) == 0
+	})
+}
+
+// find returns an item, and the earliest live segment that has it; or nil. It doesn't wait for tables to be sorted.
+func (x *index) find(id item.ID) (item.Body, *set.Segment) {
+	key := keyOf(id)
+	for _, t := range x.tables {
+		if t.segments != nil {
+			t.fill(sortItems(t.segments))
+		}
+		i, _ := slices.BinarySearchFunc(t.entries, key, func(e entry, key uint64) int { return cmp.Compare(e.key, key) })
+		for ; i < len(t.entries) && t.entries[i].key == key; i++ {
+			if s := x.pool.Live(t.names[t.entries[i].segment]); s != nil {
+				if body := itemAt(s, int(t.entries[i].position)); body.ID() == id {
+					return body, s
+				}
+			}
+		}
+	}
+	return nil, nil
+}
+
+func itemAt(s *set.Segment, position int) item.Body {
+	for i, body := range s.Items() {
+		if i == position {
+			return body
+		}
+	}
+	return nil
+}
+
+// An arrival is the names of some segments that came together, in order, and the oldest row that was fresh then.
+type arrival struct {
+	names []set.Name
+	fresh set.Tick
+}
+
+// arrivals lists all live segments, and some dropped ones, in the order that they came. A task may read it.
+func (x *index) arrivals() (arrivals []arrival) {
+	for _, t := range x.tables {
+		arrivals = append(arrivals, arrival{slices.Clip(t.names), t.fresh})
+	}
+	return arrivals
+}

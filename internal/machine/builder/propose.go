@@ -1,0 +1,262 @@
+package builder
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/pool"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// ripeTicks is how old a row must be for a block. By then nearly all of it has
+// reached every builder, so few ask the proposer for bodies before they vote.
+// A younger segment is taken only if an item in it can't wait for the next block.
+const ripeTicks = 3
+
+// sureItems can be sent to every voter in a round: 8 MiB, or 2.6 s of a line of 1 Gbit/s for 39.
+const sureItems = 16 << 10
+
+// rivalItems can be sent to every voter without holding up the first round. No voter has an equivocator's, at any height.
+const rivalItems = sureItems / 8
+
+// excusedProposals may have been unavailable by their own proposers' doing. Hostile turns seldom come more in a row.
+const excusedProposals = 2
+
+// selected is a proposal's segments, and the inputs that reach them.
+type selected struct {
+	request uint64
+	set.Set
+	inputs   []proof.Input
+	drafting time.Duration // that the chain will take over them, on an idle core
+	lead     time.Duration
+}
+
+type proposed struct {
+	core.Proposed
+	drafting time.Duration // that it has yet to take
+	err      error
+}
+
+// propose folds the ripe segments, whole, for the chain. Which of their items
+// the batch includes is for the chain's ledger to say.
+func (b *Builder) propose(e core.Propose) {
+	why := b.mayNotDate()
+	if why == mesh.Alone && b.mesh.Clock().Trusted() && b.mesh.Roster().Builders() == 1 {
+		why = "" // it has nobody to catch up with, and nobody to leave its turn to
+	}
+	why = cmp.Or(why, b.mayNotLeap())
+	if b.proposing {
+		why = "its last proposal is still being proven"
+	}
+	if why != "" {
+		b.mesh.Emit(core.Proposed{Request: e.Request, Refusal: core.Refuse(core.CodeNotReady, "this builder is not ready: %s", why)})
+		return
+	}
+	b.proposing = true
+	b.mesh.Settle(math.MaxInt)
+	limits := chain.LimitsOf(b.cfg.Genesis)
+	ripe := b.cfg.Genesis.Tick().At(b.mesh.Time()) - ripeTicks
+	next := b.mesh.Time().Add(e.Lead + chain.Stride(b.cfg.Genesis))
+	live := b.snapshot(func(r *pool.Row) set.Bitmap {
+		if r.ID.Tick <= ripe {
+			return r.Live
+		}
+		var urgent set.Bitmap
+		for _, s := range r.Pick(r.Live) {
+			if e.Unavailable == 0 && expiresBy(s, next) {
+				urgent.Add(s.Name().Origin)
+			}
+		}
+		return urgent
+	})
+	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
+	c := caution{ripe: ripe, unavailable: e.Unavailable}
+	for shard := range b.shards {
+		c.equivocators = append(c.equivocators, b.Equivocators(shard))
+	}
+	deferring := b.mesh.Follower().Deferring()
+	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
+		waiting := c.choose(slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool {
+			deferred := slices.ContainsFunc(deferring, func(n *chain.Notice) bool { return n.Settlement.Defers(s.Name()) })
+			return deferred || !gathering.Reaches(s.Name()) || !chain.Fits(s.Segment, now)
+		}), limits)
+		result := selected{request: e.Request, lead: e.Lead, inputs: gathering.Inputs}
+		for _, s := range waiting {
+			result.drafting += time.Duration(s.Len()) * chain.DraftTime
+		}
+		result.Set, _ = set.Of(waiting...) // they come from the pool, so their origins are in range
+		return result
+	}})
+}
+
+// Pressed returns a test of whether the builder holds a live item that may not outlast a block which is due after some time. It may run off the loop.
+func (b *Builder) Pressed(dueIn time.Duration) func() bool {
+	live, now := b.snapshot(func(r *pool.Row) set.Bitmap { return r.Live }), b.mesh.Time()
+	dated := now.Add(dueIn + chain.ProposeTimeout(b.cfg.Genesis, 0))
+	return func() bool {
+		for _, r := range live {
+			for _, s := range r.segments {
+				for _, body := range s.Items() {
+					if now < body.Expiry() && body.Expiry() <= dated {
+						return true
+					}
+				}
+			}
+		}
+		return false
+	}
+}
+
+func expiresBy(s *set.Segment, t item.Time) bool {
+	for _, body := range s.Items() {
+		if body.Expiry() <= t {
+			return true
+		}
+	}
+	return false
+}
+
+// mayNotLeap keeps a date that may be false from whoever would read it. An item that is alive
+// shows that some client's clock agrees, and without one nobody is waiting.
+func (b *Builder) mayNotLeap() string {
+	if b.mesh.Leapt() && !b.holdsALiveItem() {
+		return "its clock is far beyond the last batch, and no item bears that time out"
+	}
+	return ""
+}
+
+// holdsALiveItem looks at expiries, since a segment that has just come stays in the pool until the next tick.
+func (b *Builder) holdsALiveItem() bool {
+	return slices.ContainsFunc(b.mesh.Pool().Rows(), func(r *pool.Row) bool {
+		return slices.ContainsFunc(r.Pick(r.Live), func(s *set.Segment) bool { return s.Expiry() > b.mesh.Time() })
+	})
+}
+
+// proveProposal dates a proposal as late as it can be: for when the block should go out, on a machine that is busy.
+func (b *Builder) proveProposal(e selected) {
+	at := b.mesh.Time().Add(e.lead + b.mesh.FoldTime(len(e.inputs)) + min(2*e.drafting, e.drafting+b.cfg.Genesis.Tick().Length()))
+	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(system proof.System) core.Event {
+		result := proposed{Proposed: core.Proposed{Request: e.request, Aggregate: proof.Aggregate{Set: e.Set, Cutoff: at}}, drafting: e.drafting}
+		result.Aggregate.Proof, result.err = system.Fold(proof.Fold{Inputs: e.inputs, Output: e.Set, Cutoff: at})
+		return result
+	}})
+}
+
+// pending is a live segment, and whether its row was no longer fresh when it came.
+type pending struct {
+	*set.Segment
+	late bool
+}
+
+func (s pending) seat() genesis.Seat {
+	return genesis.Seat{Shard: s.Name().Shard, Origin: s.Name().Origin}
+}
+
+// caution keeps a block to what its voters can get. They fetch from the proposer whatever they lack, and a hostile
+// relay can give each builder a block's worth that no other has: in old rows, or as rivals, which nobody would ask for.
+//
+// Invariant: a block has at most rivalItems of known equivocators and of rows that aren't ripe. Once a proposal has been unavailable, it has at most
+// sureItems of those and of all that came late. If more are, blocks shrink until one passes, and shows up the rivals.
+type caution struct {
+	equivocators []set.Bitmap // by shard
+	ripe         set.Tick
+	unavailable  int
+}
+
+func (c caution) choose(waiting []pending, limits chain.Limits) []*set.Segment {
+	var usual, late, rivals []*set.Segment
+	for _, s := range waiting {
+		switch name := s.Name(); {
+		case c.equivocators[name.Shard].Has(name.Origin) || name.Tick > c.ripe:
+			rivals = append(rivals, s.Segment)
+		case s.late && c.unavailable > 0:
+			late = append(late, s.Segment)
+		default:
+			usual = append(usual, s.Segment)
+		}
+	}
+	doubtful := append(share(rivals, chain.Limits{Items: min(rivalItems, limits.Items), Segments: limits.Segments}), late...)
+	sure := chain.Limits{Items: min(sureItems, limits.Items), Segments: limits.Segments}
+	limits.Items = max(sure.Items, limits.Items>>max(0, c.unavailable-excusedProposals))
+	return share(append(share(doubtful, sure), usual...), limits)
+}
+
+// byArrival puts first the segments that came first. An origin chooses its rows, so by their order it could put off for ever what it had already sent.
+func byArrival(live snapshot, arrivals []arrival) (segments []pending) {
+	rows := make(map[set.RowID]snapshotRow, len(live))
+	for _, r := range live {
+		rows[r.RowID] = r
+	}
+	for _, a := range arrivals {
+		for _, name := range a.names {
+			if r := rows[name.Row()]; r.Origins.Has(name.Origin) {
+				segments = append(segments, pending{r.segments[r.Origins.Rank(name.Origin)], name.Tick < a.fresh})
+			}
+		}
+	}
+	sortBacklogs(segments)
+	return segments
+}
+
+// sortBacklogs has each origin's late segments take each other's places, oldest row first. They are fetched youngest
+// first, which would leave for the last block those that are nearest to expiring. One can be passed only by the few rows before it.
+func sortBacklogs(segments []pending) {
+	backlogs := map[genesis.Seat][]pending{}
+	for _, s := range segments {
+		if s.late {
+			backlogs[s.seat()] = append(backlogs[s.seat()], s)
+		}
+	}
+	for _, backlog := range backlogs {
+		slices.SortFunc(backlog, func(a, b pending) int { return cmp.Compare(a.Name().Tick, b.Name().Tick) })
+	}
+	for i, s := range segments {
+		if s.late {
+			segments[i], backlogs[s.seat()] = backlogs[s.seat()][0], backlogs[s.seat()][1:]
+		}
+	}
+}
+
+// share returns as many of some segments, given in the order of their claims, as fit in a block. A full one is
+// shared max-min among the origins, so one that has little waiting is never kept out by those that have much.
+func share(segments []*set.Segment, limits chain.Limits) []*set.Segment {
+	// An origin's place in the queue is the part of the block that it would then have.
+	places, taken, total := make(map[*set.Segment]float64, len(segments)), map[genesis.Seat]float64{}, 0.0
+	for _, s := range segments {
+		seat, part := genesis.Seat{Shard: s.Name().Shard, Origin: s.Name().Origin}, max(float64(s.Len())/float64(limits.Items), 1/float64(limits.Segments))
+		taken[seat], total = taken[seat]+part, total+part
+		places[s] = taken[seat]
+	}
+	if total > 1 {
+		slices.SortStableFunc(segments, func(a, b *set.Segment) int { return cmp.Compare(places[a], places[b]) })
+	}
+	items := 0
+	for n, s := range segments {
+		if items += s.Len(); n == limits.Segments || items > limits.Items {
+			return segments[:n]
+		}
+	}
+	return segments
+}
+
+func (b *Builder) proposed(e proposed) {
+	switch age := b.mesh.Time().Add(e.drafting).Sub(e.Aggregate.Cutoff); {
+	case proof.Failed(e.err):
+		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.RefuseForProver(e.err)}
+	case e.err != nil: // the inputs were verified, and reach every segment
+		panic(fmt.Sprint("builder: proving a proposal failed: ", e.err))
+	case age > b.cfg.Genesis.Tick().Of(chain.MaxAge):
+		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.Refuse(core.CodeProverBusy, "the proposal would be sealed %v after its time", age)}
+	}
+	b.proposing = false
+	b.mesh.Emit(e.Proposed)
+}

@@ -1,0 +1,131 @@
+package builder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/mempool/clock"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// ReviewClock lets builders that are sure of the time outvote any number of feeds, most of which may be hostile.
+// But those that are sure first, or that a cut leaves it, may be hostile too. So their denials count only if they are so many that
+// one is honest. A starting builder waits to hear most of the others, and if a few deny its time, for as many to confirm it.
+func (b role) ReviewClock(o mesh.Opinions) {
+	c, now, others := b.mesh.Clock(), b.mesh.Now(), len(b.cfg.Genesis.Builders)-1
+	oneIsHonest := func(of []clock.Opinion, says func(clock.Opinion) bool) bool {
+		return 3*(len(of)-len(without(of, says))) >= b.mesh.Roster().Builders()
+	}
+	if b.followsWallClock(o) {
+		b.mesh.FollowWallClock()
+		return
+	}
+	switch {
+	case !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.AwaitsBuilders():
+		return
+	case others == 0:
+		c.Learn(now.Steady, o.SureRelays)
+	case len(o.SureBuilders) > 1 && oneIsHonest(o.SureBuilders, c.DeniedBy):
+		if 3*clock.Agreeing(o.SureBuilders) < b.mesh.Roster().Builders() {
+			break
+		}
+		c.Learn(now.Steady, o.SureBuilders)
+	default:
+		c.Learn(now.Steady, o.SureBuilders, o.SureRelays)
+	}
+	if slices.ContainsFunc(o.SureBuilders, c.DeniedBy) && !oneIsHonest(o.SureBuilders, c.DeniedBy) {
+		if !c.Confirmed() && !oneIsHonest(o.Builders, c.ConfirmedBy) && b.mesh.AwaitsDenials() {
+			return
+		}
+		o.All, o.SureBuilders = slices.Concat(o.Relays, without(o.Builders, c.DeniedBy)), without(o.SureBuilders, c.DeniedBy)
+	}
+	if c.DecidedBy(o.SureBuilders) {
+		o.All = o.SureBuilders
+	}
+	c.Review(now, o.All)
+}
+
+// followsWallClock reports whether the whole network's wall clocks have jumped: its own, most of its feeds', and
+// those of a quorum of builders that say as much of theirs. Then all have slept, or their time source has been
+// mended. One that has no feeds waits for another to go first.
+func (b *Builder) followsWallClock(o mesh.Opinions) bool {
+	c, now := b.mesh.Clock(), b.mesh.Now()
+	unfed := len(o.EveryRelay) == 0
+	b.seconded = unfed || 2*c.Seconding(now, o.EveryRelay) > len(o.EveryRelay)
+	quorum := c.Lead(now) != 0 && 1+c.Seconding(now, o.EveryBuilder) >= chain.Quorum(b.mesh.Roster().Builders())
+	return b.mesh.TryJump(b.seconded && quorum) && (!unfed || c.Followed(now, o.EveryBuilder))
+}
+
+func (b role) ClockSet() { b.replicas.ClockSet() }
+
+// checkPatience leaves a new item two of its six ticks for its way here. After those, an empty pool would be a false answer.
+const checkPatience set.Ticks = 4
+
+func (b *Builder) checksNothing() bool { return b.mesh.Fetcher().Unchecked() >= checkPatience }
+
+func (b *Builder) notReady() string {
+	why := b.mesh.NotReady()
+	if (why == "" || why == mesh.CatchingUp) && b.checksNothing() {
+		return "its prover is failing: it checks none of the peers' proofs"
+	}
+	if why == "" && b.laggard() {
+		return "it is too short of time to read what its peers send"
+	}
+	return why
+}
+
+// mayNotDate says why the builder should not date a batch now, or returns "".
+func (b *Builder) mayNotDate() string {
+	why := b.notReady()
+	if why == "" && b.mesh.OnTrial() {
+		return "every wall clock has just jumped, and may jump back"
+	}
+	if why == "" && b.mesh.JustWoken() {
+		return "its wall clock has just jumped ahead, and every machine may have slept"
+	}
+	return why
+}
+
+func without(opinions []clock.Opinion, says func(clock.Opinion) bool) []clock.Opinion {
+	return slices.DeleteFunc(slices.Clone(opinions), says)
+}
+
+// backlogPatience bounds the wait for old segments to stop coming, since a hostile relay could keep them coming.
+const backlogPatience = 5 * time.Second
+
+// CaughtUp goes by the feeds in each shard, or where there are none by the other builders. After a halt they
+// are all catching up too, and show little. Then old segments keep coming, in each tick's exports.
+func (b role) CaughtUp() bool {
+	if b.checksNothing() {
+		return false
+	}
+	since, _ := b.mesh.Behind()
+	if tick, now := b.cfg.Genesis.Tick(), b.mesh.Steady(); b.oldAt > since && now-b.oldAt < tick.Length() && now-since < backlogPatience {
+		return false
+	}
+	for shard := range b.shards {
+		if !b.level(shard, since) {
+			return false
+		}
+	}
+	return true
+}
+
+// level goes by most of the other builders once the feeds have had their time, since all of a shard's may be hostile.
+func (b *Builder) level(shard int, since time.Duration) bool {
+	feeds := b.mesh.TallyInputs(shard, false)
+	if feeds.Peers > 0 && b.mesh.Enough(feeds) {
+		return true
+	}
+	var others mesh.Tally
+	if feeds.Peers == 0 || b.mesh.Outwaited() {
+		for _, p := range b.builders((*peers.Peer).Live) {
+			began := b.cfg.Genesis.Tick().At(b.mesh.Clock().At(max(since, p.Since)))
+			others.Add(b.mesh.HeardSinceBehind(p) && b.backfill.Level(p, shard, began))
+		}
+	}
+	return feeds.Peers == 0 && b.mesh.Enough(others) || 2*others.Level > others.Peers
+}

@@ -1,0 +1,132 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// unsurePeers keeps relay 0 from learning the time from its peers.
+func unsurePeers(_ int, e core.Effect) core.Effect {
+	if send, ok := e.(core.Send); ok && send.Peer == 0 {
+		if b, ok := send.Message.(*wire.Beat); ok {
+			unsure := *b
+			unsure.Sure = false
+			return core.Send{Peer: 0, Message: &unsure}
+		}
+	}
+	return e
+}
+
+func TestARelayStartedWithAWrongClockLearnsTheTimeFromPeersThatAreSure(t *testing.T) {
+	for _, skew := range []time.Duration{time.Minute, -time.Minute} {
+		s := newStage(4)
+		before := lasting(s, 30*time.Second)
+		accept(t, s, 0, before)
+		s.Kill(0)
+		s.Nodes[0].Skew = skew
+		s.Start(0)
+		s.Ticks(10)
+		accept(t, s, 0, s.Body(1))
+		s.Ticks(3)
+		if wrong := s.Relay(0).Status().Time.Sub(s.Time()); !s.Covered(before) || !s.Covered(s.Body(1)) || wrong.Abs() > 200*time.Millisecond {
+			t.Errorf("started %v wrong, it is %v wrong; the items are covered: %v and %v", skew, wrong, s.Covered(before), s.Covered(s.Body(1)))
+		}
+	}
+}
+
+func TestARelayWhoseClockIsNeverConfirmedIsNeverBanned(t *testing.T) {
+	for _, skew := range []time.Duration{400 * time.Millisecond, -400 * time.Millisecond, time.Minute, -time.Minute} {
+		t.Run(skew.String(), func(t *testing.T) {
+			t.Parallel()
+			s := stage.New(fixture.NewNetwork(2, "free"))
+			s.Kill(0)
+			s.Nodes[0].Skew, s.Intercept = skew, unsurePeers
+			s.Start(0)
+			for range wire.MaxRows + 20 {
+				s.Submit(1, lasting(s, 100*time.Second))
+				s.Ticks(1)
+			}
+			nobodyIsConvicted(t, s)
+			if status := s.Relay(0).Status(); status.Ready || status.Segments > wire.MaxRows {
+				t.Errorf("the relay has %d segments, and ready is %v", status.Segments, status.Ready)
+			}
+		})
+	}
+}
+
+// The whole network's clocks are ahead, so the relay accepts an item that outlives the horizon by the true time.
+func TestAnItemWaitsForItsRowAfterTheClockIsSetBack(t *testing.T) {
+	const ahead = 10 * time.Second
+	for _, restart := range []bool{false, true} {
+		s := newStage(3)
+		setClocks := func(skew time.Duration, restart bool) {
+			for i, n := range s.Nodes {
+				if n.Skew = skew; restart || i > 0 {
+					s.Kill(i)
+					s.Start(i)
+				}
+			}
+		}
+		setClocks(ahead, true)
+		s.Ticks(8)
+		early := lasting(s, ahead+item.MaxLifetime)
+		accept(t, s, 0, early)
+		setClocks(0, restart)
+		s.Ticks(ticksIn(ahead) + 2*ticksIn(time.Second))
+		accept(t, s, 0, s.Body(1))
+		if s.Ticks(6); !s.Covered(early) || !s.Covered(s.Body(1)) {
+			t.Errorf("with restart %v, the early item is covered: %v, and the next: %v", restart, s.Covered(early), s.Covered(s.Body(1)))
+		}
+	}
+}
+
+func ticksIn(d time.Duration) int { return int(d / set.DefaultTick) }
+
+func TestRelaysThatRestartTogetherWaitForNoVacantSeat(t *testing.T) {
+	const relays, spare = 4, 16
+	n := fixture.NewChain(relays+spare, 1, time.Second)
+	clear(n.Genesis.Relays[relays:])
+	s := stage.New(n)
+	for relay := range relays {
+		accept(t, s, relay, s.Body(relay))
+	}
+	for node := range s.Nodes {
+		s.Kill(node)
+	}
+	for relay := range relays {
+		s.Start(relay)
+	}
+	s.Ticks(20)
+	for relay := range relays {
+		if why := s.Relay(relay).Status().NotReady; why != "" {
+			t.Errorf("relay %d is not ready: %s", relay, why)
+		}
+	}
+}
+
+// Its peers and its own builders lie, so it is ready with a wrong time.
+func TestARelayThatOnlyLiarsAnswerRejectsNoValidItem(t *testing.T) {
+	for wrong, life := range map[time.Duration]time.Duration{30 * time.Second: 20 * time.Second, 10 * time.Minute: time.Minute} {
+		s := newTimed(8, 7)
+		own := overlay.Peers(s.Genesis, 0)
+		tellTime(s.Stage, wrong, func(n genesis.Node) bool { return slices.Contains(own, n) || s.Genesis.IsRelay(n) })
+		s.restartWrong(wrong)
+		s.seconds(8)
+		if code := answer(t)(s.Submit(0, lasting(s.Stage, life))); code != core.CodeNotReady {
+			t.Errorf("%v ahead, it answers %q for an item with %v to live", wrong, code, life)
+		}
+		if code := answer(t)(s.Submit(1, lasting(s.Stage, time.Second))); code != core.CodeExpiresSoon {
+			t.Errorf("a relay whose time batches bear out answers %q for an item with a second to live", code)
+		}
+	}
+}

@@ -1,0 +1,255 @@
+package relay
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// custody is the accepted items that the relay's clock says are dead, or not yet born.
+//
+// Invariant: no clock takes an item off the disk. It stays until the chain has ended its story, or the longest
+// lifetime has passed on the steady clock since the relay's time was last started or set, or over several lives since it expired (lapse.go).
+// Even then it stays until its expiry, if a fast clock accepted it.
+// If that time turns out to be wrong, the item is carried on. A segment waits in the checkpoint, and an item that needs another in the log.
+type custody struct {
+	late     []run             // single items that had expired when they were taken from the log, or are long before their rows, with their own proofs
+	stranded []proof.Aggregate // from before the clock was set or a segment was dropped, until a checkpoint has their segments
+	clockSet bool              // since the last fold began
+	revived  bool              // it carries items again whose stories may have given up on them
+	movedUp  map[item.ID]bool  // items of segments that are ahead of the clock, while they wait for an earlier one
+	relogged map[uint64]uint64 // by the Seq of a late item's new record, until that is synced: the Seq of its old one
+}
+
+func (r role) ClockSet() {
+	r.clockSet, r.revived = true, true
+	r.endRunOfNames()
+}
+
+// strand comes before a fold, which would leave out what the clock's setting has dropped.
+func (r *Relay) strand() {
+	if r.clockSet {
+		r.clockSet, r.stranded = false, append(r.stranded, r.mesh.Aggregate())
+	}
+}
+
+// holdDropped keeps a proof of a segment that has just been dropped, since the next fold leaves it out. The batch that settled
+// or voided it may yet be replaced, and the clock by which it expired may be fast.
+func (r *Relay) holdDropped(s *set.Segment) {
+	has := func(a proof.Aggregate) bool { return a.Set.Segment(s.Name()) != nil }
+	if a := r.mesh.Aggregate(); has(a) && !has(r.saved.Column) && !slices.ContainsFunc(r.stranded, has) {
+		r.stranded = append(r.stranded, a)
+	}
+}
+
+// needs reports whether the next checkpoint would take anything from an aggregate.
+func (r *Relay) needs(a proof.Aggregate) bool {
+	for s := range r.ownIn(a.Set) {
+		if r.saved.Column.Set.Segment(s.Name()) == nil && r.keeps(s) {
+			return true
+		}
+	}
+	return false
+}
+
+// ownIn yields the segments of a set that are of this relay's column.
+func (r *Relay) ownIn(s set.Set) iter.Seq[*set.Segment] {
+	return func(yield func(*set.Segment) bool) {
+		for _, row := range s.Rows() {
+			if own := row.Segment(r.seat.Origin); own != nil && !yield(own) {
+				return
+			}
+		}
+	}
+}
+
+// outlived reports whether anything that was accepted before the clock was last set must have expired.
+func (r *Relay) outlived() bool { return r.mesh.Kept() >= item.MaxLifetime }
+
+// keeps reports whether one of the relay's segments belongs in its checkpoint.
+func (r *Relay) keeps(s *set.Segment) bool {
+	if r.mesh.Live(s.Name()) != nil {
+		return true
+	}
+	var ids []item.ID
+	for _, id := range s.EachID() {
+		ids = append(ids, id)
+	}
+	r.loseIfVoid(s) // it stays all the same, since the amendment may be replaced
+	switch n := r.mesh.Follower().Settling(s); {
+	case r.stories.decided(ids):
+		return false
+	case r.mesh.Tally().Firm(n):
+		r.endStories(s) // it may not have been live when its notice came
+		return !r.outlasted(s) && r.leftOpen(s)
+	case n != nil && r.mesh.Pool().Current(s.Name().Row()):
+		r.endStories(s)
+	case r.outlasted(s) && !r.mesh.Pool().Current(s.Name().Row()):
+		r.letGoLate(s)
+		return false
+	}
+	return true
+}
+
+// leftOpen reports whether a settled segment has an item that only its batch's date kept out. That date may be false.
+func (r *Relay) leftOpen(s *set.Segment) bool {
+	settled, tip := r.mesh.Follower().Settling(s).Head, r.mesh.Follower().Tip().Head
+	for _, body := range s.Items() {
+		if body.Expiry() <= settled.Date() && !tip.Closed(body.Expiry()) {
+			return true
+		}
+	}
+	return false
+}
+
+// adopt makes live the relay's own segments, under a proof that it has verified, whose rows have come and whose cells are unknown.
+func (r *Relay) adopt(a proof.Aggregate) {
+	var proven []*set.Segment
+	pool := r.mesh.Pool()
+	for s := range r.ownIn(a.Set) {
+		if id := s.Name().Row(); pool.Current(id) && !pool.Find(id).Known.Has(r.seat.Origin) && !r.mesh.Roster().Void(s) {
+			pool.Row(id).Prove(s)
+			proven = append(proven, s)
+		}
+	}
+	if len(proven) > 0 {
+		r.revived = true
+		r.mesh.Proven(&fold.Whole{Aggregate: a, From: r.cfg.Self}, proven)
+	}
+}
+
+// tendCustody is for each tick.
+func (r *Relay) tendCustody() {
+	r.countLapses()
+	r.adopt(r.saved.Column)
+	r.stranded = slices.DeleteFunc(r.stranded, func(a proof.Aggregate) bool { return !r.needs(a) })
+	for _, a := range r.stranded {
+		r.adopt(a)
+	}
+	if r.revived && r.mesh.Clock().Trusted() {
+		r.revived = false
+		for _, cells := range r.mesh.Pool().Column(r.seat) {
+			for _, id := range r.mesh.Pool().Find(cells.RowID).Cell(r.seat.Origin).EachID() {
+				r.stories.resume(id, r.mesh.Time())
+			}
+		}
+	}
+	r.late = slices.DeleteFunc(r.late, func(w run) bool { return r.letsGo(w) || r.retryLate(w) })
+	r.early = slices.DeleteFunc(r.early, func(w run) bool { return r.letsGo(w) || r.parks(w) })
+	r.relog()
+}
+
+// letsGo gives up a run that is set aside, if it may, and reports whether it did. An item that a fast clock accepted stays
+// until its expiry, unless it is bundled: its own proof is then only in the log, which could not shrink for as long.
+func (r *Relay) letsGo(w run) bool {
+	stays := len(w.seqs) <= 1 && slices.ContainsFunc(w.bodies, func(body item.Body) bool { return body.Expiry() > r.mesh.Time() })
+	if !r.stories.decided(w.IDs) && (stays || !r.outlived() || !r.waitedALifetime(w)) {
+		return false
+	}
+	for _, seq := range w.seqs {
+		delete(r.unfolded, seq)
+	}
+	r.stories.giveUp(w.IDs, r.mesh.Time())
+	return true
+}
+
+func (r *Relay) waitedALifetime(w run) bool {
+	return r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks()-w.since)) >= item.MaxLifetime
+}
+
+// parks puts an item whose row is long in coming with the late ones, so that it holds up neither the log nor new items.
+func (r *Relay) parks(w run) bool {
+	if len(w.bodies) != 1 || len(w.seqs) != 1 || !r.waitedALifetime(w) {
+		return false
+	}
+	delete(r.unfolded, w.seqs[0])
+	r.late = append(r.late, w)
+	return true
+}
+
+// keepIfLate is for a run that is about to be proven with others. If it has expired by a wrong clock, its segment will be in a row that comes too late.
+func (r *Relay) keepIfLate(w run) {
+	if len(w.bodies) == 1 && len(w.seqs) == 1 && w.bodies[0].Expiry() <= r.mesh.Time() {
+		w.seqs = slices.Clone(w.seqs)
+		r.late = append(r.late, w)
+	}
+}
+
+// retryLate has a late item wait for another segment, if it is alive after all, a row may have it, and its first has been folded.
+func (r *Relay) retryLate(w run) bool {
+	expiry := w.bodies[0].Expiry()
+	if _, unfolded := r.unfolded[w.seqs[0]]; unfolded || expiry <= r.mesh.Time() || expiry > r.cfg.Genesis.Tick().Horizon(r.mesh.Row()) {
+		return false
+	}
+	r.waiting, r.unfolded[w.seqs[0]] = append(r.waiting, w), struct{}{}
+	return true
+}
+
+// relog writes the late items again once twice as many others have come after them, since the log shrinks only from its start.
+func (r *Relay) relog() {
+	if len(r.relogged) > 0 {
+		return
+	}
+	r.relogged = nil
+	next := r.nextSeq
+	for _, w := range r.late {
+		if next-w.seqs[0] > uint64(shortLog+3*len(r.late)) {
+			if r.relogged == nil {
+				r.relogged = make(map[uint64]uint64)
+			}
+			r.relogged[r.nextSeq] = w.seqs[0]
+			r.mesh.Emit(core.Log{Seq: r.nextSeq, Body: w.bodies[0], Proof: w.Proof})
+			if r.nextSeq++; len(r.relogged) == shortLog { // a few in each tick, so that no client waits behind them
+				return
+			}
+		}
+	}
+}
+
+// tookRelogged reports whether a write was one of relog's.
+func (r *Relay) tookRelogged(e core.Logged) bool {
+	old, ours := r.relogged[e.Seq]
+	delete(r.relogged, e.Seq)
+	if i := slices.IndexFunc(r.late, func(w run) bool { return ours && w.seqs[0] == old }); i >= 0 && e.Err == nil {
+		r.late[i].seqs[0] = e.Seq
+	}
+	return ours
+}
+
+// tellsExpiry reports whether the relay's time may take a story past its expiry. Whether that has leapt, only a notice shows.
+func (r *Relay) tellsExpiry() bool {
+	awaitsNotice := r.mesh.Follower().Tip() == nil && r.mesh.Ticks() < mesh.DenialsWait &&
+		slices.ContainsFunc(r.mesh.Peers().Linked(), func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Height > 0 })
+	return r.mesh.Clock().Trusted() && !r.mesh.Leapt() && !awaitsNotice
+}
+
+// decided reports whether the chain has ended the stories of all of some items.
+func (ss *stories) decided(ids []item.ID) bool {
+	return !slices.ContainsFunc(ids, func(id item.ID) bool {
+		s := ss.byID[id]
+		return s != nil && (!s.Final || s.State == core.StateUndecided)
+	})
+}
+
+// giveUp notes that the relay no longer has some items. Only those that a fast clock accepted can still be alive.
+func (ss *stories) giveUp(ids []item.ID, now item.Time) {
+	for _, id := range ids {
+		if s := ss.byID[id]; s != nil && s.pending() && s.Expiry > now {
+			ss.move(s, core.StateLost)
+		}
+	}
+}
+
+// resume notes that an item is in a live segment. Its story goes on, if only a fast clock had it pass its expiry.
+func (ss *stories) resume(id item.ID, now item.Time) {
+	if s := ss.byID[id]; s != nil && !s.Final && s.State == core.StateUndecided && s.Expiry > now {
+		ss.move(s, core.StateCovered)
+	}
+}

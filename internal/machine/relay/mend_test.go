@@ -1,0 +1,83 @@
+package relay_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// pendingAtTheMend has all clocks run ahead, a batch take the false date, and the clocks be mended before any batch has two items:
+// one in a checkpoint, and one that is only in the log. Both expire before an item that was included.
+func pendingAtTheMend(t *testing.T, ahead time.Duration, restart bool) (s *timed, included item.Body, pending []item.Body) {
+	s = newTimed(4, 4)
+	skewAll(s.Stage, ahead)
+	s.restartAll()
+	s.seconds(6)
+	included = lasting(s.Stage, ahead+100*time.Second)
+	accept(t, s.Stage, 2, included)
+	if s.seconds(4); !s.included[included.ID()] {
+		t.Fatal("no batch has taken the false date")
+	}
+	pending = []item.Body{lasting(s.Stage, ahead+60*time.Second), lasting(s.Stage, ahead+61*time.Second)}
+	accept(t, s.Stage, 0, pending[0])
+	s.Ticks(20)
+	accept(t, s.Stage, 0, pending[1])
+	if skewAll(s.Stage, 0); restart {
+		s.restartAll()
+	}
+	return s, included, pending
+}
+
+func TestAnItemThatWasAcceptedUnderAFalseTimeIsIncludedBeforeItsTrueExpiry(t *testing.T) {
+	for _, ahead := range []time.Duration{3 * time.Minute, 10 * time.Minute} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(ahead, " ahead, restart ", restart), func(t *testing.T) {
+				t.Parallel()
+				s, included, pending := pendingAtTheMend(t, ahead, restart)
+				for s.Time() < pending[0].Expiry().Add(-30*time.Second) {
+					s.seconds(1)
+					for _, body := range pending {
+						if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateAccepted && story.State != core.StateCovered && story.State != core.StateIncluded {
+							t.Fatalf("%v before its expiry, the story is %+v", body.Expiry().Sub(s.Time()), story)
+						}
+					}
+				}
+				accept(t, s.Stage, 3, included)
+				if s.seconds(6); !s.included[pending[0].ID()] || !s.included[pending[1].ID()] || s.twice {
+					t.Errorf("the items are included: %v and %v; some item is in two batches: %v", s.included[pending[0].ID()], s.included[pending[1].ID()], s.twice)
+				}
+			})
+		}
+	}
+}
+
+// The other side of that edge: to leave those expiries open, every builder would need an hour of batches to vote.
+func TestTheEndOfAFalseTimeThatWasAnHourAheadClosesTheExpiriesThatItIncluded(t *testing.T) {
+	t.Parallel()
+	s, _, pending := pendingAtTheMend(t, time.Hour, true)
+	s.seconds(12)
+	if tip := s.ledger.Tip(); !tip.Closed(pending[0].Expiry()) || s.included[pending[0].ID()] || tip.Closed(s.Time().Add(time.Minute)) {
+		t.Errorf("the item is included: %v, and the tip's leap is %+v", s.included[pending[0].ID()], tip.Leap)
+	}
+}
+
+func TestAnItemThatWaitsLongForItsRowKeepsNoOtherInTheLog(t *testing.T) {
+	t.Parallel()
+	s, _, pending := pendingAtTheMend(t, 10*time.Minute, true)
+	s.seconds(125)
+	for range 3 * 32 {
+		accept(t, s.Stage, 0, lasting(s.Stage, time.Minute))
+		s.seconds(1)
+	}
+	if logged := len(s.Nodes[0].Disk.Items); logged > 2*32 {
+		t.Errorf("the log has %d items", logged)
+	}
+	s.restartAll()
+	s.seconds(int(pending[1].Expiry().Sub(s.Time())/time.Second) - 30)
+	if !s.included[pending[1].ID()] {
+		t.Error("the item is in no batch")
+	}
+}

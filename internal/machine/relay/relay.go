@@ -1,0 +1,276 @@
+// Package relay is the protocol of a relay, as a state machine.
+//
+// An item goes: screened, checked, logged (accept.go), and held
+// on the way if there is no room for it yet (admit.go); bundled if the
+// relay is busy, closed into a segment, folded (segment.go); answered, once other nodes have synced it (confirm.go); and checkpointed,
+// after which its own proof is no longer needed (checkpoint.go). A start takes
+// back what the disk and the peers still have (recover.go), and asks builders about
+// the rest (recall.go, resend.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
+// whether its builders do the same (builders.go). What the chain will not take in one segment goes into another (salvage.go).
+//
+// From its logging until it has certainly expired or is in a witnessed batch, an item is on disk
+// with a proof: its own in the log, or a checkpoint's (custody.go).
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/mempool/clock"
+	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
+	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/internal/mempool/publish"
+	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Relay is a core.Machine.
+type Relay struct {
+	cfg        core.Config
+	mesh       *mesh.Mesh
+	publisher  *publish.Publisher
+	seat       genesis.Seat
+	ledger     *credit.Ledger
+	gate       *credit.Gate
+	window     window
+	stories    stories
+	draining   bool
+	displaced  bool
+	unplaced   bool
+	started    bool
+	remembers  bool // it has caught up once, so it knows its own column, and accepting takes no more than that
+	startedAt  time.Duration
+	recalledAt time.Duration                  // when it last asked its builders for its column
+	denials    map[genesis.Node]clock.Opinion // of its time, by builders
+	backing    backing
+	holdout    holdout
+	ownItems   int // in live segments of this relay's column
+
+	intake
+	lobby
+	confirmation
+	borrower
+	lineup
+	names
+	custody
+	lapses
+	estate
+	checkpoints
+	recovery
+	recall
+	retention
+	hindsight
+	delivery
+	pursuit
+	warning
+	solitude
+
+	vouchers *vouchers
+}
+
+// New returns a relay that carries on from what its disk held.
+func New(cfg core.Config, recovered core.Recovered) *Relay {
+	r := &Relay{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), stories: newStories()}
+	g := cfg.Genesis
+	r.ledger = credit.NewLedger(g, r.seat.Shard, false)
+	r.keys = vouch.NewKeys(cfg, len(g.Relays), g.Nodes())
+	duty := mesh.Duty{Vouching: r.keys, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: foldTime(g)}
+	duty.Ledgers[r.seat.Shard] = r.ledger
+	r.mesh = mesh.New(cfg, duty, role{r})
+	r.vouchers = newVouchers(cfg, r.mesh, r.keys, r)
+	r.publisher = publish.New(g, cfg.Self, r.mesh.Pool(), cfg.Random, r.mesh.Fetcher().Offered)
+	r.publisher.SetUplink(cfg.Uplink)
+	r.gate = credit.NewGate(r.ledger, r.seat.Origin)
+	r.intake = newIntake(recovered)
+	r.recovering, r.absent = &recovered, make(map[item.ID]absence)
+	r.earlier, r.released = recovered.Names, make(map[set.Name]bool)
+	r.heirlooms = make(map[item.ID]item.Time)
+	r.stories.restore(recovered.Stories)
+	return r
+}
+
+// Step implements core.Machine.
+func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
+	r.advance(now)
+	if !r.started {
+		r.started, r.startedAt = true, now.Steady
+		r.recover()
+	}
+	switch e := event.(type) {
+	case core.Submitted:
+		r.submitted(e)
+	case itemChecked:
+		r.itemChecked(e)
+	case core.Logged:
+		if !r.tookRelogged(e) {
+			r.logged(e)
+		}
+	case bundled:
+		r.bundled(e)
+	case recovered:
+		r.recovered(e)
+	case columnProven:
+		r.columnProven(e)
+	case columnExported:
+		r.publisher.Export(e.column, e.aggregate)
+	case core.Checkpointed:
+		r.checkpointed(e)
+	case follower.Checked:
+		r.followered(e)
+	case core.Wake:
+		r.mesh.Handle(e)
+		r.pace()
+		r.release()
+		r.answerOverdue()
+		r.answerConfirming()
+	default:
+		r.mesh.Handle(e)
+	}
+	r.release()
+	r.borrow()
+	return r.showColumn(r.mesh.Effects())
+}
+
+// Status implements core.Machine.
+func (r *Relay) Status() core.Status {
+	s := r.mesh.Status(r.notReady())
+	s.Role, s.Index, s.Shard = "relay", r.cfg.Self, new(r.seat.Shard)
+	s.Allowance, s.Damage, s.Lost = r.gate.Allowance(), r.damage, r.stories.lost
+	return s
+}
+
+// Story is what the relay has on an item. Clients get Tell's answer.
+func (r *Relay) Story(id item.ID) (core.Story, bool) { return r.stories.tell(id) }
+
+// Public is a Story as a client may hear it.
+func (r *Relay) Public(story core.Story) core.Story { return r.stories.public(story) }
+
+// Segment returns a segment that the relay holds under a verified proof, or nil.
+func (r *Relay) Segment(name set.Name) *set.Segment { return r.mesh.Live(name) }
+
+// Mesh is the relay's view of the network, for experiments that act on it between steps.
+func (r *Relay) Mesh() *mesh.Mesh { return r.mesh }
+
+// Follower is what the relay has heard of the chain.
+func (r *Relay) Follower() *follower.Follower { return r.mesh.Follower() }
+
+// Tally says which batches are witnessed.
+func (r *Relay) Tally() *witness.Tally { return r.mesh.Tally() }
+
+// Drain makes the relay refuse new items, and go on with the rest.
+func (r *Relay) Drain() { r.draining = true }
+
+// Displace says whether another process has this relay's key, at its address in the roster, or that is yet to be seen. Both would
+// give their segments the same names, and peers keep one of each, so this one then accepts nothing.
+func (r *Relay) Displace(displaced, unsure bool) { r.displaced, r.unplaced = displaced, unsure }
+
+// Drained reports whether every item that was accepted has gone out to the peers.
+func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) == 0 }
+
+// Delivered reports whether a builder has also had the last of them, so that a short absence delays none.
+func (r *Relay) Delivered() bool {
+	reached := func(p *peers.Peer) bool { return p.Beat.Report.Reached >= r.lastName }
+	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.reporting(), reached))
+}
+
+// HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
+// Nothing less will do: the builders' replicas may be missing, or be the only ones left.
+func (r *Relay) HandedOn() bool {
+	mayBeAlive := func(s *story) bool {
+		return s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && r.mesh.InDoubt()
+	}
+	return r.Drained() && r.recovering == nil && !slices.ContainsFunc(r.stories.open, mayBeAlive)
+}
+
+func (r *Relay) notReady() string {
+	switch why := r.mesh.NotReady(); {
+	case r.draining && r.HandedOn():
+		return "it takes no more items, and has handed on all that it took"
+	case r.draining:
+		return "it takes no more items, and still carries some"
+	case r.displaced:
+		return "another process has its key, at its address in the roster"
+	case why != "" && (why != mesh.CatchingUp || !r.remembers):
+		return why
+	case !r.mesh.Roster().Latest(r.cfg.Self).Holds(r.cfg.Term):
+		return "its key is leaving the roster"
+	case r.recovering != nil || r.backlog:
+		return "it is proving again the items in its log"
+	case r.behindTheChain():
+		return "its clock is behind the time of the last batch"
+	case r.namesRunOut():
+		return "it may have used the names of the coming ticks"
+	case r.stories.overdue >= maxOverdue:
+		return "too many of its items' stories wait for the chain"
+	case r.unplaced:
+		return "it has yet to find out who is at its address in the roster"
+	}
+	return ""
+}
+
+// role is the relay as the mesh sees it.
+type role struct{ *Relay }
+
+func (r role) Tick() {
+	r.reviewLenders()
+	r.gate.Tick(r.mesh.Steady())
+	r.watchBuilders()
+	r.window.tick(r.shortage())
+	r.shares.Tick(r.perTick())
+	r.tendCustody()
+	r.noteClosing()
+	if r.tellsExpiry() {
+		r.stories.sweep(r.mesh.Time(), r.forgetsBy(), r.cfg.Genesis.BlockInterval() == 0)
+	}
+	r.followWitnesses()
+	r.mesh.Follower().Inquire(r.witnessedDoubts)
+	r.tendResent()
+	r.search()
+	r.mesh.Follower().AskFurther(r.unsearched)
+	r.loseUnsignable()
+	r.salvageAhead()
+	r.salvageInherited()
+	if r.mesh.MayFold() {
+		r.fold()
+	}
+	r.loseUnkept()
+	r.bundle()
+	r.checkpoint()
+}
+
+func (r role) Proven(_ fold.Claim, segments []*set.Segment) {
+	for _, s := range segments {
+		if s.Name().Origin == r.seat.Origin {
+			r.ownItems += s.Len()
+			r.lastName = max(r.lastName, s.Name().Tick)             // peers remember what a lost disk forgot
+			if s.Name() != r.closedName && s.Term() == r.cfg.Term { // or else the seat's last holder accepted it
+				r.returned(s)
+				r.noteUnvouched(s.Name(), true)
+			}
+		}
+	}
+}
+
+func (r role) Dropped(segments []*set.Segment) {
+	for _, s := range segments {
+		if s.Name().Origin == r.seat.Origin {
+			r.ownItems -= s.Len()
+			r.endStories(s)
+			r.holdDropped(s)
+			r.loseIfVoid(s)
+		}
+	}
+}
+
+func (r role) Inputs() int { return r.cfg.Genesis.Inputs() }
+
+// Wants is always true: a relay passes on all of its shard, as soon as it can.
+func (role) Wants(genesis.Node, set.RowID, set.Bitmap) bool { return true }

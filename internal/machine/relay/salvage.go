@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Good items can be in a segment that the chain will not take: its key had been removed, a second process with that key has
+// had its name, or its tick is yet to come. The items' own proofs are gone, so the aggregate that the segment is under stands for them.
+//
+// Invariant: a relay that has such a segment of its own puts the items in a new one. They
+// stay on the disk in the old one meanwhile, so a restart only does it again. The ledger includes none twice.
+
+// salvage lines up those items of a segment that a test picks. They go in no log.
+func (r *Relay) salvage(s *set.Segment, under proof.Input, picks func(position int, id item.ID, body item.Body) bool) {
+	w := run{Part: under.Excerpt(s), since: r.mesh.Ticks()}
+	w.IDs = nil
+	for position, body := range s.Items() {
+		if id := w.From.IDs[position]; picks(position, id, body) {
+			w.IDs, w.bodies = append(w.IDs, id), append(w.bodies, body)
+		}
+	}
+	if len(w.IDs) > 0 {
+		r.waiting = append(r.waiting, w)
+	}
+}
+
+// salvageOwn is for a notice that may have given the names of this relay's segments to a twin's. Their items have had their credit.
+func (r *Relay) salvageOwn(n *chain.Notice) {
+	for _, row := range n.Settlement.Rows() {
+		if row.Shard != r.seat.Shard || !row.Origins.Has(r.seat.Origin) {
+			continue
+		}
+		s, under := r.ownSegment(row.Cell(r.seat.Origin), n.Settlement.HasRival)
+		if s == nil {
+			continue
+		}
+		r.salvage(s, under, func(_ int, id item.ID, _ item.Body) bool {
+			if n.Settlement.Tags(row.RowID, id) { // its client has tried both
+				r.stories.decide(id, n.Height(), n)
+			}
+			return r.onlyIn(s, id)
+		})
+	}
+}
+
+// onlyIn reports whether an item is pending, and in no later segment of the relay's than one.
+func (r *Relay) onlyIn(s *set.Segment, id item.ID) bool {
+	story, _ := r.stories.tell(id)
+	return story.State == core.StateCovered && story.Segment == s.Name()
+}
+
+// ownSegment returns the version of a name that passes a test, from the checkpoint or the pool, and a proof that it is under; or nil.
+func (r *Relay) ownSegment(name set.Name, passes func(*set.Segment) bool) (*set.Segment, proof.Input) {
+	if s := r.saved.Column.Set.Segment(name); s != nil && passes(s) {
+		return s, r.saved.Column.Input()
+	}
+	if s := r.mesh.Live(name); s != nil && passes(s) {
+		if c, ok := r.mesh.Folder().Coverage(s); ok {
+			open, _ := set.FromRows([]*set.Row{c.Row}) // one row is in order
+			return s, proof.Input{Proof: c.Proof, Cutoff: c.Cutoff, Heads: c.Heads, Open: open}
+		}
+	}
+	return nil, proof.Input{}
+}
+
+// salvageAhead is for each tick. A segment that was named before the clock was set back waits for its row, and its items
+// need not. Each gets another as soon as a row may have it. They have had their credit.
+func (r *Relay) salvageAhead() {
+	if r.notReady() != "" || !r.mesh.Clock().Trusted() || r.mesh.InDoubt() {
+		return
+	}
+	_, newest := r.mesh.Pool().Young()
+	horizon, moved := r.cfg.Genesis.Tick().Horizon(r.mesh.Row()), r.movedUp
+	r.movedUp = nil
+	for _, a := range append([]proof.Aggregate{r.saved.Column}, r.stranded...) {
+		for s := range r.ownIn(a.Set) {
+			if s.Name().Tick <= newest {
+				continue
+			}
+			r.salvage(s, a.Input(), func(_ int, id item.ID, body item.Body) bool {
+				if body.Expiry() > horizon || !r.onlyIn(s, id) || r.movedUp[id] {
+					return false
+				}
+				if r.movedUp == nil {
+					r.movedUp = map[item.ID]bool{}
+				}
+				r.movedUp[id] = true
+				return !moved[id]
+			})
+		}
+	}
+}

@@ -1,0 +1,280 @@
+// Package export makes the one proof a tick in which a builder passes its feeds' new segments to all the others.
+//
+// Invariant: whatever the other feeds bring, each has its share of an export's
+// bytes and of its inputs. Nothing waits for long: what the prover can't take in time is left to the mesh.
+//
+// Each feed's proof is an input, which is most of a builder's proving. So they are folded into
+// parts as they come, and at the tick only the parts and the last few are left to join.
+// And where one feed's proof has another's segment in time, it serves for both (ride.go).
+package export
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// Each part is one more input later, and an export waits for the last. So a part is begun when
+	// what is waiting would take half of the time that is left, but never for fewer than leastPart.
+	leastPart = 8
+	// foldTime bounds any one fold.
+	foldTime set.Ticks = 0.3
+	// staleAfter is when the mesh has brought what is still waiting here.
+	staleAfter = 2
+	// feedInputs in a tick is one for a feed's proof, and one for what had to be pulled first.
+	feedInputs = 2
+	// An export has up to mostRoom for its feeds' segments. Beyond that, any feed may have its equal part of spareBytes,
+	// and others' segments may have as much again. That leaves an eighth of a message for what another builder wants.
+	mostRoom, spareBytes = wire.MaxExportBytes * 5 / 8, wire.MaxExportBytes / 8
+	// An export goes to every builder. All its copies together may have allCopies bytes, which a line of
+	// 1 Gbit/s sends in an eighth of a tick; or it may have ratedParts times this builder's part of the rating.
+	allCopies, ratedParts = 8 << 20, 3
+)
+
+// Pays reports whether builders with so many feeds and cores make exports. With one shard each has so many feeds
+// that the mesh is as quick. And a prover that would have no core to spare leaves it to the mesh too.
+func Pays(g *genesis.Genesis, prover proof.Profile, feeds, cores int) bool {
+	return g.ShardCount() > 1 && len(g.Builders) > 1 && prover.FoldCost(feeds, 0) <= g.Tick().Of(set.Ticks(cores)*3/4)
+}
+
+// Owner is the builder that an exporter works for.
+type Owner interface {
+	Emit(core.Effect)
+	Time() item.Time
+	UntilTick() time.Duration
+	// Within is how many inputs are likely to be folded in some time.
+	Within(time.Duration) int
+	// Exported reports a tick's export. It is empty, and has no proof, if there was nothing new.
+	Exported(_ proof.Aggregate, madeFrom []fold.Claim)
+}
+
+// Exporter is one builder's.
+type Exporter struct {
+	g       *genesis.Genesis
+	owner   Owner
+	workers int // that may make parts at once
+
+	ticks   uint64
+	waiting []piece                      // oldest first
+	awaited map[genesis.Node][]set.RowID // by carrier
+	parts   []fold.Extract               // that are proven
+	running int                          // parts
+	closing bool                         // the tick has come, and the export waits for them
+	joining bool                         // it is being proven
+
+	// Of the export that is being filled.
+	claims        []fold.Claim
+	bytes, others int // of its room, and of other segments
+	used          map[genesis.Node]*usage
+
+	room  int // in bytes
+	share int // that a feed may have whatever the others do
+	level int // that it may have while there is room: the max-min share, going by the last export
+}
+
+// piece is what one feed's claim has for the export.
+type piece struct {
+	claim            fold.Claim
+	input            fold.Claim // the same, or its carrier's
+	segments, others []*set.Segment
+	since            uint64
+	ride             *Ride // that it is waiting for, or nil
+}
+
+type usage struct{ inputs, bytes, offered int }
+
+// Proven is the outcome of a fold. It is for Exporter.Proven.
+type Proven struct {
+	aggregate proof.Aggregate
+	madeFrom  []fold.Claim // nil for a part
+}
+
+// New returns an exporter for a builder with so many cores.
+func New(g *genesis.Genesis, cores int, owner Owner) *Exporter {
+	rated := int(g.RatedPerTick()) * item.TypicalSize / len(g.Builders)
+	room := min(max(allCopies/len(g.Builders), ratedParts*rated), mostRoom)
+	return &Exporter{
+		g: g, owner: owner, workers: max(1, cores/2), used: map[genesis.Node]*usage{}, awaited: map[genesis.Node][]set.RowID{},
+		room: room, share: spareBytes / (overlay.MaxFeeds(g) * g.ShardCount()), level: room,
+	}
+}
+
+// Add takes segments that a feed's claim has just made live: those that it is this builder's job to pass on, and others that go if there is room.
+// They wait for a ride, if that is not nil. The claim may itself be the ride of some that are waiting.
+func (x *Exporter) Add(c fold.Claim, segments, others []*set.Segment, ride *Ride) {
+	for _, s := range segments {
+		x.usage(c.Peer()).offered += wire.Weight(s)
+	}
+	x.board(c)
+	if len(segments)+len(others) > 0 {
+		x.waiting = append(x.waiting, piece{c, c, segments, others, x.ticks, ride})
+	}
+	x.advance()
+}
+
+// Tick closes an export. It reports false, and closes none, if the last is still being proven.
+func (x *Exporter) Tick() bool {
+	x.ticks++
+	x.waiting = slices.DeleteFunc(x.waiting, func(p piece) bool { return x.ticks-p.since > staleAfter })
+	if x.closing || x.joining {
+		return false
+	}
+	x.closing = true
+	x.advance()
+	return true
+}
+
+// Wake is for a few times in a tick.
+func (x *Exporter) Wake() { x.advance() }
+
+// Proven takes the outcome of a fold.
+func (x *Exporter) Proven(e Proven) {
+	if e.madeFrom != nil {
+		x.joining = false
+		x.owner.Exported(e.aggregate, e.madeFrom)
+	} else {
+		x.running--
+		x.parts = append(x.parts, fold.All(e.aggregate))
+	}
+	x.advance()
+}
+
+func (x *Exporter) advance() {
+	x.endRides()
+	most := x.owner.Within(x.g.Tick().Of(foldTime))
+	switch {
+	case x.closing && x.running == 0:
+		x.join(most)
+	case !x.closing && x.running < x.workers && x.ready() >= min(max(leastPart, x.owner.Within(x.owner.UntilTick()/2)), most):
+		// A part takes in the one before, so that there are few to join.
+		e := x.take(most)
+		if n := len(x.parts); n > 0 {
+			e, x.parts = e.Join(x.parts[n-1]), x.parts[:n-1]
+		}
+		x.running++
+		x.owner.Emit(e.Task(core.LaneSpare, x.owner.Time(), func(a proof.Aggregate) core.Event { return Proven{a, nil} }))
+	}
+}
+
+func (x *Exporter) join(most int) {
+	e := x.take(max(1, most-len(x.parts)))
+	for _, part := range x.parts {
+		e = e.Join(part)
+	}
+	claims := x.claims
+	x.parts, x.claims, x.closing, x.bytes, x.others = nil, nil, false, 0, 0
+	x.relevel()
+	if len(e.Segments) == 0 {
+		x.owner.Exported(proof.Aggregate{}, nil)
+		return
+	}
+	x.joining = true
+	x.owner.Emit(e.Task(core.LaneTick, x.owner.Time(), func(a proof.Aggregate) core.Event { return Proven{a, claims} }))
+}
+
+// ready counts the inputs that the export being filled may have.
+func (x *Exporter) ready() int {
+	var inputs []fold.Claim
+	for _, p := range x.waiting {
+		feed := p.claim.Peer()
+		fits := len(p.segments) > 0 && x.fits(feed, p.segments[0]) || len(p.others) > 0 && x.hasSpare(feed, p.others[0])
+		if fits && !x.held(p) && !slices.Contains(inputs, p.input) {
+			inputs = append(inputs, p.input)
+		}
+	}
+	return len(inputs)
+}
+
+func (x *Exporter) usage(feed genesis.Node) *usage {
+	if x.used[feed] == nil {
+		x.used[feed] = new(usage)
+	}
+	return x.used[feed]
+}
+
+// relevel begins an export. Its level is the highest at which all that the last was offered would have fitted.
+func (x *Exporter) relevel() {
+	var offers []int
+	for _, u := range x.used {
+		offers = append(offers, max(u.offered, u.bytes))
+	}
+	clear(x.used)
+	slices.Sort(offers)
+	room := x.room
+	x.level = room
+	for i, offered := range offers {
+		if equal := room / (len(offers) - i); offered > equal {
+			x.level = equal
+			return
+		}
+		room -= offered
+	}
+}
+
+// fits reports whether a feed may have another input, with a segment.
+func (x *Exporter) fits(feed genesis.Node, s *set.Segment) bool {
+	u, weight := x.usage(feed), wire.Weight(s)
+	return u.inputs < feedInputs && (u.bytes+weight <= x.share || u.bytes+weight <= x.level && x.bytes+weight <= x.room)
+}
+
+func (x *Exporter) hasSpare(feed genesis.Node, other *set.Segment) bool {
+	return x.usage(feed).inputs < feedInputs && x.others+wire.Weight(other) <= min(spareBytes, x.room/3)
+}
+
+// take removes the pieces that have waited longest, up to so many inputs. What doesn't fit of one waits on.
+func (x *Exporter) take(most int) (e fold.Extract) {
+	var inputs []fold.Claim
+	taken := map[fold.Claim][]*set.Segment{}
+	for i := range x.waiting {
+		p := &x.waiting[i]
+		first := taken[p.input] == nil
+		if x.held(*p) || first && len(inputs) == most {
+			continue
+		}
+		if segments := x.fill(p); segments != nil {
+			if taken[p.input] = append(taken[p.input], segments...); first {
+				inputs = append(inputs, p.input)
+			}
+		}
+	}
+	x.waiting = slices.DeleteFunc(x.waiting, func(p piece) bool { return len(p.segments)+len(p.others) == 0 })
+	for _, c := range inputs {
+		e = e.Join(fold.From(c, taken[c]))
+	}
+	return e
+}
+
+// fill takes from a piece what its feed has room for.
+func (x *Exporter) fill(p *piece) (taken []*set.Segment) {
+	feed := p.claim.Peer()
+	for ; len(p.segments) > 0 && x.fits(feed, p.segments[0]); p.segments = p.segments[1:] {
+		x.spend(feed, wire.Weight(p.segments[0]))
+		taken = append(taken, p.segments[0])
+	}
+	for _, s := range p.others {
+		if x.hasSpare(feed, s) {
+			x.others, taken = x.others+wire.Weight(s), append(taken, s)
+		}
+	}
+	if p.others = nil; taken != nil {
+		x.usage(feed).inputs++
+		x.claims, p.since = append(x.claims, p.claim), x.ticks
+	}
+	return taken
+}
+
+func (x *Exporter) spend(feed genesis.Node, weight int) {
+	u := x.usage(feed)
+	if u.bytes += weight; u.bytes > x.share {
+		x.bytes += weight
+	}
+}

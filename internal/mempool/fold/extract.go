@@ -1,0 +1,94 @@
+package fold
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Extract is a proof to be made of some live segments.
+type Extract struct {
+	Inputs   []proof.Input
+	Segments []*set.Segment
+}
+
+// Extract plans a proof of as many of some live cells, given in order, as up to so many claims and
+// covers reach. It takes the most urgent first, until they have so much Weight, and reports whether any of those is out of reach.
+func (f *Folder) Extract(wanted []wire.Cells, claims []Claim, most, weight int) (_ Extract, leftOut bool) {
+	wanted = f.urgent(wanted, weight)
+	g := f.Gather(wanted, claims, most)
+	e := Extract{Inputs: g.Inputs}
+	for _, cells := range wanted {
+		e.Segments = append(e.Segments, f.pool.Find(cells.RowID).Pick(g.reach[cells.RowID])...)
+	}
+	return e, g.LeftOut()
+}
+
+// urgent takes the fresh segments from the smallest, so that a flood crowds out nobody, and then the others
+// from the youngest. It looks at no more than could fit, were each a single item.
+func (f *Folder) urgent(wanted []wire.Cells, weight int) []wire.Cells {
+	type choice struct {
+		set.Name
+		rank, weight int
+	}
+	var choices []choice
+	for _, cells := range slices.Backward(wanted) {
+		r := f.pool.Find(cells.RowID)
+		for origin := range cells.Origins.And(r.Live).All() {
+			c := choice{cells.Cell(origin), math.MaxInt, wire.Weight(r.Cell(origin))}
+			if f.pool.Fresh(cells.RowID) {
+				c.rank = c.weight
+			}
+			choices = append(choices, c)
+		}
+		if len(choices)*item.TypicalSize >= weight {
+			break
+		}
+	}
+	slices.SortStableFunc(choices, func(c, d choice) int { return cmp.Compare(c.rank, d.rank) })
+	var taken cover
+	for _, c := range choices {
+		if weight > 0 {
+			weight -= c.weight
+			taken.row(c.Row()).Add(c.Origin)
+		}
+	}
+	return taken.cells
+}
+
+// Join adds another proof's worth of segments.
+func (e Extract) Join(other Extract) Extract {
+	return Extract{slices.Concat(e.Inputs, other.Inputs), slices.Concat(e.Segments, other.Segments)}
+}
+
+// Task returns the task that proves the extract, whose event is what done makes of the outcome. The set is hashed there too.
+func (e Extract) Task(lane core.Lane, cutoff item.Time, done func(proof.Aggregate) core.Event) core.Task {
+	return core.Required(lane, func(system proof.System) (_ core.Event, err error) {
+		a := proof.Aggregate{Set: must(set.Of(e.Segments...)), Cutoff: cutoff}
+		a.Proof, err = system.Fold(proof.Fold{Inputs: e.Inputs, Output: a.Set, Cutoff: cutoff})
+		return done(a), err
+	})
+}
+
+// All returns the extract of all that an aggregate has.
+func All(a proof.Aggregate) Extract {
+	return Extract{[]proof.Input{a.Input()}, slices.Collect(a.Set.Segments())}
+}
+
+// From returns the extract of some segments, which a claim has made live.
+func From(c Claim, segments []*set.Segment) Extract {
+	var rows []*set.Row
+	for _, s := range segments {
+		rows = append(rows, c.Open(s.Name().Row()))
+	}
+	slices.SortFunc(rows, func(a, b *set.Row) int { return a.ID().Compare(b.ID()) })
+	in := c.Input()
+	in.Open = must(set.FromRows(slices.CompactFunc(rows, func(a, b *set.Row) bool { return a.ID() == b.ID() })))
+	return Extract{[]proof.Input{in}, segments}
+}

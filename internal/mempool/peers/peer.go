@@ -1,0 +1,269 @@
+package peers
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/clock"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// A peer is quiet when a beat is overdue, and a standby is woken then. It is silent after
+	// two. The link is kept until DeadAfter, when a new connection would beat TCP's backoff.
+	quietAfter  set.Ticks = 1.5
+	SilentAfter set.Ticks = 2.4
+	DeadAfter   set.Ticks = 6
+	// poorFor is how long a peer that was late or behind is taken as an input only for want of better.
+	poorFor set.Ticks = 12
+	// doubtFor is time to link to another builder, and to hear how that one does.
+	doubtFor set.Ticks = 16
+	// quickestAges with each beat, so that in a few minutes a longer route no longer passes for a queue.
+	quickestAges = 500 * time.Microsecond
+	// A peer may send so many beats and wants.
+	beatsPerTick, beatBurst = 16, 512
+)
+
+// Health is how a link is doing.
+type Health uint8
+
+// The healths, from best to worst.
+const (
+	Healthy Health = iota
+	New            // not heard from yet
+	Poor           // heard from, but late or behind
+	Silent         // or heard so late that it is as good as silent
+)
+
+func (h Health) String() string { return [...]string{"healthy", "new", "poor", "silent"}[h] }
+
+// Peer is a member of the roster. All that limits it is here, and outlives its links.
+type Peer struct {
+	Node  genesis.Node
+	Rank  overlay.Rank
+	*Link // nil unless it is linked
+
+	// Met is when the first came up of the links that have followed one another closely.
+	Met time.Duration
+
+	table    *Table
+	partedAt time.Duration
+	dial     dialling
+
+	shortLinks           int // in a row, on which it was heard
+	bannedUntil          time.Duration
+	offence              string        // for which it was
+	nextNeed             time.Duration // when its need may be believed again
+	nextVisit            time.Duration // and when it may be a guest again
+	beats, offers, pulls Bucket
+	exports, haves, asks Bucket
+	changes              Bucket // of our subscription
+	doubtedUntil         time.Duration
+	setBytes             int // sent in this tick
+}
+
+// Link is one connection.
+type Link struct {
+	Since     time.Duration
+	Beat      *wire.Beat    // the latest, or nil
+	RoundTrip time.Duration // by that beat
+	In, Out   Queue         // ahead of its beats, and of ours
+	BeatAt    time.Duration
+	Opinion   *clock.Opinion // of our clock, or nil
+
+	Subscribed   bool // we take its proofs
+	SubscribedAt time.Duration
+
+	Export *wire.Export // that it has sent, until the proof comes
+
+	ProofsIn, ProofsOut uint64
+
+	dialled   bool // by this node
+	heardAt   time.Duration
+	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over SilentAfter
+	behind    bool // when it was last judged
+	poorUntil time.Duration
+	needy     bool // it came in need, and this builder is still its home
+
+	guestUntil  time.Duration
+	neededUntil time.Duration // see Need
+}
+
+// Queue is what holds up beats on their way, in one direction.
+type Queue struct {
+	Wait   time.Duration // how much longer the last beat took than the quickest
+	Growth time.Duration // of that, since the beat before
+	Grew   time.Duration // and in the step before that
+
+	quickest time.Duration // by the two ends' clocks
+	timed    bool
+}
+
+func (q *Queue) note(took time.Duration, sure bool) {
+	if q.quickest += quickestAges; !q.timed || took < q.quickest || !sure {
+		q.quickest, q.timed = took, true
+	}
+	q.Wait, q.Growth, q.Grew = took-q.quickest, took-q.quickest-q.Wait, q.Growth
+}
+
+// Health says how a linked peer is doing.
+func (p *Peer) Health() Health {
+	switch now := p.table.now; {
+	case now-p.heardAt > p.table.cadence.Of(SilentAfter) || p.lagging:
+		return Silent
+	case p.Beat == nil:
+		return New
+	case p.Quiet() || now < p.poorUntil:
+		return Poor
+	}
+	return Healthy
+}
+
+// Quiet reports whether a linked peer's beat is overdue.
+func (p *Peer) Quiet() bool { return p.table.now-p.heardAt > p.table.cadence.Of(quietAfter) }
+
+// Heard reports whether the peer is linked, and its messages are coming, however late.
+func (p *Peer) Heard() bool {
+	return p.Link != nil && p.Beat != nil && p.table.now-p.heardAt <= p.table.cadence.Of(SilentAfter)
+}
+
+// Live reports whether they are coming soon enough to count on.
+func (p *Peer) Live() bool { return p.Heard() && !p.lagging }
+
+// Flaps reports whether a peer keeps starting new links. It is judged only on one that has
+// lasted, so it could otherwise stay an input for ever. One short link may be chance.
+func (p *Peer) Flaps() bool { return p.shortLinks > 1 && p.young() }
+
+func (p *Peer) young() bool { return p.table.now-p.Since < p.table.cadence.Of(poorFor) }
+
+// Chosen reports whether the layout gave us this peer, rather than the peer's own dialling.
+func (p *Peer) Chosen() bool { return p.Rank.Detour == 0 || p.dial.wanted }
+
+// Wanted reports whether this node needs the link.
+func (p *Peer) Wanted() bool { return p.dial.wanted || p.Needed() }
+
+// IsRelay tells a relay from a builder.
+func (p *Peer) IsRelay() bool { return p.table.g.IsRelay(p.Node) }
+
+// Judge records whether an input is behind with its proofs, and whether it is late with its answers.
+func (p *Peer) Judge(behind, late bool) {
+	if p.behind, p.poorUntil = behind, 0; behind || late {
+		p.poorUntil = p.table.now + p.table.cadence.Of(poorFor)
+	}
+}
+
+// Doubt has a relay link to the next builder beside this one for a while, to hear what that one says.
+func (p *Peer) Doubt() {
+	p.doubtedUntil = max(p.doubtedUntil, p.table.now+p.table.cadence.Of(doubtFor))
+}
+
+// PassOver doubts a builder that has told the time, so that the next is asked. That is no sign that the next will
+// fail, so no spares are dialled for it: they would push each other out before they had been heard.
+func (t *Table) PassOver(builder genesis.Node) {
+	p := t.peer(builder)
+	p.Doubt()
+	p.dial.passedUntil = t.now + t.cadence.Of(doubtFor)
+}
+
+// Shun doubts a builder for as long as a ban, since its word has been shown false. Once more are shunned than can be hostile, the first was not at fault.
+func (t *Table) Shun(builder genesis.Node) {
+	p := t.peer(builder)
+	t.shunned = append(slices.DeleteFunc(t.shunned, func(q *Peer) bool { return q == p || !q.Doubted() }), p)
+	if p.doubtedUntil = t.now + banFor; 3*len(t.shunned) > len(t.g.Builders)+2 {
+		t.shunned[0].doubtedUntil = 0
+	}
+}
+
+// Doubted reports whether a builder is not to be counted on.
+func (p *Peer) Doubted() bool { return p.table.now < p.doubtedUntil }
+
+// Serves reports whether a builder is live, takes a relay's proofs, and is not doubted.
+func (p *Peer) Serves() bool { return p.Live() && p.Beat.Subscribed && !p.Doubted() }
+
+// Send sends a message, and counts its set encoding against the peer's Room.
+func (p *Peer) Send(m wire.Message) {
+	if _, isProof := m.(*wire.Proof); isProof {
+		p.ProofsOut++
+	}
+	p.setBytes += wire.Split(m).Set
+	p.table.emit(core.Send{Peer: p.Node, Message: m})
+}
+
+// Room is how many more bytes of set encoding the peer may be sent in this tick.
+func (p *Peer) Room() int { return wire.SetBudget(p.table.g) - p.setBytes }
+
+// ErrTooOften is the offence of a peer that empties one of its buckets.
+var ErrTooOften = errors.New("sent more often than the protocol allows")
+
+// Hear notes a message from a linked peer, and fails if it is one too many.
+// Bursts are generous, because messages bunch up whenever either end or the path stalls.
+func (p *Peer) Hear(m wire.Message) error {
+	tick, now, within := p.table.cadence, p.table.now, true
+	p.heardAt = now
+	switch m.(type) {
+	case *wire.Beat, *wire.Want:
+		within = p.beats.Spend(tick, now, 1, beatsPerTick, beatBurst)
+	case *wire.Offer:
+		within = p.offers.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
+	case *wire.Export:
+		within = p.exports.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
+	case *wire.Have:
+		within = p.haves.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
+	case *wire.Pull:
+		within = p.pulls.Spend(tick, now, 1, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
+	case *wire.Ask, *wire.Loan:
+		within = p.asks.Spend(tick, now, 1, 1.1*wire.AsksPerTick, 512)
+	case *wire.Proof:
+		p.ProofsIn++
+	}
+	if !within {
+		return ErrTooOften
+	}
+	return nil
+}
+
+// mayChange counts a change of our subscription, unless there have been too many. Each costs the peer a
+// beat, and other peers that come and go could have us send more than it allows.
+func (p *Peer) mayChange() bool {
+	spend := func(n int) bool { return p.changes.Spend(p.table.cadence, p.table.now, n, beatsPerTick/2, beatBurst/4) }
+	if !spend(0) {
+		return false
+	}
+	spend(1)
+	return true
+}
+
+// HearBeat keeps a beat that came at a time of our clock.
+func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
+	p.In.note(p.table.now-b.Time.Sub(0), b.Sure) // by our steady clock, which is never set
+	echoes := b.Echo != 0 && (p.Beat == nil || b.Echo != p.Beat.Echo)
+	p.Beat, p.BeatAt = b, p.table.now
+	late := p.table.cadence.Of(SilentAfter)
+	p.RoundTrip = at.Sub(b.Echo) - b.Held
+	if echoes {
+		p.Out.note(max(0, p.RoundTrip-p.In.Wait), b.Sure)
+	}
+	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)
+	if p.dial.failed, p.dial.refusals = false, 0; p == p.table.tries.builder && b.Subscribed {
+		p.table.tries.served = true
+	}
+}
+
+// Bucket is a token bucket that starts full.
+type Bucket struct {
+	spent float64
+	at    time.Duration
+}
+
+// Spend takes n tokens, and reports whether they were there.
+func (b *Bucket) Spend(tick set.Cadence, now time.Duration, n int, perTick, depth float64) bool {
+	b.spent = max(0, b.spent-perTick*float64(now-b.at)/float64(tick)) + float64(n)
+	b.at = now
+	return b.spent <= depth
+}
