@@ -41,6 +41,7 @@ type builderRole struct {
 	own       shelf          // belongs to the writer
 	replicas  *store.Replicas
 	feed      *api.Feed
+	waits     waits
 	unwritten chan unwritten
 	writer    sync.WaitGroup
 	chain     *chainSeat // nil if there is no chain
@@ -68,7 +69,7 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 	}
 	b := &builderRole{
 		node: n, batches: batches, own: shelf{Batches: batches, keep: n.opts.KeepBatches},
-		feed: api.NewFeed(), unwritten: make(chan unwritten, maxUnwritten),
+		feed: api.NewFeed(), waits: newWaits(n.metrics.with, cfg.Genesis), unwritten: make(chan unwritten, maxUnwritten),
 	}
 	if b.replicas, err = store.OpenReplicas(n.opts.FS, filepath.Join(n.opts.Dir, replicasFolder), n.log); err != nil {
 		return nil, nil, errors.Join(err, batches.Close())
@@ -118,7 +119,9 @@ func checkNetwork(batches *store.Batches, network item.Network) error {
 func (b *builderRole) apply(effect core.Effect) bool {
 	switch e := effect.(type) {
 	case core.Covered:
-		b.feed.Covered(b.builder.Time(b.now()), e.Segments)
+		now := b.builder.Time(b.now())
+		b.feed.Covered(now, e.Segments)
+		b.waits.observe(now, e.Segments)
 	case core.Replica:
 		b.replicas.Append(e, func(err error) { b.post(core.ReplicaSynced{Seq: e.Seq, Err: b.noteReplica(err)}) })
 	case core.Sealed:
