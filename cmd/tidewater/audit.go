@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/report"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
 
 // reportFlags are the outputs that run and audit share.
@@ -24,6 +25,10 @@ type reportFlags struct {
 	// Safety gives a verdict on starved cores; there is no gain to measure. It is off since it leaves promises 3 to 5 unjudged.
 	// Give it where the cores are shared, as the gate does. See journal/gate.md.
 	Safety bool `help:"Judge only what needs no deadline: nothing false, forked, invalid, included twice or lost from a disk."`
+}
+
+type targetFlag struct {
+	Target *scenario.Target `enum:"fast,large" placeholder:"NAME" help:"Judge by this target in place of the scenario's: ${enum}. In a run, each builder then has a machine to itself."`
 }
 
 // onlyLate tells whoever knows that the cores were starved that the run has no verdict on timing.
@@ -92,12 +97,30 @@ func writeTo(path string, write func(io.Writer) error) error {
 type auditCmd struct {
 	Records []string `arg:"" type:"existingfile" help:"The records of one run, from every machine."`
 	reportFlags
+	targetFlag
 }
 
 func (c *auditCmd) Run(k *kong.Context) error {
 	records, err := record.ReadFiles(c.Records...)
+	if err == nil && c.Target != nil {
+		err = retarget(records, *c.Target)
+	}
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
 	return c.audit(k.Stdout, records)
+}
+
+func retarget(records []*record.Record, target scenario.Target) error {
+	for _, r := range records {
+		plan, err := scenario.Parse(r.Run.Scenario)
+		if err == nil {
+			plan, err = plan.WithTarget(target)
+		}
+		if err != nil {
+			return fmt.Errorf("the record's scenario: %w", err)
+		}
+		r.Run.Scenario = plan.Source
+	}
+	return nil
 }

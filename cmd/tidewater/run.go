@@ -28,6 +28,7 @@ const clientsGCPercent = 400
 type runCmd struct {
 	Scenario string `arg:"" type:"existingfile" help:"The scenario file."`
 	reportFlags
+	targetFlag
 	Record   string        `placeholder:"FILE" help:"Keep what this machine observed, for 'tidewater audit'."`
 	Seed     *uint64       `placeholder:"N" help:"Use this seed in place of the file's."`
 	Until    time.Duration `placeholder:"TIME" help:"Run a short heat: stop the load at this time, and leave out what would begin later."`
@@ -106,6 +107,9 @@ func (c *runCmd) observe(ctx context.Context, k *kong.Context) (rec *record.Reco
 	}
 	if err == nil && c.Until != 0 {
 		plan, err = plan.Until(c.Until)
+	}
+	if err == nil && c.Target != nil {
+		plan, err = plan.WithTarget(*c.Target)
 	}
 	// A run is too long to find out only at its end that its results have nowhere to go.
 	for _, path := range []string{c.Record, c.Report, c.HTML, c.Details} {

@@ -86,7 +86,7 @@ func Check(records []*record.Record) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := audit{ticked: ticksOf(plan), plan: plan, seen: seen, target: targetOf(plan.Network), ledger: newLedger(plan)}
+	a := audit{ticked: ticksOf(plan), plan: plan, seen: seen, target: targetOf(plan), ledger: newLedger(plan)}
 	machines := machinesOf(plan, records)
 	if err := a.checkNumbers(machines); err != nil {
 		return nil, err
@@ -129,7 +129,7 @@ func (a audit) judge(records []*record.Record, machines []machine, spells []spel
 	a.checkBuildersLeft(machines)
 	a.checkProofRates()
 	a.checkOverloads()
-	a.checkTimes()
+	a.checkTarget()
 	a.checkMeters()
 	a.checkSetEncoding()
 	a.checkLinkCounts()

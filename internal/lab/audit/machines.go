@@ -84,7 +84,7 @@ func machinesOf(plan *scenario.Plan, records []*record.Record) (list []machine) 
 }
 
 func builderBound(plan *scenario.Plan) float64 {
-	return max(leastBuilderCores, targetOf(plan.Network).builderCores)
+	return max(leastBuilderCores, targetOf(plan).builderCores)
 }
 
 // shortWhile lists when the machine was short, and harmed says that it mattered with such a share stolen.

@@ -27,7 +27,7 @@ func (a *audit) meters() []meter {
 	out := func(s *record.Sample) float64 { return float64(s.Out) }
 	rss := func(s *record.Sample) float64 { return float64(s.RSSKB) * 1024 / 1e6 }
 	return []meter{
-		{what: "bytes a second into a relay", read: in, over: window, healthy: t.relayIn, disturbed: t.relayInDisturbed, into: &r.RelayIn},
+		{what: "bytes a second into a relay", read: in, over: window, healthy: t.relayIn, disturbed: t.relayInDisturbed, mean: t.relayInMean, into: &r.RelayIn},
 		{what: "bytes a second out of a relay", read: out, over: window, healthy: t.relayOut, into: &r.RelayOut},
 		{what: "the mean relay's cores", read: cores, over: window, mean: t.relayCoresMean, into: &r.RelayCores},
 		{what: "a relay's memory, in MB", read: rss, over: second, healthy: t.relayMB, into: &r.RelayRSSMB},

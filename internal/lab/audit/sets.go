@@ -21,7 +21,7 @@ func (a *audit) checkSetEncoding() {
 				if s.At < 0 || s.At >= n.hostile {
 					continue
 				}
-				if s.Bytes <= a.target.setPerLinkTick {
+				if s.Bytes <= a.target.setPerLinkTick || a.target.setPerLinkTick == 0 {
 					r.SetBytesMax = max(r.SetBytesMax, s.Bytes)
 					continue
 				}

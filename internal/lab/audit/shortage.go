@@ -146,8 +146,8 @@ func idleCores(plan *scenario.Plan, nodes []int) float64 {
 // filled over some share by the least traffic at a rate of items: each body once, their inputs'
 // proofs, and from a relay as many and a builder's.
 func thinFor(plan *scenario.Plan, o *scenario.Outage, rate, share float64) (nodes []int) {
-	proofStream, bounds := float64(plan.ProofSizes().Mean())/plan.Tick().Length().Seconds(), targetOf(plan.Network)
-	thin := func(line, bound, traffic float64) bool { return line < bound && traffic > share*line }
+	proofStream, bounds := float64(plan.ProofSizes().Mean())/plan.Tick().Length().Seconds(), targetOf(plan)
+	thin := func(line, bound, traffic float64) bool { return (line < bound || bound == 0) && traffic > share*line }
 	for _, node := range o.Nodes {
 		bodies, proofs := rate*meanItemBytes, float64(inputs(plan, node))*proofStream
 		short := thin(o.Line.Down, bounds.builderIn, bodies+proofs)

@@ -1,60 +1,101 @@
 package audit
 
-import "github.com/tidewater-chain/tidewater/internal/lab/scenario"
+import (
+	"slices"
 
-// target holds the bounds of a network's shape, in bytes and seconds. Zero is no bound.
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+)
+
+// target holds the bounds of a run, in bytes and seconds. Zero is no bound.
 type target struct {
-	// sharded is the second target, in which every row of the table fails a run. In the
-	// first, the rows that depend on the machine are only reported.
-	sharded bool
+	// strict says that every row of the table fails a run. In one large mesh,
+	// the rows that depend on the machine are only reported.
+	strict bool
 
-	relayIn, relayInDisturbed, relayOut float64
-	setPerLinkTick                      int
-	relayCoresMean, relayMB             float64
+	waitTicks, replicatedTicks, loggedMs byHealth
+
+	relayIn, relayInMean, relayInDisturbed, relayOut float64
+	setPerLinkTick                                   int
+	relayCoresMean, relayMB                          float64
 
 	builderLinks                       int
 	builderIn, builderCores, builderMB float64
+
+	machinesCores float64 // of all together
 }
 
-// The rows on time, which fail a run under the second target.
+// health is how hard a scenario is on the network.
+type health int
+
 const (
-	waitTicks          = 4
-	waitTicksDisturbed = 5
+	healthy health = iota
+	// relaysFail also covers builders that go down with the relays in one outage.
+	relaysFail
+	// buildersFail covers hostile nodes of either role too.
+	buildersFail
 )
 
-func targetOf(n scenario.Network) target {
-	if n.Shards == 1 || n.FanIn != 4 || n.RatedItemsPerS > 5*n.Relays {
+type byHealth [buildersFail + 1]float64
+
+func targetOf(plan *scenario.Plan) target {
+	n, tickMs := plan.Network, float64(plan.Tick().Length().Milliseconds())
+	if plan.Expect.Target == "" && (n.Shards == 1 || n.FanIn != 4 || n.RatedItemsPerS > 5*n.Relays) {
 		return target{relayIn: 8.9e6, relayInDisturbed: 13e6, relayOut: 20e6, setPerLinkTick: 32_000, builderLinks: 128, builderIn: 45e6}
 	}
 	// A builder's bounds are for each 4,000 relays and 20,000 items/s. At 5 items/s
 	// for each relay at most, the relays are always the larger multiple.
 	scale := max(1, float64(n.Relays)/4000)
-	return target{
-		sharded: true,
+	t := target{
+		strict: true, waitTicks: byHealth{4, 5, 5}, loggedMs: byHealth{tickMs, tickMs, tickMs},
 		relayIn: 1.9e6, relayInDisturbed: 4e6, relayOut: 3.1e6, setPerLinkTick: 4000, relayCoresMean: 0.13, relayMB: 128,
 		builderLinks: int(128 * scale), builderIn: 45e6 * scale, builderCores: 2 * scale, builderMB: 2000 * scale,
 	}
+	switch plan.Expect.Target {
+	case scenario.Fast:
+		t.waitTicks, t.replicatedTicks, t.loggedMs[healthy] = byHealth{2, 2.5, 3.5}, byHealth{2.5, 4, 4}, 100
+		t.builderCores, t.machinesCores = 4*scale, 1280*scale
+	case scenario.Large:
+		t.waitTicks, t.replicatedTicks = byHealth{3, 4, 4}, byHealth{3.5, 4, 4}
+		t.builderIn, t.builderCores, t.builderMB, t.machinesCores = 90e6*scale, 8*scale, 8000*scale, 2048*scale
+		t.relayIn, t.relayInMean, t.relayInDisturbed = 8.9e6, 3.5e6, 8.9e6
+		t.relayOut, t.setPerLinkTick, t.relayCoresMean, t.relayMB = 0, 0, 0, 0
+	}
+	return t
 }
 
-// checkTimes holds a run under the second target to its rows on waits and refusals.
-func (a *audit) checkTimes() {
-	if !a.target.sharded {
+func (a *audit) health() health {
+	onlyBuilders := func(o *scenario.Outage) bool { return len(o.Nodes) > 0 && a.plan.IsBuilder(o.Nodes[0]) }
+	switch {
+	case len(a.plan.Hostile) > 0 || slices.ContainsFunc(a.world.faults, onlyBuilders):
+		return buildersFail
+	case a.world.disturbed():
+		return relaysFail
+	}
+	return healthy
+}
+
+// checkTarget holds a run under a strict target to its rows on times, refusals and machines.
+func (a *audit) checkTarget() {
+	if !a.target.strict {
 		return
 	}
-	r, wait := a.result, float64(waitTicks)
-	if a.world.disturbed() {
-		wait = waitTicksDisturbed
+	r, t, health := a.result, a.target, a.health()
+	cores := 0
+	for _, host := range slices.CompactFunc(slices.Clone(r.Hosts), func(x, y Host) bool { return x.Index == y.Index }) {
+		cores += host.Cores
 	}
 	for _, row := range []struct {
 		what       string
 		got, bound float64
 	}{
-		{"the wait's p99, in ticks", r.WaitTicks.P99, wait},
+		{"the wait's p99, in ticks", r.WaitTicks.P99, t.waitTicks[health]},
 		{"acknowledgement to covered, in ticks", r.AckToCoveredTicks, float64(a.coverWithin / a.tick)},
-		{"send to acknowledgement, p99 in ms", max(r.AckMs.P99, r.SyncMs.P99), float64(a.tick)},
+		{"send to acknowledgement, p99 in ms", max(r.AckMs.P99, r.SyncMs.P99), t.loggedMs[health]},
+		{"send to replicated, p99 in ms", r.ReplicatedMs.P99, t.replicatedTicks[health] * float64(a.tick)},
 		{"valid items refused, in percent", 100 * a.refusedWithinRating(), 100 * ratedRefusals},
+		{"the cores of all machines", float64(cores), t.machinesCores},
 	} {
-		if row.got > row.bound {
+		if row.bound > 0 && row.got > row.bound {
 			a.found.add(Bounds, row.what, "%.4g, and may be %v", row.got, row.bound)
 		}
 	}

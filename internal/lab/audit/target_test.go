@@ -3,8 +3,10 @@ package audit
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 )
 
@@ -177,4 +179,79 @@ func TestTheProverMustBePaid(t *testing.T) {
 	}
 	owing(40 * 200).passes()
 	owing(40*200+1).breaks(Soundness, "prover was not paid")
+}
+
+func TestEveryRowOfANamedTargetHoldsAtItsBoundAndFailsBeyond(t *testing.T) {
+	const builder = 100
+	type spoiler func(r *run, value int64)
+	wait := func(r *run, ms int64) {
+		for i, s := range r.sends {
+			for _, c := range r.Coverage {
+				if r.Answers[i].Outcome == record.Accepted {
+					c.Times[s.Item] = record.At(s.At) + record.Time(ms)
+				}
+			}
+		}
+	}
+	answer := func(ack core.Ack) spoiler {
+		return func(r *run, ms int64) {
+			for i, s := range r.sends {
+				if a := &r.Answers[i]; s.Ack == ack && a.Outcome == record.Accepted {
+					a.Answered, a.Taken, a.Waited = a.Sent+record.Time(ms), true, record.Time(ms)-20
+				}
+			}
+		}
+	}
+	use := func(first, last int, field func(*record.Sample) *int64) spoiler {
+		return func(r *run, value int64) {
+			for i := 40 * first; i < 40*(last+1); i++ {
+				*field(&r.Samples[i]) = value
+			}
+		}
+	}
+	in := func(s *record.Sample) *int64 { return &s.In }
+	cpu := func(s *record.Sample) *int64 { return &s.CPUMs }
+	rss := func(s *record.Sample) *int64 { return &s.RSSKB }
+	machines := func(r *run, cores int64) { r.Machine.Cores = int(cores) }
+	relays, builders := fault("pause", "1s", "1s", `relays = "9"`), fault("pause", "1s", "1s", `builders = "1"`)
+	for _, row := range []struct {
+		target, fault, caught string
+		spoil                 spoiler
+		bound                 int64
+	}{
+		{"fast", "", "the wait's p99", wait, 1000},
+		{"fast", relays, "the wait's p99", wait, 1250},
+		{"fast", relays + `builders = "1"`, "the wait's p99", wait, 1250},
+		{"fast", builders, "the wait's p99", wait, 1750},
+		{"fast", "", "send to acknowledgement", answer(core.AckLogged), 100},
+		{"fast", relays, "send to acknowledgement", answer(core.AckLogged), 500},
+		{"fast", "", "send to replicated", answer(core.AckReplicated), 1250},
+		{"fast", "", "builder's cores", use(builder, builder, cpu), 4000},
+		{"fast", "", "builder's memory", use(builder, builder, rss), 2e9 / 1024},
+		{"fast", "", "into a builder", use(builder, builder, in), 45e6},
+		{"fast", "", "into a relay", use(1, 1, in), 1.9e6},
+		{"fast", "", "all machines", machines, 1280},
+		{"large", "", "the wait's p99", wait, 1500},
+		{"large", "", "send to acknowledgement", answer(core.AckLogged), 500},
+		{"large", "", "send to replicated", answer(core.AckReplicated), 1750},
+		{"large", "", "builder's cores", use(builder, builder, cpu), 8000},
+		{"large", "", "builder's memory", use(builder, builder, rss), 8e9 / 1024},
+		{"large", "", "into a builder", use(builder, builder, in), 90e6},
+		{"large", "", "into a relay", use(1, 1, in), 8.9e6},
+		{"large", "", "into a relay", use(0, builder-1, in), 3.5e6},
+		{"large", "", "all machines", machines, 2048},
+	} {
+		t.Run(fmt.Sprint(row.target, " ", row.caught, " ", row.bound), func(t *testing.T) {
+			r := sharded(t, row.fault, fmt.Sprintf("[expect]\ntarget = %q", row.target))
+			r = flawlessFrom(t, strings.Replace(string(r.plan.Source), "logged_share = 1", "logged_share = 0.5", 1)).onProcesses()
+			wait(r, 900)
+			answer(core.AckReplicated)(r, 1250)
+			row.spoil(r, row.bound)
+			r.passes()
+			row.spoil(r, row.bound+1)
+			if found := fmt.Sprint(r.check().Violations); !strings.Contains(found, row.caught) {
+				t.Errorf("beyond the bound: %v", found)
+			}
+		})
+	}
 }

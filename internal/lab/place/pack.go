@@ -13,16 +13,22 @@ type group struct {
 	nodes []int
 	need  float64 // cores
 	hits  []bool  // by outage
+	alone bool    // it is one node, which has one host to itself
 
 	hosts []int
 	cores int
 }
 
-func (g *group) pressure() float64 { return g.need / float64(g.cores) }
+func (g *group) pressure() float64 {
+	if g.alone {
+		return 0
+	}
+	return g.need / float64(g.cores)
+}
 
 // groupNodes groups the nodes by which of the outages hit them. The first group is
 // those that none hits, even if there are no such nodes.
-func groupNodes(need []float64, outages []scenario.Outage) []*group {
+func groupNodes(need []float64, outages []scenario.Outage, alone func(node int) bool) []*group {
 	hits := make([]bool, len(outages))
 	groups := []*group{{hits: slices.Clone(hits)}}
 	byHits := map[string]*group{fmt.Sprint(hits): groups[0]}
@@ -31,7 +37,10 @@ func groupNodes(need []float64, outages []scenario.Outage) []*group {
 			hits[i] = outages[i].Hits(n)
 		}
 		g := byHits[fmt.Sprint(hits)]
-		if g == nil {
+		if alone(n) {
+			g = &group{hits: slices.Clone(hits), alone: true}
+			groups = append(groups, g)
+		} else if g == nil {
 			g = &group{hits: slices.Clone(hits)}
 			byHits[fmt.Sprint(hits)], groups = g, append(groups, g)
 		}
@@ -44,7 +53,7 @@ func groupNodes(need []float64, outages []scenario.Outage) []*group {
 // host to the group that is shortest of cores.
 func shareHosts(groups []*group, hosts []Host) error {
 	if len(groups) > len(hosts) {
-		return fmt.Errorf("the faults applied from outside split the nodes into %d groups that can't share a machine, and there are %d hosts",
+		return fmt.Errorf("the target and the faults applied from outside split the nodes into %d groups that can't share a machine, and there are %d hosts",
 			len(groups), len(hosts))
 	}
 	for h, host := range hosts {

@@ -44,7 +44,8 @@ type Layout struct {
 
 // New spreads a plan's nodes over hosts. Each outage in apart is applied from
 // outside, which can only be done to whole machines: its nodes share no machine
-// with others. Host 0 is hit by none of them.
+// with others. Host 0 is hit by none of them. Under a target each builder has a host
+// to itself, if that leaves the relays any.
 func New(plan *scenario.Plan, hosts []Host, apart []scenario.Outage) (*Layout, error) {
 	need, err := estimate(plan)
 	if err != nil {
@@ -54,7 +55,9 @@ func New(plan *scenario.Plan, hosts []Host, apart []scenario.Outage) (*Layout, e
 	for _, host := range hosts {
 		l.Machines = append(l.Machines, Machine{Host: host})
 	}
-	groups := groupNodes(need, apart)
+	groups := groupNodes(need, apart, func(n genesis.Node) bool {
+		return plan.IsBuilder(n) && plan.Expect.Target != "" && len(hosts) > plan.Network.Builders
+	})
 	if err := shareHosts(groups, hosts); err != nil {
 		return nil, err
 	}
@@ -78,9 +81,13 @@ func (l *Layout) MachineOf(n genesis.Node) int { return l.machine[n] }
 
 // Cores is how many cores a node is told that it has: twice its estimated need, and one
 // for the tick. A hundred processes that each take the whole machine for theirs spend it
-// on spinning threads.
+// on spinning threads. A node that is alone on its machine has all of it.
 func (l *Layout) Cores(n genesis.Node) int {
-	return min(l.Machines[l.machine[n]].Cores, int(math.Ceil(2*l.Need[n]))+1)
+	m := l.Machines[l.machine[n]]
+	if len(m.Nodes) == 1 {
+		return m.Cores
+	}
+	return min(m.Cores, int(math.Ceil(2*l.Need[n]))+1)
 }
 
 // MachinesOf returns the indexes of the machines that run any of the nodes, in order.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
 
@@ -193,5 +194,21 @@ func TestABuilderOfShardsNeedsRoomForItsFeedsAtAnyRate(t *testing.T) {
 	}
 	if beside, usual := len(l.Machines[l.MachineOf(builder)].Nodes)-1, len(l.Machines[31].Nodes); beside > usual-10 {
 		t.Errorf("%d relays run beside a builder, and %d on a machine without one", beside, usual)
+	}
+}
+
+func TestUnderATargetEachBuilderHasAMachine(t *testing.T) {
+	plan := fixture.Must(read(t, "sharded").WithTarget(scenario.Fast))
+	l := fixture.Must(New(plan, hosts(160, 8), nil))
+	for b := plan.Network.Relays; b < plan.Network.Nodes(); b++ {
+		if m := l.Machines[l.MachineOf(b)]; len(m.Nodes) != 1 || l.Cores(b) != 8 {
+			t.Errorf("node %d is one of %d on its machine, and has %d cores", b, len(m.Nodes), l.Cores(b))
+		}
+	}
+	if slices.ContainsFunc(l.Machines, func(m Machine) bool { return len(m.Nodes) == 0 }) {
+		t.Error("a machine was left idle")
+	}
+	if _, err := New(plan, hosts(1, 32), nil); err != nil {
+		t.Errorf("on one machine: %v", err)
 	}
 }

@@ -77,6 +77,9 @@ func setting(r *audit.Result) string {
 	if tick := time.Duration(r.TickMs) * time.Millisecond; tick > set.DefaultTick {
 		where += fmt.Sprint(", a tick of ", tick)
 	}
+	if r.Target != "" {
+		where += fmt.Sprintf(", held to the %q target", r.Target)
+	}
 	return fmt.Sprintf("%s and %s, %s, stand-in prover at the %q profile", plural(r.Relays, "relay"), plural(r.Builders, "builder"), where, r.Prover)
 }
 

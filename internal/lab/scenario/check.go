@@ -180,6 +180,9 @@ func (c *checker) checkRate(key string, kind FaultKind, mbit float64) {
 }
 
 func (c *checker) checkExpect(e Expect) {
+	if e.Target != "" || c.has("expect.target") {
+		oneOf(c, "expect.target", e.Target, Targets)
+	}
 	if e.MinAccepted != nil {
 		within(c, "expect.min_accepted", *e.MinAccepted, 0, maxSends)
 	}

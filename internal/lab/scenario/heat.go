@@ -3,18 +3,16 @@ package scenario
 import (
 	"fmt"
 	"time"
-
-	"github.com/pelletier/go-toml/v2"
 )
 
 // Until returns the plan of a heat: the same scenario, cut short. Loads stop at the
 // end, and what would begin later is left out. Faults that have begun run their course.
 // A heat has another name, and must accept the same share of what it is sent.
 func (p *Plan) Until(end time.Duration) (*Plan, error) {
-	var file map[string]any
-	if err := toml.Unmarshal(p.Source, &file); err != nil {
-		return nil, err
-	}
+	return p.edited(func(file map[string]any) { p.cut(file, end) })
+}
+
+func (p *Plan) cut(file map[string]any, end time.Duration) {
 	file["name"] = fmt.Sprintf("%s, its first %v", p.Name, end)
 	var sent, planned float64
 	for i, load := range p.Loads {
@@ -40,9 +38,4 @@ func (p *Plan) Until(end time.Duration) (*Plan, error) {
 			}
 		}
 	}
-	source, err := toml.Marshal(file)
-	if err != nil {
-		return nil, err
-	}
-	return Parse(source)
 }

@@ -130,6 +130,7 @@ type Hostile struct {
 
 // Expect holds the bounds that a file adds to the promises. Nil means no bound.
 type Expect struct {
+	Target          Target   `toml:"target"` // empty: the bounds follow from the network's shape
 	MinAccepted     *int     `toml:"min_accepted"`
 	MaxRefusedShare *float64 `toml:"max_refused_share"`
 	// MaxRefusedWithinRating leaves out overloads, those that hostile relays make included, and the six ticks after them.
