@@ -31,7 +31,7 @@ var mutants = []mutant{
 	{"ride-never-ends", "mempool/export/ride.go", "p.ride.Until <= now", "p.ride.Until <= now-now", "./internal/mempool/export"},
 	{"recap-takes-rival", "mempool/fold/cover.go", "live != nil && live.Digest() == s.Digest()", "live != nil", "./internal/mempool/fold"},
 	{"loan-in-overload", "mempool/credit/loan.go", "if b.terms.overloaded() {", "if false {", "./internal/mempool/credit"},
-	{"loan-unasked", "machine/relay/borrow.go", "min(loan.Lent, loan.Asked, r.asked)", "loan.Lent", "./internal/machine/relay"},
+	{"loan-unasked", "mempool/ingress/borrow.go", "min(loan.Lent, loan.Asked, b.asked)", "loan.Lent", "./internal/machine/relay"},
 	{"inrush-unbounded", "mempool/credit/defer.go", " && l.rushIn(a, weight)", "", "./internal/mempool/credit"},
 	{"expired-charged", "mempool/mesh/shards.go", "m.clock.Trusted() && s.Expiry() <= m.Time()", "false", "./internal/lab/siege"},
 	{"never-outwaited", "mempool/mesh/ready.go", "m.behindSince >= outwaitedAfter", "m.behindSince >= 100*outwaitedAfter", builder},

@@ -27,3 +27,9 @@ func ReplicatedWithin(tick set.Cadence) time.Duration { return max(ClientPatienc
 var ErrUnconfirmed = Refuse(CodeUnconfirmed,
 	"this relay has logged the item and carries it, so it may be included, but too few builders have yet said that they have synced it; "+
 		"ask for it by ID until it is replicated, or send the same bytes again, and sign no other in its place")
+
+// MayBeIncluded ends each rejection that a copy which was sent earlier, to any relay, would get too.
+const MayBeIncluded = "If it was sent before, it may be included all the same: sign no other in its place until the relay that accepted it says expired"
+
+// ErrCatchingUp is the answer while a relay finds out what it knew of an item before its start.
+var ErrCatchingUp = Refuse(CodeNotReady, "this relay has yet to find out whether a batch has the item, which may be pending; try again, or ask a builder. Sending the same bytes again is safe")

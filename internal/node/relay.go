@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/machine/relay"
+	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
@@ -33,7 +34,7 @@ const (
 
 	// A client that asks for a story waits up to searchWait for a builder's search, which begins at the
 	// next tick. At most maxSearchers do, and each looks every searchPoll; the rest are told to try again.
-	searchWait   = relay.AnswerWithin
+	searchWait   = ingress.AnswerWithin
 	searchPoll   = 50 * time.Millisecond
 	maxSearchers = 64
 )
@@ -137,7 +138,7 @@ func (r *relayRole) tend() {
 	default:
 	}
 	g := r.opts.Genesis
-	if time.Since(r.probedAt) >= g.Tick().Length() && (r.diskFailing.Load() || r.disk.Trouble(relay.AnswerWithin) != nil) {
+	if time.Since(r.probedAt) >= g.Tick().Length() && (r.diskFailing.Load() || r.disk.Trouble(ingress.AnswerWithin) != nil) {
 		r.probedAt = time.Now()
 		r.disk.Probe(g.ProofSizes().Most, func(err error) { _ = r.noteWrite(err) })
 	}
@@ -146,7 +147,7 @@ func (r *relayRole) tend() {
 // amend says that a relay which can't log is not ready. Its machine is: every item
 // still tries the disk, so refusals end as soon as their cause does.
 func (r *relayRole) amend(s *core.Status) {
-	if err := r.disk.Trouble(relay.AnswerWithin); err != nil && s.Ready {
+	if err := r.disk.Trouble(ingress.AnswerWithin); err != nil && s.Ready {
 		s.Ready, s.NotReady, s.Code = false, "it cannot write to its disk: "+withoutPath(err).Error(), core.CodeDisk
 	}
 }
@@ -194,14 +195,14 @@ func (r *relayRole) close() error {
 
 func (r *relayRole) story(ctx context.Context, id item.ID) (core.Story, error) {
 	story, err := r.tell(ctx, id)
-	if !errors.Is(err, relay.ErrCatchingUp) {
+	if !errors.Is(err, core.ErrCatchingUp) {
 		return story, err
 	}
 	defer r.searchers.Add(-1)
 	if r.searchers.Add(1) > maxSearchers {
 		return story, err
 	}
-	for deadline := time.Now().Add(searchWait); errors.Is(err, relay.ErrCatchingUp) && time.Now().Before(deadline) && wait.For(ctx, searchPoll); {
+	for deadline := time.Now().Add(searchWait); errors.Is(err, core.ErrCatchingUp) && time.Now().Before(deadline) && wait.For(ctx, searchPoll); {
 		story, err = r.tell(ctx, id)
 	}
 	return story, err

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/machine/relay"
+	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -68,7 +68,7 @@ func TestACheckThatHungDoesNotHoldUpTheNextForAsLongAgain(t *testing.T) {
 		}})
 		synctest.Wait()
 		w.start(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event { return check(false) }})
-		if w.running.Wait(); time.Since(start)-hang > relay.AnswerWithin/2 {
+		if w.running.Wait(); time.Since(start)-hang > ingress.AnswerWithin/2 {
 			t.Errorf("the next check ran %v after the hang had ended", time.Since(start)-hang)
 		}
 	})

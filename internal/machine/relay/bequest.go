@@ -115,7 +115,7 @@ func (r *Relay) salvageInherited() {
 	if r.salvagesUntil = r.mesh.Row() + salvageTicks; r.saved.Salvaging < r.mesh.Row()+salvageTicks/2 {
 		return // until a checkpoint says so
 	}
-	r.portion = min(r.portion, 1) + r.gate.Allowance()*r.cfg.Genesis.Tick().Length().Seconds()/2
+	r.portion = min(r.portion, 1) + r.ingress.Gate().Allowance()*r.cfg.Genesis.Tick().Length().Seconds()/2
 	r.declarable = declaredPart * r.cfg.Genesis.RatedPerTick() / float64(r.cfg.Genesis.ShardCount())
 	places := r.cfg.Genesis.SegmentCeiling() / 2
 	for len(r.inherited) > 0 {
@@ -169,14 +169,14 @@ func (r *Relay) salvageNext(l *legacy, places *int) bool {
 // The portion counts as no demand: those items were accepted within the rating once, and to count them all again would look like an overload.
 func (r *Relay) takeCreditToSalvage() bool {
 	switch {
-	case r.declarable >= 1 && len(r.held) == 0 && r.gate.Room(r.mesh.Steady()) > r.gate.Depth()/2 && !r.gate.Overloaded():
+	case r.declarable >= 1 && !r.ingress.Crowded() && r.ingress.Gate().Room(r.mesh.Steady()) > r.ingress.Gate().Depth()/2 && !r.ingress.Gate().Overloaded():
 		r.declarable--
-		r.gate.Offered()
+		r.ingress.Gate().Offered()
 	case r.portion >= 1:
 		r.portion--
 	default:
 		return false
 	}
-	r.gate.Take()
+	r.ingress.Gate().Take()
 	return true
 }

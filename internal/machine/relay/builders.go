@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/item"
@@ -16,8 +17,6 @@ import (
 //   - If its receipts are late, but another builder has the relay's segments, or peers whose own are arriving do, those are on their way all the same.
 //   - If its receipts are on time, but too few builders vouch for a segment, the relay tries another (pursue.go).
 const (
-	// receiptWithin is how long a segment may take over one link. Any longer, and all builders could not have it in time.
-	receiptWithin set.Ticks = 2.5
 	// sentKept is how many segments are remembered: more than can be late before the window has shut.
 	sentKept = 16
 )
@@ -42,28 +41,18 @@ func (r *Relay) noteClosed(name set.Name) {
 	r.sent = append(r.sent[max(0, len(r.sent)-sentKept+1):], sent{name: name, at: r.mesh.Steady()})
 }
 
-// reporting lists the live builders whose last beats had reports.
-func (r *Relay) reporting() (builders []*peers.Peer) {
-	for _, p := range r.mesh.Peers().Linked() {
-		if !p.IsRelay() && p.Live() && p.Beat.Report != nil {
-			builders = append(builders, p)
-		}
-	}
-	return builders
-}
-
 // current reports whether a peer that the relay's column has reached so far lacks nothing that it should have had by some time.
 func (r *Relay) current(p *peers.Peer, reached set.Tick, by item.Time) bool {
 	return !slices.ContainsFunc(r.sent, func(s sent) bool {
 		return s.name.Tick > reached && s.at >= p.Since && r.mesh.Live(s.name) != nil &&
-			r.mesh.Clock().At(s.at+r.cfg.Genesis.Tick().Of(receiptWithin)) < by
+			r.mesh.Clock().At(s.at+r.cfg.Genesis.Tick().Of(ingress.ReceiptWithin)) < by
 	})
 }
 
 // watchBuilders is for each tick. With no builder in reach, a relay can't tell
 // a shortage from a partition, in which each side must go on accepting.
 func (r *Relay) watchBuilders() {
-	builders, overdue := r.reporting(), r.overdue()
+	builders, overdue := r.mesh.Peers().Reporting(), r.overdue()
 	r.builders = r.mesh.Roster().Builders()
 	r.fed = slices.ContainsFunc(builders, func(p *peers.Peer) bool {
 		return r.current(p, p.Beat.Report.Reached, p.Beat.Time) || !overdue && r.outrun(p)
@@ -106,7 +95,7 @@ func (r *Relay) peersHave() bool {
 func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
 	r.vouchers.beat(p, beat)
 	if p.IsRelay() && r.cfg.Genesis.ShardCount() > 1 {
-		beat.Hearsay = r.hearsay()
+		beat.Hearsay = r.ingress.Hearsay()
 	}
 	if p.IsRelay() && r.fed {
 		beat.Passed = r.mesh.Reached(r.cfg.Genesis.Seat(p.Node))
@@ -114,7 +103,7 @@ func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
 }
 
 func (r role) Account() {
-	r.heedBuilders()
+	r.ingress.HeedBuilders()
 	r.mesh.TickLedgers()
 	r.vouchers.tick()
 }

@@ -213,14 +213,13 @@ func (r *Relay) relog() {
 	}
 }
 
-// tookRelogged reports whether a write was one of relog's.
-func (r *Relay) tookRelogged(e core.Logged) bool {
+// tookRelogged ends one of relog's writes.
+func (r *Relay) tookRelogged(e core.Logged) {
 	old, ours := r.relogged[e.Seq]
 	delete(r.relogged, e.Seq)
 	if i := slices.IndexFunc(r.late, func(w run) bool { return ours && w.seqs[0] == old }); i >= 0 && e.Err == nil {
 		r.late[i].seqs[0] = e.Seq
 	}
-	return ours
 }
 
 // tellsExpiry reports whether the relay's time may take a story past its expiry. Whether that has leapt, only a notice shows.

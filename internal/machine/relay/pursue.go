@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -51,7 +52,7 @@ func (r *Relay) reviewUnvouched() {
 		}
 		return s == nil || vouched
 	})
-	if len(r.reporting()) == 0 {
+	if len(r.mesh.Peers().Reporting()) == 0 {
 		return
 	}
 	for i, u := range r.unvouched {
@@ -68,7 +69,7 @@ func (r *Relay) overdue() bool {
 	if len(r.unvouched) == 0 {
 		return false
 	}
-	tick, builders := r.cfg.Genesis.Tick(), r.reporting()
+	tick, builders := r.cfg.Genesis.Tick(), r.mesh.Peers().Reporting()
 	slow, served := r.slowLinks(), slices.ContainsFunc(builders, (*peers.Peer).Serves)
 	return slices.ContainsFunc(r.unvouched, func(u unvouched) bool {
 		wait := voucherWait
@@ -89,7 +90,7 @@ func (r *Relay) overdue() bool {
 
 // slowLinks reports whether the relay has builders, and a round trip to each takes a tick.
 func (r *Relay) slowLinks() bool {
-	builders := r.reporting()
+	builders := r.mesh.Peers().Reporting()
 	for _, p := range builders {
 		if p.RoundTrip < r.cfg.Genesis.Tick().Length() {
 			return false
@@ -102,7 +103,7 @@ func (r *Relay) slowLinks() bool {
 // And a new link would only add to a full line, until the window has had the time to shut.
 func (r *Relay) pursue() {
 	stalled := r.mesh.StalledSince(r.mesh.Steady() - r.cfg.Genesis.Tick().Length()/2)
-	full := r.undelivered && r.undeliveredFor < shortageOver && r.slowLinks()
+	full := r.undelivered && r.undeliveredFor < ingress.ShortageOver && r.slowLinks()
 	switch {
 	case !r.overdue() || stalled || full:
 	case r.mesh.Steady()-max(r.unvouched[0].since, r.progressAt) < r.cfg.Genesis.Tick().Of(2*voucherWait):

@@ -37,7 +37,7 @@ func (r role) Wake() {
 	r.remembers = r.remembers || !behind
 	switch now := r.mesh.Steady(); {
 	case !r.mesh.HasPeer():
-		if r.gate.Overloaded() { // the others will share its credit out, and it would take theirs
+		if r.ingress.Gate().Overloaded() { // the others will share its credit out, and it would take theirs
 			r.mesh.EndGrace()
 		}
 	case behind:
@@ -55,13 +55,13 @@ func (r role) CaughtUp() bool {
 	forgotten := r.forgotten()
 	if forgotten && r.recalledAt <= since && r.mesh.Steady()-since >= recallAfter {
 		r.recalledAt = r.mesh.Steady()
-		for _, p := range r.reporting() {
+		for _, p := range r.mesh.Peers().Reporting() {
 			p.Send(new(wire.Want))
 		}
 	}
 	recalled := r.recalledAt > since && r.mesh.Steady()-r.recalledAt >= recallAfter
 	insists := forgotten && !recalled
-	if r.mesh.Outwaited() && !insists && len(r.reporting()) > 0 { // it needs only its own column, and a builder would know of more
+	if r.mesh.Outwaited() && !insists && len(r.mesh.Peers().Reporting()) > 0 { // it needs only its own column, and a builder would know of more
 		return true
 	}
 	tally := r.mesh.TallyInputs(r.seat.Shard, insists)
@@ -70,7 +70,7 @@ func (r role) CaughtUp() bool {
 
 // forgotten reports whether a builder has had a segment of this relay's that it knows nothing of.
 func (r *Relay) forgotten() bool {
-	return slices.ContainsFunc(r.reporting(), func(p *peers.Peer) bool {
+	return slices.ContainsFunc(r.mesh.Peers().Reporting(), func(p *peers.Peer) bool {
 		id := set.RowID{Tick: p.Beat.Report.Reached, Shard: r.seat.Shard}
 		return r.mesh.Pool().Current(id) && !r.mesh.Pool().Find(id).Known.Has(r.seat.Origin)
 	})

@@ -21,9 +21,6 @@ const (
 	absentFor set.Ticks = 2
 )
 
-// ErrCatchingUp is Tell's answer while the relay finds out.
-var ErrCatchingUp = core.Refuse(core.CodeNotReady, "this relay has yet to find out whether a batch has the item, which may be pending; try again, or ask a builder. Sending the same bytes again is safe")
-
 // recall is how a relay finds out what an earlier life may have known.
 //
 // No relay can tell an old or empty disk from its own latest. Invariant: it says nothing of an
@@ -48,7 +45,7 @@ type absence struct {
 	untold item.Time // a lost one may, if the item expires by then
 }
 
-// Tell is Story for clients. It returns ErrCatchingUp until it can vouch for the answer, and sets about that.
+// Tell is Story for clients. It returns core.ErrCatchingUp until it can vouch for the answer, and sets about that.
 func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	story, known := r.stories.retell(id)
 	r.stories.want(id)
@@ -57,25 +54,25 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 		return core.Story{}, false, errRemoved
 	case known && s.pending() && s.Expiry <= r.mesh.Time() && !r.tellsExpiry(): // it has expired, or the clock is wrong
 		s.asked = true
-		return core.Story{}, false, ErrCatchingUp
+		return core.Story{}, false, core.ErrCatchingUp
 	case r.stories.withheld(id):
 		return core.Story{}, false, errUntold
 	case known && (!s.inherited || s.Final):
 	case known && s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided):
 		return s.undecided(), true, nil
 	case !known && (!r.remembers || r.recovering != nil): // peers may yet bring it back
-		return core.Story{}, false, ErrCatchingUp
+		return core.Story{}, false, core.ErrCatchingUp
 	case r.cfg.Genesis.BlockInterval() == 0:
 	case !known && r.stories.overflow:
 		return core.Story{}, false, errOverflow
 	case known && s.State != core.StateLost:
 		s.asked = true
-		return core.Story{}, false, ErrCatchingUp
+		return core.Story{}, false, core.ErrCatchingUp
 	case !r.denied(id): // the relay holds no copy, so no notice would tell it
 		if len(r.sought) < maxSought && !slices.Contains(r.sought, id) {
 			r.sought = append(r.sought, id)
 		}
-		return core.Story{}, false, ErrCatchingUp
+		return core.Story{}, false, core.ErrCatchingUp
 	}
 	return story, known, nil
 }

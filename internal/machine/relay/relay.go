@@ -1,8 +1,8 @@
 // Package relay is the protocol of a relay, as a state machine.
 //
-// An item goes: screened, checked, logged (accept.go), and held
-// on the way if there is no room for it yet (admit.go); bundled if the
-// relay is busy, closed into a segment, folded (segment.go); answered, once other nodes have synced it (confirm.go); and checkpointed,
+// An item goes: screened, checked, logged, and held
+// on the way if there is no room for it yet (package ingress); bundled if the
+// relay is busy, closed into a segment, folded (segment.go); answered, once other nodes have synced it; and checkpointed,
 // after which its own proof is no longer needed (checkpoint.go). A start takes
 // back what the disk and the peers still have (recover.go), and asks builders about
 // the rest (recall.go, resend.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
@@ -18,12 +18,14 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/mempool/clock"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
+	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/publish"
@@ -39,8 +41,7 @@ type Relay struct {
 	publisher  *publish.Publisher
 	seat       genesis.Seat
 	ledger     *credit.Ledger
-	gate       *credit.Gate
-	window     window
+	ingress    *ingress.Ingress
 	stories    stories
 	draining   bool
 	displaced  bool
@@ -54,10 +55,6 @@ type Relay struct {
 	holdout    holdout
 	ownItems   int // in live segments of this relay's column
 
-	intake
-	lobby
-	confirmation
-	borrower
 	lineup
 	names
 	custody
@@ -70,7 +67,6 @@ type Relay struct {
 	hindsight
 	delivery
 	pursuit
-	warning
 	solitude
 
 	vouchers *vouchers
@@ -88,8 +84,10 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.vouchers = newVouchers(cfg, r.mesh, r.keys, r)
 	r.publisher = publish.New(g, cfg.Self, r.mesh.Pool(), cfg.Random, r.mesh.Fetcher().Offered)
 	r.publisher.SetUplink(cfg.Uplink)
-	r.gate = credit.NewGate(r.ledger, r.seat.Origin)
-	r.intake = newIntake(recovered)
+	r.ingress = ingress.New(cfg, ingress.Relay{
+		Mesh: r.mesh, Ledger: r.ledger, Status: standings{r}, Outbox: intake{r}, NotReady: r.notReady, Corroborated: r.clockCorroborated,
+	})
+	r.lineup = newLineup(recovered)
 	r.recovering, r.absent = &recovered, make(map[item.ID]absence)
 	r.earlier, r.released = recovered.Names, make(map[set.Name]bool)
 	r.heirlooms = make(map[item.ID]item.Time)
@@ -104,15 +102,17 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 		r.started, r.startedAt = true, now.Steady
 		r.recover()
 	}
+	if !r.ingress.Handle(event) {
+		r.handle(event)
+	}
+	r.ingress.EndStep()
+	return r.showColumn(r.mesh.Effects())
+}
+
+func (r *Relay) handle(event core.Event) {
 	switch e := event.(type) {
-	case core.Submitted:
-		r.submitted(e)
-	case itemChecked:
-		r.itemChecked(e)
 	case core.Logged:
-		if !r.tookRelogged(e) {
-			r.logged(e)
-		}
+		r.tookRelogged(e)
 	case bundled:
 		r.bundled(e)
 	case recovered:
@@ -128,22 +128,33 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 	case core.Wake:
 		r.mesh.Handle(e)
 		r.pace()
-		r.release()
-		r.answerOverdue()
-		r.answerConfirming()
+		r.ingress.Wake()
 	default:
 		r.mesh.Handle(e)
 	}
-	r.release()
-	r.borrow()
-	return r.showColumn(r.mesh.Effects())
+}
+
+func (r *Relay) advance(now core.Now) {
+	if r.started {
+		r.ingress.NoteDelay(now)
+	}
+	r.mesh.Advance(now)
+}
+
+// Screen says whether an item would be turned down whatever its proof is. Submit only if it returns nil.
+func (r *Relay) Screen(now core.Now, from fair.Source, sent item.Time, body item.Body) *core.Refusal {
+	if !r.started {
+		return core.Refuse(core.CodeNotReady, "this relay is starting; try again, or try another")
+	}
+	r.advance(now)
+	return r.ingress.Screen(from, sent, body)
 }
 
 // Status implements core.Machine.
 func (r *Relay) Status() core.Status {
 	s := r.mesh.Status(r.notReady())
 	s.Role, s.Index, s.Shard = "relay", r.cfg.Self, new(r.seat.Shard)
-	s.Allowance, s.Damage, s.Lost = r.gate.Allowance(), r.damage, r.stories.lost
+	s.Allowance, s.Damage, s.Lost = r.ingress.Gate().Allowance(), r.damage, r.stories.lost
 	return s
 }
 
@@ -173,12 +184,12 @@ func (r *Relay) Drain() { r.draining = true }
 func (r *Relay) Displace(displaced, unsure bool) { r.displaced, r.unplaced = displaced, unsure }
 
 // Drained reports whether every item that was accepted has gone out to the peers.
-func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) == 0 }
+func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && r.ingress.Idle() }
 
 // Delivered reports whether a builder has also had the last of them, so that a short absence delays none.
 func (r *Relay) Delivered() bool {
 	reached := func(p *peers.Peer) bool { return p.Beat.Report.Reached >= r.lastName }
-	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.reporting(), reached))
+	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.mesh.Peers().Reporting(), reached))
 }
 
 // HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
@@ -220,11 +231,8 @@ func (r *Relay) notReady() string {
 type role struct{ *Relay }
 
 func (r role) Tick() {
-	r.reviewLenders()
-	r.gate.Tick(r.mesh.Steady())
 	r.watchBuilders()
-	r.window.tick(r.shortage())
-	r.shares.Tick(r.perTick())
+	r.ingress.Tick(r.builders, r.undelivered)
 	r.tendCustody()
 	r.noteClosing()
 	if r.tellsExpiry() {
@@ -232,7 +240,7 @@ func (r role) Tick() {
 	}
 	r.followWitnesses()
 	r.mesh.Follower().Inquire(r.witnessedDoubts)
-	r.tendResent()
+	r.ingress.Resume()
 	r.search()
 	r.mesh.Follower().AskFurther(r.unsearched)
 	r.loseUnsignable()

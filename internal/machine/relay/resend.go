@@ -147,19 +147,3 @@ func (r *Relay) unsure(id item.ID) bool {
 	}
 	return s.inherited && (s.State != core.StateIncluded || !s.Final && !s.doubted)
 }
-
-// tendResent goes on with the submissions that need wait no more, and puts the others first for the next search.
-func (r *Relay) tendResent() {
-	for _, q := range slices.Clone(r.requests) {
-		if !q.resent || q.answered {
-			continue
-		}
-		if q.resent = r.unsure(q.id); q.resent && !slices.Contains(r.sought, q.id) {
-			r.sought = slices.Insert(r.sought[:min(len(r.sought), maxSought-1)], 0, q.id)
-		} else if !q.resent {
-			if q.blind = r.mayBeInLostBatch(q.Body); !r.joins(q) {
-				r.admit(q)
-			}
-		}
-	}
-}

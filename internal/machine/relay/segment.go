@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -41,6 +40,9 @@ func (w run) firstSeq() uint64 {
 
 // lineup is the accepted items that are in no aggregate yet.
 type lineup struct {
+	nextSeq  uint64
+	unfolded map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
+
 	waiting    []run
 	early      []run // would outlive this tick's row: they were accepted by a clock that has since been set back
 	bundlers   int
@@ -48,6 +50,15 @@ type lineup struct {
 	closed     run // what the running fold has
 	closedName set.Name
 	backlog    bool // recovered items are more than one tick's fold can take
+}
+
+func newLineup(recovered core.Recovered) lineup {
+	l := lineup{unfolded: make(map[uint64]struct{}), nextSeq: recovered.Through + 1}
+	for _, logged := range recovered.Items {
+		l.unfolded[logged.Seq] = struct{}{}
+		l.nextSeq = max(l.nextSeq, logged.Seq+1)
+	}
+	return l
 }
 
 type bundled struct {
@@ -63,17 +74,6 @@ func (r *Relay) enqueue(logged core.Log) {
 }
 
 func (r *Relay) maxBundlers() int { return min(max(r.cfg.Cores-1, 1), maxBundlers) }
-
-// proverHasRoom reports whether another item would make the next tick but one. With no builder
-// near there is no tick to spare, so what the next segment can't hold waits unaccepted.
-func (r *Relay) proverHasRoom(from fair.Source) bool {
-	parts := len(r.logging) + len(r.waiting) + r.bundling
-	unclosed, most := len(r.unfolded)-len(r.closed.seqs), r.cfg.Genesis.SegmentCeiling()
-	if r.near {
-		most += most / 2
-	}
-	return r.hasRoom(from, parts, r.mostParts()+r.maxBundlers()*r.mesh.InputBudget()) && r.hasRoom(from, unclosed, most)
-}
 
 // takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
 func (r *Relay) takeWaiting(n, room int) (parts []proof.Part, joined run) {
@@ -177,7 +177,7 @@ func (r *Relay) closeSegment() *proof.Own {
 	r.closedName = name
 	parts, r.closed = r.takeWaiting(r.mostParts(), r.cfg.Genesis.SegmentCeiling())
 	title := set.TitleOf(r.cfg.Term, r.mesh.Roster().Title(r.cfg.Self, r.cfg.Term))
-	segment, err := set.NewTitledSegment(name, title, r.gate.Declare(), slices.Concat(r.closed.bodies...))
+	segment, err := set.NewTitledSegment(name, title, r.ingress.Gate().Declare(), slices.Concat(r.closed.bodies...))
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}

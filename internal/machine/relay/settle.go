@@ -26,7 +26,7 @@ func (r *Relay) followered(e follower.Checked) {
 		r.salvageOwn(outcome.Notice)
 	case outcome.Findings != nil:
 		r.recalled(outcome.Findings)
-		r.tendResent()
+		r.ingress.Resume()
 	}
 }
 

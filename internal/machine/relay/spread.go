@@ -109,7 +109,7 @@ func (r *Relay) exportColumns() {
 
 func (r role) Heard(p *peers.Peer) {
 	if p.Beat.Report != nil || p.Beat.Hearsay != nil {
-		r.heedBuilders()
+		r.ingress.HeedBuilders()
 	}
 	r.publisher.Heard(p, r.mesh.UntilTick() > r.cfg.Genesis.Tick().Of(lastWelcome))
 	if !p.IsRelay() {
@@ -127,7 +127,7 @@ func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 		return true, nil
 	case *wire.Loan:
 		if !p.IsRelay() {
-			r.borrowed(message)
+			r.ingress.Borrowed(message)
 			return true, nil
 		}
 	case *wire.Export:

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -65,8 +66,8 @@ func (r *Relay) enoughVouchers(s *set.Segment) bool { return s != nil && r.vouch
 
 // awaits reports whether a client waits for a segment's vouchers.
 func (r *Relay) awaits(s *set.Segment) bool {
-	return slices.ContainsFunc(r.confirming, func(q *request) bool {
-		story := r.stories.byID[q.id]
+	return r.ingress.Awaits(func(id item.ID) bool {
+		story := r.stories.byID[id]
 		return story != nil && story.Segment == s.Name()
 	})
 }

@@ -76,6 +76,16 @@ func (t *Table) Advance(now, stalled time.Duration) {
 // Linked lists the linked peers, relays first. A link that ends leaves the slice as it was.
 func (t *Table) Linked() []*Peer { return t.linked }
 
+// Reporting lists the live builders whose last beats had reports.
+func (t *Table) Reporting() (builders []*Peer) {
+	for _, p := range t.linked {
+		if !p.IsRelay() && p.Live() && p.Beat.Report != nil {
+			builders = append(builders, p)
+		}
+	}
+	return builders
+}
+
 // Find returns a peer if it is linked, or else nil.
 func (t *Table) Find(node genesis.Node) *Peer {
 	if p := t.known[node]; p != nil && p.Link != nil {

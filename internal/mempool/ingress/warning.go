@@ -1,4 +1,4 @@
-package relay
+package ingress
 
 import (
 	"math"
@@ -23,78 +23,78 @@ type warning struct {
 }
 
 // heedWarnings is heedBuilders for one mesh, where a relay otherwise goes by what it hears itself.
-func (r *Relay) heedWarnings() {
-	now, tick := r.mesh.Steady(), r.cfg.Genesis.Tick()
-	level, warned := r.hearWarnings()
-	if now-r.warnedAt > tick.Of(genesis.Delivery) || 3*len(r.deniers) >= r.builders || len(r.deniers) > 0 && !r.ledger.Notable(0) {
-		r.warning = warning{}
+func (t *terms) heedWarnings() {
+	now, tick := t.mesh.Steady(), t.genesis.Tick()
+	level, warned := t.hearWarnings()
+	if now-t.warnedAt > tick.Of(genesis.Delivery) || 3*len(t.deniers) >= t.builders || len(t.deniers) > 0 && !t.ledger.Notable(0) {
+		t.warning = warning{}
 	}
 	// For a while, its builders may only have heard sooner than it has, or later.
-	lasting, enough := now-r.began > tick.Of(termsLast), 3*len(r.warners) >= max(1, r.builders)
-	if r.builders > 3 && (r.ledger.Weighty() || lasting && enough) { // its only builder might hide the overload, or its end
-		r.mesh.Peers().WantPair()
+	lasting, enough := now-t.began > tick.Of(termsLast), 3*len(t.warners) >= max(1, t.builders)
+	if t.builders > 3 && (t.ledger.Weighty() || lasting && enough) { // its only builder might hide the overload, or its end
+		t.mesh.Peers().WantPair()
 	}
 	switch {
 	case !lasting || !enough:
-		r.ledger.Unwarn()
+		t.ledger.Unwarn()
 	case warned: // or else it is between two builders
-		r.ledger.Warn(level)
+		t.ledger.Warn(level)
 	}
-	if !lasting || len(r.warners) == 0 { // nobody warns it any more
+	if !lasting || len(t.warners) == 0 { // nobody warns it any more
 		return
 	}
-	for _, p := range r.deniers {
+	for _, p := range t.deniers {
 		p.Doubt()
 	}
-	for _, p := range r.warners {
-		if !enough || slices.Contains(r.disputants, p) {
+	for _, p := range t.warners {
+		if !enough || slices.Contains(t.disputants, p) {
 			p.Doubt()
 		}
 	}
 }
 
 // hearWarnings sorts the relay's builders by their reports, and returns the highest level of those that warn it.
-func (r *Relay) hearWarnings() (level float64, warned bool) {
+func (t *terms) hearWarnings() (level float64, warned bool) {
 	var denying, naming []*peers.Peer
 	lowest := math.Inf(1)
-	for _, h := range r.hearsay() {
-		switch p := r.mesh.Peers().Find(h.Builder); {
-		case slices.Contains(r.deniers, p):
-		case !r.ledger.Overlooks(termsOf(h).Level):
+	for _, h := range t.hearsay() {
+		switch p := t.mesh.Peers().Find(h.Builder); {
+		case slices.Contains(t.deniers, p):
+		case !t.ledger.Overlooks(termsOf(h).Level):
 			denying = append(denying, p)
 		default:
-			if r.warnedAt = r.mesh.Steady(); r.began == 0 {
-				r.began = r.warnedAt
+			if t.warnedAt = t.mesh.Steady(); t.began == 0 {
+				t.began = t.warnedAt
 			}
 			level, lowest = max(level, termsOf(h).Level), min(lowest, termsOf(h).Level)
-			if naming = append(naming, p); !slices.Contains(r.warners, p) {
-				r.warners = append(r.warners, p)
+			if naming = append(naming, p); !slices.Contains(t.warners, p) {
+				t.warners = append(t.warners, p)
 			}
 		}
 	}
 	if 2*lowest < level {
-		r.dispute(naming)
+		t.dispute(naming)
 	}
 	for _, p := range denying {
-		if slices.Contains(r.warners, p) { // the overload may be over, which the earlier warners can't say
-			r.warners = nil
+		if slices.Contains(t.warners, p) { // the overload may be over, which the earlier warners can't say
+			t.warners = nil
 		}
-		r.deniers = append(r.deniers, p)
+		t.deniers = append(t.deniers, p)
 	}
-	if len(r.warners) == 0 && r.warnedAt-r.began <= r.cfg.Genesis.Tick().Of(termsLast) {
-		r.warning = warning{}
+	if len(t.warners) == 0 && t.warnedAt-t.began <= t.genesis.Tick().Of(termsLast) {
+		t.warning = warning{}
 	}
 	return level, len(naming) > 0
 }
 
 // dispute sets aside two builders of which one may lie. That leaves two others, unless honest ones have differed.
-func (r *Relay) dispute(builders []*peers.Peer) {
+func (t *terms) dispute(builders []*peers.Peer) {
 	for _, p := range builders {
-		if !slices.Contains(r.disputants, p) {
-			r.disputants = append(r.disputants, p)
+		if !slices.Contains(t.disputants, p) {
+			t.disputants = append(t.disputants, p)
 		}
 	}
-	if r.builders-len(r.disputants) < overlay.MaxBuilderLinks {
-		r.disputants = nil
+	if t.builders-len(t.disputants) < overlay.MaxBuilderLinks {
+		t.disputants = nil
 	}
 }

@@ -1,4 +1,4 @@
-package relay
+package ingress
 
 import (
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -39,14 +39,14 @@ func (w *window) tick(shortage core.Code) {
 }
 
 // reopening reports whether the shortage seems to be over: receipts would have shown by now if growing did harm.
-func (w *window) reopening() bool { return w.clear > receiptWithin }
+func (w *window) reopening() bool { return w.clear > ReceiptWithin }
 
 // shortage says, at a tick, what the relay is short of, by the code of its refusals.
-func (r *Relay) shortage() core.Code {
+func (in *Ingress) shortage(undelivered bool) core.Code {
 	switch {
-	case r.mesh.ShortOfCPU():
+	case in.mesh.ShortOfCPU():
 		return core.CodeProverBusy
-	case r.undelivered:
+	case undelivered:
 		return core.CodeRelayBusy
 	}
 	return ""

@@ -1,0 +1,166 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// maxHeld bounds the proofs that wait for room, at 32 MB. The busiest relay of the target gets 200 while one may wait.
+	maxHeld = wire.MaxAsked
+	// ReceiptWithin is how long a segment may take over one link. Any longer, and all builders could not have it in time.
+	ReceiptWithin set.Ticks = 2.5
+	// ShortageOver is how long a relay must go without refusing before a want of room is taken for a new one. In
+	// one that lasts, the window grows until the receipts show it, and shrinks until they stop showing it.
+	ShortageOver = 2 * ReceiptWithin
+)
+
+// lobby is the checked items that the relay has no room for yet.
+//
+// Invariant: an item is refused for want of room only if it has waited for all of its time, or waiting is
+// known to be in vain: an overload leaves it no hope, the lobby is full, or the shortage has
+// outlasted any stall. So a stall or a leap costs a wait, and a lasting shortage leaves no standing queue.
+type lobby struct {
+	held       []*request    // oldest first
+	shortUntil time.Duration // the shortage is a lasting one
+}
+
+// hasRoom reports whether a client may have one more of some places. The last quarter is
+// kept from those above their share, so that a greedy one can't shut out the rest.
+func (in *Ingress) hasRoom(from fair.Source, used, places int) bool {
+	return in.shares.Admits(from, places-used, places/4)
+}
+
+// mayWait reports whether an obstacle is worth waiting out. In a shortage that lasts, only
+// as many wait as are taken in half a tick: that evens out chance, and makes nobody late.
+func (in *Ingress) mayWait(from fair.Source, obstacle core.Code) bool {
+	places := maxHeld
+	switch lasting := in.mesh.Steady() < in.shortUntil || in.window.short > ShortageOver; {
+	case obstacle == core.CodeNotReady, obstacle == core.CodeDisk: // a slow disk needs all of an item's time
+		return false
+	case obstacle == core.CodeOverRating:
+		return !in.gate.Hopeless(len(in.held)) && in.hasRoom(from, len(in.held), places)
+	case obstacle == core.CodeNoCredit:
+	case lasting && !(obstacle == in.window.cause && in.window.reopening()):
+		places = min(places, int(in.window.usual/2))
+	}
+	return in.hasRoom(from, len(in.held), places)
+}
+
+func ofCredit(c core.Code) bool { return c == core.CodeNoCredit || c == core.CodeOverRating }
+
+// admit takes an item whose proof is good, holds it, or refuses it. Its demand counts
+// now, or a lobby that empties would look like a surge.
+func (in *Ingress) admit(q *request) {
+	if q.Objection != nil {
+		in.object(q)
+		return
+	}
+	if q.repeat { // so its proof is unchecked
+		in.answer(q, core.Refuse(core.CodeNotReady, "this relay had the item, and has just lost it; send it again"))
+		return
+	}
+	obstacle := in.obstacle(q.Source)
+	if obstacle != "" && (in.mesh.Steady() >= q.waitEnds || !in.mayWait(q.Source, obstacle)) {
+		in.answer(q, in.turnAway(q.Source, obstacle))
+		return
+	}
+	if in.gate.Offered(); obstacle == "" {
+		in.take(q)
+	} else {
+		q.obstacle, q.deadline, in.held = obstacle, q.waitEnds, append(in.held, q)
+	}
+}
+
+// release takes the held items that there is room for now. Those that an overload leaves no hope are refused, so that its room goes to newcomers.
+func (in *Ingress) release() {
+	if len(in.held) == 0 {
+		return
+	}
+	blocked := map[fair.Source]core.Code{} // what has stopped one item stops the rest from its address
+	ahead := 0
+	for _, q := range in.inTurn() {
+		if q.answered {
+			continue
+		}
+		if q.obstacle = blocked[q.Source]; q.obstacle == "" {
+			q.obstacle = in.obstacle(q.Source)
+		}
+		switch {
+		case q.obstacle == "":
+			in.take(q)
+		case q.obstacle == core.CodeOverRating && in.gate.Hopeless(ahead):
+			in.answer(q, in.refuse(q.Source, q.obstacle))
+		default:
+			blocked[q.Source], ahead = q.obstacle, ahead+1
+		}
+	}
+}
+
+// inTurn lists the held items, the oldest first. But if an overload is on or recent, and they are more than
+// the credit can take before their time is up, they may be a crest, of which the oldest are better refused than accepted late.
+func (in *Ingress) inTurn() []*request {
+	held := slices.Clone(in.held)
+	if (in.gate.Wary() || in.gate.Overloaded()) && float64(len(held)) > in.gate.Allowance()*AnswerWithin.Seconds() {
+		slices.Reverse(held)
+	}
+	return held
+}
+
+func (in *Ingress) leaveLobby(q *request) {
+	q.obstacle, in.held = "", slices.DeleteFunc(in.held, func(other *request) bool { return other == q })
+}
+
+// turnAway refuses an item that has not waited.
+func (in *Ingress) turnAway(from fair.Source, obstacle core.Code) *core.Refusal {
+	if ofCredit(obstacle) || obstacle == core.CodeProverBusy { // or provers that can do just over the rating would hide any overload
+		in.gate.Offered()
+	}
+	return in.refuse(from, obstacle)
+}
+
+// refuse gives up on an item.
+func (in *Ingress) refuse(from fair.Source, obstacle core.Code) *core.Refusal {
+	if !ofCredit(obstacle) && obstacle != core.CodeNotReady {
+		in.shortUntil = in.mesh.Steady() + in.cfg.Genesis.Tick().Of(ShortageOver)
+	}
+	if obstacle != core.CodeNotReady {
+		in.shares.Note(from, false)
+	}
+	const elsewhere = "; try again, or try another"
+	switch g := in.cfg.Genesis; obstacle {
+	case core.CodeNotReady:
+		in.gate.Away()
+		return core.Refuse(obstacle, "this relay is not ready: %s"+elsewhere, in.notReady())
+	case core.CodePoolFull:
+		return core.Refuse(obstacle, "%d items are pending, and the limit is %d; try again after the next block", in.mesh.Pending(), g.ShardPoolLimit())
+	case core.CodeProverBusy:
+		return core.Refuse(obstacle, "this relay is short of CPU, and could not prove the item in time, with %d ahead of it"+elsewhere, in.outbox.Backlog().Unfolded)
+	case core.CodeDisk:
+		return core.Refuse(obstacle, "this relay's disk is slow, and could not sync the item in time, with %d ahead of it"+elsewhere, len(in.logging))
+	case core.CodeRelayBusy:
+		return core.Refuse(obstacle, "this relay's items are reaching its builders late"+elsewhere)
+	case core.CodeOverRating:
+		return core.Refuse(obstacle, "the network is offered more than its %d items a second; this relay may take %.1f, and your address has had its share; try again", g.RatedItemsPerS, in.gate.Allowance())
+	}
+	return core.Refuse(obstacle, "this relay has credit for %.1f items a second until the others hear of its demand, and your address has had its share"+elsewhere, in.gate.Allowance())
+}
+
+func (in *Ingress) perTick() float64 {
+	return in.gate.Allowance() * in.cfg.Genesis.Tick().Length().Seconds()
+}
+
+// shortOfCredit counts the held items that a loan would let in.
+func (l *lobby) shortOfCredit() (items int) {
+	for _, q := range l.held {
+		if q.obstacle == core.CodeNoCredit {
+			items++
+		}
+	}
+	return items
+}

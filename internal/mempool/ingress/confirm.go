@@ -1,0 +1,84 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+const (
+	// The end of a client's wait is left for its upload and the reply. That is little, since on busy machines the last
+	// vouchers need all the rest. A relay that has lately been woken late leaves more: see journal/two-acknowledgements.md.
+	replyTime, slowReplyTime = 100 * time.Millisecond, 250 * time.Millisecond
+	// lookEvery is how soon a waiting client is answered once a search or a notice has settled its item, however long the tick is.
+	lookEvery = 125 * time.Millisecond
+	// maxRepeats bounds the submissions that wait for vouchers and took no room.
+	maxRepeats = 256
+)
+
+// confirmation is the clients whose items are on the relay's disk, and who wait to hear that those are replicated.
+//
+// Invariant: waiting causes no work. Vouchers come unasked, and a client whose time runs out
+// is told that its item is unconfirmed. The item is carried all the same.
+type confirmation struct {
+	confirming []*request
+	repeats    int // among those
+}
+
+// taken is for a submission whose item the relay has on its disk, or knows to be included.
+func (in *Ingress) taken(q *request) {
+	in.withdraw(q)
+	in.status.Date(q.id, q.Body.Expiry())
+	story, _ := in.status.Receipt(q.id)
+	in.mesh.Emit(core.Taken{Request: q.Request, Story: story, Repeat: !q.took})
+	switch {
+	case q.Ack == core.AckLogged || story.Replicated:
+		in.answer(q, nil)
+	case !q.took && in.repeats >= maxRepeats:
+		in.answer(q, core.ErrUnconfirmed)
+	default:
+		q.Proof, q.deadline = nil, q.came+in.holdTime()
+		if in.confirming = append(in.confirming, q); !q.took {
+			in.repeats++
+		}
+		in.lookAgainFor(q)
+	}
+}
+
+func (in *Ingress) holdTime() time.Duration {
+	if in.stalls.slow() {
+		return core.ReplicatedWithin(in.cfg.Genesis.Tick()) - slowReplyTime
+	}
+	return core.ReplicatedWithin(in.cfg.Genesis.Tick()) - replyTime
+}
+
+// Confirm answers the clients whose items are replicated, or whose time is up. A story that is
+// undecided says nothing of replicas, so a relay that may have forgotten an inclusion catches up before it answers.
+func (in *Ingress) Confirm() {
+	in.confirming = slices.DeleteFunc(in.confirming, func(q *request) bool {
+		switch story, _ := in.status.Receipt(q.id); {
+		case story.Replicated:
+			in.answer(q, nil)
+		case in.mesh.Steady() >= q.deadline:
+			in.answer(q, core.ErrUnconfirmed)
+		default:
+			in.lookAgainFor(q)
+			return false
+		}
+		if !q.took {
+			in.repeats--
+		}
+		return true
+	})
+}
+
+func (in *Ingress) lookAgainFor(q *request) {
+	in.mesh.WakeBy(min(q.deadline, in.mesh.Steady()+lookEvery))
+}
+
+// Awaits reports whether a client waits to hear that an item which passes a test is replicated.
+func (in *Ingress) Awaits(passes func(item.ID) bool) bool {
+	return slices.ContainsFunc(in.confirming, func(q *request) bool { return passes(q.id) })
+}

@@ -1,0 +1,175 @@
+// Package ingress is how a relay takes items in.
+//
+// A submission is screened by the rules of admission (rules.go), and its proof is checked (accept.go). If there is no
+// room for it yet, it waits (admit.go), while the relay borrows credit (borrow.go). It is then logged and handed to the
+// outbox, and its client is answered at once, or when enough builders have synced it (confirm.go).
+//
+// Invariant: every submission gets exactly one answer, and that is success only for what is on the relay's disk or included.
+package ingress
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// Status knows what has become of items.
+type Status interface {
+	// Standing says whether an item is new, held, included or unknown.
+	Standing(item.ID) Standing
+	// RulesOut returns the answer for items with an expiry that the chain would not include now, or nil.
+	RulesOut(expiry item.Time) *core.Refusal
+	// LookBack returns a test of whether a batch from before the relay's start may have an item, or nil if there is no such batch.
+	// The test is slow, and is safe in a task. It is blind if the relay lacks what it would need to tell.
+	LookBack(item.ID, item.Body) (mayInclude func() bool, blind bool)
+	// Seek has the builders searched for an item whose standing is unsure.
+	Seek(item.ID)
+	// LeftOpen reports whether the last search could not rule out that a lost batch has an item.
+	LeftOpen(item.Body) bool
+	// Doubt notes that an item was taken blind, so that it is searched for afterwards.
+	Doubt(item.ID)
+	// Date gives the expiry of an item that may be known only by its ID.
+	Date(id item.ID, expiry item.Time)
+	// Receipt is the story for the answer to a submission. With a refusal, a client may not hear the story yet.
+	Receipt(item.ID) (core.Story, *core.Refusal)
+}
+
+// Standing is what a relay knows of an item that is submitted. The zero value is a new item's.
+type Standing struct {
+	Saved    bool // it is held or included, so success is the right answer
+	Known    bool // it has a story
+	Unsure   bool // a search could tell of an inclusion that the relay has forgotten
+	Predates bool // its story began before the relay's start
+	Blank    bool // the relay has yet to learn what it accepted before its start
+
+	// Verdict is the answer to any copy of the item, or nil.
+	Verdict *core.Refusal
+}
+
+// Outbox proves and sends what has been logged.
+type Outbox interface {
+	// Reserve returns the Seq of a new record in the log. Enqueue or Cancel follows.
+	Reserve() uint64
+	Cancel(seq uint64)
+	Enqueue(core.Log)
+	Backlog() Backlog
+}
+
+// Backlog is the work that an outbox has.
+type Backlog struct {
+	Parts, MostParts int // proofs that wait to be folded, and how many would make the next tick but one
+	Unclosed         int // items that are reserved or logged, and in no segment
+	Unfolded         int // those, and the items of a segment that is being proven
+	Live             int // items in the relay's live segments
+}
+
+// Relay is the rest of the relay.
+type Relay struct {
+	Mesh   *mesh.Mesh
+	Ledger *credit.Ledger // of the relay's shard
+	Status Status
+	Outbox Outbox
+	// NotReady says why the relay takes no items, or returns "".
+	NotReady func() string
+	// Corroborated reports whether others confirm the relay's clock well enough to reject an item by it.
+	Corroborated func() bool
+}
+
+// Ingress has the submissions that have not been answered yet.
+type Ingress struct {
+	cfg          core.Config
+	mesh         *mesh.Mesh
+	status       Status
+	outbox       Outbox
+	notReady     func() string
+	corroborated func() bool
+
+	requests  []*request // that have not been logged, oldest first
+	unchecked *fair.Queue[*request]
+	checks    int                 // under way
+	logging   map[uint64]*request // by Seq
+	lobby
+	confirmation
+
+	gate     *credit.Gate
+	shares   fair.Shares // of the gate's room
+	window   window
+	logPace  logPace
+	stalls   stalls
+	borrower borrower
+	terms    terms
+}
+
+// New returns the ingress of a relay.
+func New(cfg core.Config, r Relay) *Ingress {
+	g := cfg.Genesis
+	gate := credit.NewGate(r.Ledger, g.Seat(cfg.Self).Origin)
+	return &Ingress{
+		cfg: cfg, mesh: r.Mesh, status: r.Status, outbox: r.Outbox, notReady: r.NotReady, corroborated: r.Corroborated,
+		unchecked: fair.NewQueue[*request](maxUnchecked), logging: make(map[uint64]*request), gate: gate,
+		stalls:   stalls{mesh: r.Mesh, tick: g.Tick()},
+		borrower: borrower{mesh: r.Mesh, tick: g.Tick(), gate: gate},
+		terms:    terms{genesis: g, mesh: r.Mesh, ledger: r.Ledger},
+	}
+}
+
+// Handle takes an event if it is the ingress's, and reports whether it was.
+func (in *Ingress) Handle(event core.Event) bool {
+	switch e := event.(type) {
+	case core.Submitted:
+		in.submitted(e)
+	case itemChecked:
+		in.itemChecked(e)
+	case core.Logged:
+		if in.logging[e.Seq] == nil {
+			return false
+		}
+		in.logged(e)
+	default:
+		return false
+	}
+	return true
+}
+
+// Wake answers the clients whose time is up.
+func (in *Ingress) Wake() {
+	in.release()
+	in.answerOverdue()
+	in.Confirm()
+}
+
+// EndStep uses the room that any step of the relay may have made, and borrows more.
+func (in *Ingress) EndStep() {
+	in.release()
+	in.borrower.borrow(in.shortOfCredit())
+}
+
+// Tick renews the relay's room. It is told how many builders have seats, and whether the relay's last segments have failed to arrive.
+func (in *Ingress) Tick(builders int, undelivered bool) {
+	in.terms.builders = builders
+	in.borrower.reviewLenders()
+	in.gate.Tick(in.mesh.Steady())
+	in.window.tick(in.shortage(undelivered))
+	in.shares.Tick(in.perTick())
+}
+
+// Gate is the relay's credit.
+func (in *Ingress) Gate() *credit.Gate { return in.gate }
+
+// Idle reports whether every submission has been logged or refused.
+func (in *Ingress) Idle() bool { return len(in.requests) == 0 }
+
+// Crowded reports whether any submission waits for room.
+func (in *Ingress) Crowded() bool { return len(in.held) > 0 }
+
+// HeedBuilders takes the builders' newest terms of credit.
+func (in *Ingress) HeedBuilders() { in.terms.heedBuilders() }
+
+// Hearsay lists the terms that the relay has from its own builders.
+func (in *Ingress) Hearsay() []wire.Hearsay { return in.terms.hearsay() }
+
+// Borrowed takes a builder's answer to an ask for credit.
+func (in *Ingress) Borrowed(loan *wire.Loan) { in.borrower.borrowed(loan) }

@@ -1,0 +1,62 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// bunchGap is ten times what it takes to read a submission that is waiting at the socket.
+	bunchGap = 5 * time.Millisecond
+	// clientClockError is what a clock that is set over the internet may be behind.
+	clientClockError = 100 * time.Millisecond
+	// wakeSlack is how late a relay that has its cores may be woken.
+	wakeSlack = 50 * time.Millisecond
+)
+
+// stalls is what a relay knows of its own delays, in which its clients have gone on waiting.
+type stalls struct {
+	mesh *mesh.Mesh
+	tick set.Cadence
+
+	resumedAt, staleUntil time.Duration
+	slowUntil             time.Duration
+}
+
+// NoteDelay comes before the mesh's clock advances. It notes that the relay is late, and a stall so long that the clients who waited through it have given up.
+func (in *Ingress) NoteDelay(now core.Now) {
+	if now.Steady-in.mesh.AlarmAt() > wakeSlack {
+		in.stalls.slowUntil = now.Steady + core.ClientPatience
+	}
+	if now.Steady-in.mesh.Steady() > core.ClientPatience {
+		in.stalls.resumedAt, in.stalls.staleUntil = now.Steady, now.Steady+bunchGap
+	}
+}
+
+// slow reports whether submissions may have waited for the relay, which has been late for a Wake.
+func (s *stalls) slow() bool { return s.mesh.Steady() < s.slowUntil }
+
+// stale reports whether a submission is one of theirs. A client may say when it sent one, and a lie harms nobody else.
+// The others' are known by coming in a bunch, which is read within a tick unless the relay is short of CPU.
+func (s *stalls) stale(sent item.Time) bool {
+	now := s.mesh.Steady()
+	bunched := now < s.staleUntil
+	if bunched {
+		s.staleUntil = min(now+bunchGap, s.resumedAt+s.tick.Length())
+	}
+	reading := bunched || sent != 0 && s.resumedAt != 0 && now < s.resumedAt+core.ClientPatience
+	return reading && sent < s.mesh.Clock().At(s.resumedAt).Add(-clientClockError)
+}
+
+// unreadFor is how much of its client's patience a submission has used before the relay read it, as when that is short of CPU.
+// A client that seems to have waited for more than all of it, or for a relay that has kept time, has a wrong clock or a slow line, or is gone.
+func (s *stalls) unreadFor(sent item.Time) time.Duration {
+	if now := s.mesh.Time().Add(-clientClockError); s.slow() && sent < now && sent > now.Add(-core.ClientPatience) {
+		return now.Sub(sent)
+	}
+	return 0
+}
