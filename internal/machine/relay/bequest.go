@@ -48,7 +48,7 @@ type legacy struct {
 
 // Estate is what a relay whose term is over has to bequeath: its segments for which too few builders have vouched.
 func (r *Relay) Estate() []bequest.Lot {
-	if !r.termIsOver() {
+	if !r.outbox.TermIsOver() {
 		return nil
 	}
 	own := bequest.Lot{Under: r.saved.Column.Input()}
@@ -143,7 +143,7 @@ func (r *Relay) owesSalvaging() bool { return r.saved.Salvaging < r.salvagesUnti
 
 // salvageNext goes on with a legacy's first segment while there is room, and reports whether it came to the end.
 func (r *Relay) salvageNext(l *legacy, places *int) bool {
-	if 2*len(r.waiting) >= r.mostParts() {
+	if r.outbox.HalfFull() {
 		return false
 	}
 	s, horizon := l.segments[0], r.cfg.Genesis.Tick().Horizon(r.mesh.Row())

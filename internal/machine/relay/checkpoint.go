@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/outbox"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -13,8 +14,6 @@ const (
 	// seconds of items. A slow prover checkpoints less often: at most one part in checkpointShare of its time.
 	checkpointTicks = 6
 	checkpointShare = 20
-	// A log of under shortLog items is proven again in one fold, and may wait twice as long.
-	shortLog = 32
 	// storyWait bounds the time for which an ending waits to be on the disk, and so final, however long the tick or slow the prover.
 	storyWait = 2 * checkpointTicks * set.DefaultTick
 )
@@ -37,7 +36,7 @@ func (r *Relay) checkpointPeriod() uint64 {
 // would let the log shrink or a story stand.
 func (r *Relay) checkpoint() {
 	period := r.checkpointPeriod()
-	if r.nextSeq-r.saved.Through <= shortLog {
+	if r.outbox.NextSeq()-r.saved.Through <= outbox.ShortLog { // a restart would prove it again in one fold
 		period *= 2
 	}
 	if r.recovering != nil || r.saving != nil {
@@ -51,7 +50,7 @@ func (r *Relay) checkpoint() {
 		return
 	}
 	column, grown := r.column()
-	next := core.Checkpoint{Column: r.saved.Column, Through: r.foldedThrough()}
+	next := core.Checkpoint{Column: r.saved.Column, Through: r.outbox.FoldedThrough()}
 	if len(column.Rows()) == 0 {
 		next.Column = proof.Aggregate{}
 	}
@@ -80,7 +79,7 @@ func (r *Relay) checkpoint() {
 }
 
 func (r *Relay) beginSave(next core.Checkpoint) {
-	next.Stories, next.Names, next.Now = r.stories.beginSave(), r.usedNames(), min(r.forgetsBy(), r.stories.sweptBy)
+	next.Stories, next.Names, next.Now = r.stories.beginSave(), r.outbox.UsedNames(), min(r.forgetsBy(), r.stories.sweptBy)
 	next.Salvaging = max(r.saved.Salvaging, r.salvagesUntil)
 	r.saving, r.toldAt = &next, r.mesh.Ticks()
 }
@@ -113,18 +112,6 @@ func (r *Relay) column() (column set.Set, grown bool) {
 	add(r.mesh.Aggregate())
 	column, _ = set.Of(segments...) // they come from sets, so their origins are in range
 	return column, len(segments) > saved
-}
-
-// foldedThrough is the highest Seq up to which every logged item has been in an aggregate, or been let go.
-func (r *Relay) foldedThrough() uint64 {
-	first := r.nextSeq
-	for _, w := range r.late {
-		first = min(first, w.seqs[0])
-	}
-	for seq := range r.unfolded {
-		first = min(first, seq)
-	}
-	return first - 1
 }
 
 func (r *Relay) columnProven(e columnProven) {

@@ -20,17 +20,15 @@ import (
 // Even then it stays until its expiry, if a fast clock accepted it.
 // If that time turns out to be wrong, the item is carried on. A segment waits in the checkpoint, and an item that needs another in the log.
 type custody struct {
-	late     []run             // single items that had expired when they were taken from the log, or are long before their rows, with their own proofs
 	stranded []proof.Aggregate // from before the clock was set or a segment was dropped, until a checkpoint has their segments
 	clockSet bool              // since the last fold began
 	revived  bool              // it carries items again whose stories may have given up on them
 	movedUp  map[item.ID]bool  // items of segments that are ahead of the clock, while they wait for an earlier one
-	relogged map[uint64]uint64 // by the Seq of a late item's new record, until that is synced: the Seq of its old one
 }
 
 func (r role) ClockSet() {
 	r.clockSet, r.revived = true, true
-	r.endRunOfNames()
+	r.outbox.ClockSet()
 }
 
 // strand comes before a fold, which would leave out what the clock's setting has dropped.
@@ -70,9 +68,6 @@ func (r *Relay) ownIn(s set.Set) iter.Seq[*set.Segment] {
 	}
 }
 
-// outlived reports whether anything that was accepted before the clock was last set must have expired.
-func (r *Relay) outlived() bool { return r.mesh.Kept() >= item.MaxLifetime }
-
 // keeps reports whether one of the relay's segments belongs in its checkpoint.
 func (r *Relay) keeps(s *set.Segment) bool {
 	if r.mesh.Live(s.Name()) != nil {
@@ -92,7 +87,7 @@ func (r *Relay) keeps(s *set.Segment) bool {
 	case n != nil && r.mesh.Pool().Current(s.Name().Row()):
 		r.endStories(s)
 	case r.outlasted(s) && !r.mesh.Pool().Current(s.Name().Row()):
-		r.letGoLate(s)
+		r.outbox.LetGo(s)
 		return false
 	}
 	return true
@@ -141,85 +136,7 @@ func (r *Relay) tendCustody() {
 			}
 		}
 	}
-	r.late = slices.DeleteFunc(r.late, func(w run) bool { return r.letsGo(w) || r.retryLate(w) })
-	r.early = slices.DeleteFunc(r.early, func(w run) bool { return r.letsGo(w) || r.parks(w) })
-	r.relog()
-}
-
-// letsGo gives up a run that is set aside, if it may, and reports whether it did. An item that a fast clock accepted stays
-// until its expiry, unless it is bundled: its own proof is then only in the log, which could not shrink for as long.
-func (r *Relay) letsGo(w run) bool {
-	stays := len(w.seqs) <= 1 && slices.ContainsFunc(w.bodies, func(body item.Body) bool { return body.Expiry() > r.mesh.Time() })
-	if !r.stories.decided(w.IDs) && (stays || !r.outlived() || !r.waitedALifetime(w)) {
-		return false
-	}
-	for _, seq := range w.seqs {
-		delete(r.unfolded, seq)
-	}
-	r.stories.giveUp(w.IDs, r.mesh.Time())
-	return true
-}
-
-func (r *Relay) waitedALifetime(w run) bool {
-	return r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks()-w.since)) >= item.MaxLifetime
-}
-
-// parks puts an item whose row is long in coming with the late ones, so that it holds up neither the log nor new items.
-func (r *Relay) parks(w run) bool {
-	if len(w.bodies) != 1 || len(w.seqs) != 1 || !r.waitedALifetime(w) {
-		return false
-	}
-	delete(r.unfolded, w.seqs[0])
-	r.late = append(r.late, w)
-	return true
-}
-
-// keepIfLate is for a run that is about to be proven with others. If it has expired by a wrong clock, its segment will be in a row that comes too late.
-func (r *Relay) keepIfLate(w run) {
-	if len(w.bodies) == 1 && len(w.seqs) == 1 && w.bodies[0].Expiry() <= r.mesh.Time() {
-		w.seqs = slices.Clone(w.seqs)
-		r.late = append(r.late, w)
-	}
-}
-
-// retryLate has a late item wait for another segment, if it is alive after all, a row may have it, and its first has been folded.
-func (r *Relay) retryLate(w run) bool {
-	expiry := w.bodies[0].Expiry()
-	if _, unfolded := r.unfolded[w.seqs[0]]; unfolded || expiry <= r.mesh.Time() || expiry > r.cfg.Genesis.Tick().Horizon(r.mesh.Row()) {
-		return false
-	}
-	r.waiting, r.unfolded[w.seqs[0]] = append(r.waiting, w), struct{}{}
-	return true
-}
-
-// relog writes the late items again once twice as many others have come after them, since the log shrinks only from its start.
-func (r *Relay) relog() {
-	if len(r.relogged) > 0 {
-		return
-	}
-	r.relogged = nil
-	next := r.nextSeq
-	for _, w := range r.late {
-		if next-w.seqs[0] > uint64(shortLog+3*len(r.late)) {
-			if r.relogged == nil {
-				r.relogged = make(map[uint64]uint64)
-			}
-			r.relogged[r.nextSeq] = w.seqs[0]
-			r.mesh.Emit(core.Log{Seq: r.nextSeq, Body: w.bodies[0], Proof: w.Proof})
-			if r.nextSeq++; len(r.relogged) == shortLog { // a few in each tick, so that no client waits behind them
-				return
-			}
-		}
-	}
-}
-
-// tookRelogged ends one of relog's writes.
-func (r *Relay) tookRelogged(e core.Logged) {
-	old, ours := r.relogged[e.Seq]
-	delete(r.relogged, e.Seq)
-	if i := slices.IndexFunc(r.late, func(w run) bool { return ours && w.seqs[0] == old }); i >= 0 && e.Err == nil {
-		r.late[i].seqs[0] = e.Seq
-	}
+	r.outbox.TendAside()
 }
 
 // tellsExpiry reports whether the relay's time may take a story past its expiry. Whether that has leapt, only a notice shows.

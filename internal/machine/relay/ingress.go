@@ -63,29 +63,6 @@ func (r standings) Receipt(id item.ID) (core.Story, *core.Refusal) {
 	}
 }
 
-// intake is the lineup as the ingress sees it.
-type intake struct{ *Relay }
-
-func (r intake) Reserve() uint64 {
-	r.unfolded[r.nextSeq] = struct{}{}
-	r.nextSeq++
-	return r.nextSeq - 1
-}
-
-func (r intake) Cancel(seq uint64) { delete(r.unfolded, seq) }
-
-func (r intake) Enqueue(logged core.Log) {
-	r.enqueue(logged)
-	r.bundle()
-}
-
-func (r intake) Backlog() ingress.Backlog {
-	return ingress.Backlog{
-		Parts: len(r.waiting) + r.bundling, MostParts: r.mostParts() + r.maxBundlers()*r.mesh.InputBudget(),
-		Unclosed: len(r.unfolded) - len(r.closed.seqs), Unfolded: len(r.unfolded), Live: r.ownItems,
-	}
-}
-
 // vouched is for one of the relay's own segments, once over a third of the builders have synced it.
 func (r *Relay) vouched(segment *set.Segment) {
 	for _, id := range segment.IDs() {

@@ -70,19 +70,10 @@ func (r *Relay) lapsesOf(column set.Set) (counts []time.Duration) {
 // owesLapses reports whether the counts alone are worth a checkpoint: the last life left segments, and this one may be as short.
 // So is taking them back.
 func (r *Relay) owesLapses() bool {
-	return (r.resumed && len(r.lapsedAt) > 0 || r.saved.Lapsed != nil) && !r.outlived()
+	return (r.resumed && len(r.lapsedAt) > 0 || r.saved.Lapsed != nil) && !r.outbox.Outlived()
 }
 
 // outlasted is outlived, for one segment. One that a fast clock accepted may be alive all the same.
 func (r *Relay) outlasted(s *set.Segment) bool {
-	return s.Expiry() <= r.mesh.Time() && (r.outlived() || r.lapsed(s) >= item.MaxLifetime)
-}
-
-// letGoLate is for the items of a segment that has lapsed for the longest lifetime. Those that came late from the log go with it.
-func (r *Relay) letGoLate(s *set.Segment) {
-	if r.outlived() || len(r.late) == 0 { // letsGo sees to them
-		return
-	}
-	ids := s.IDs()
-	r.late = slices.DeleteFunc(r.late, func(w run) bool { return slices.Contains(ids, w.IDs[0]) })
+	return s.Expiry() <= r.mesh.Time() && (r.outbox.Outlived() || r.lapsed(s) >= item.MaxLifetime)
 }

@@ -31,7 +31,7 @@ type solitude struct {
 }
 
 func (r role) Wake() {
-	r.pursue()
+	r.outbox.Pursue()
 	r.passOverDeniers()
 	_, behind := r.mesh.Behind()
 	r.remembers = r.remembers || !behind
@@ -247,7 +247,7 @@ func (r *Relay) nearTheChain(t item.Time) bool {
 // hearsTooFew reports whether the relays that have started with this one are too few to risk its log on: an item
 // is closed into a row only once. Those that it reaches first may be on its own machine, with the same clock.
 func (r *Relay) hearsTooFew(o mesh.Opinions) bool {
-	return len(r.unfolded)+len(r.late) > 0 && !r.outlived() && 2*len(o.Relays) < r.usualPeers() && !slices.ContainsFunc(o.SureRelays, r.mesh.Clock().ConfirmedBy)
+	return r.outbox.HoldsLogged() && !r.outbox.Outlived() && 2*len(o.Relays) < r.usualPeers() && !slices.ContainsFunc(o.SureRelays, r.mesh.Clock().ConfirmedBy)
 }
 
 // usualPeers is how many relays this one has links with when all are up. A vacant seat is nobody.

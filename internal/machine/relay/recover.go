@@ -77,19 +77,14 @@ func (r *Relay) recovered(e recovered) {
 	for _, n := range r.mesh.Follower().AllKept() {
 		r.salvageOwn(n)
 	}
-	clear(r.unfolded)
+	var unsaved []core.Log
 	seen := make(map[item.ID]bool) // a late item may have been logged again
 	for _, logged := range e.Items {
 		if id := logged.Body.ID(); !r.stories.saved(id) && !seen[id] {
-			seen[id] = true
-			r.unfolded[logged.Seq] = struct{}{}
-			r.enqueue(logged)
+			seen[id], unsaved = true, append(unsaved, logged)
 		}
 	}
-	if r.backlog = len(r.waiting) > 0; r.backlog || r.ownItems > 0 {
-		r.mesh.Peers().WantPair() // no vouchers will say in time whether a new link's builder censors these
-	}
-	r.bundle()
+	r.outbox.Recover(unsaved)
 }
 
 // restore takes in the stories from disk, of which the last for each item counts.

@@ -2,11 +2,11 @@
 //
 // An item goes: screened, checked, logged, and held
 // on the way if there is no room for it yet (package ingress); bundled if the
-// relay is busy, closed into a segment, folded (segment.go); answered, once other nodes have synced it; and checkpointed,
+// relay is busy, closed into a segment, folded (package outbox); answered, once other nodes have synced it; and checkpointed,
 // after which its own proof is no longer needed (checkpoint.go). A start takes
 // back what the disk and the peers still have (recover.go), and asks builders about
-// the rest (recall.go, resend.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
-// whether its builders do the same (builders.go). What the chain will not take in one segment goes into another (salvage.go).
+// the rest (recall.go, resend.go). Package mesh takes in what peers have, and the outbox passes it on.
+// What the chain will not take in one segment goes into another (salvage.go).
 //
 // From its logging until it has certainly expired or is in a witnessed batch, an item is on disk
 // with a proof: its own in the log, or a checkpoint's (custody.go).
@@ -27,8 +27,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
-	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
-	"github.com/tidewater-chain/tidewater/internal/mempool/publish"
+	"github.com/tidewater-chain/tidewater/internal/mempool/outbox"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -38,7 +37,7 @@ import (
 type Relay struct {
 	cfg        core.Config
 	mesh       *mesh.Mesh
-	publisher  *publish.Publisher
+	outbox     *outbox.Outbox
 	seat       genesis.Seat
 	ledger     *credit.Ledger
 	ingress    *ingress.Ingress
@@ -53,10 +52,7 @@ type Relay struct {
 	denials    map[genesis.Node]clock.Opinion // of its time, by builders
 	backing    backing
 	holdout    holdout
-	ownItems   int // in live segments of this relay's column
 
-	lineup
-	names
 	custody
 	lapses
 	estate
@@ -65,8 +61,6 @@ type Relay struct {
 	recall
 	retention
 	hindsight
-	delivery
-	pursuit
 	solitude
 
 	vouchers *vouchers
@@ -77,19 +71,17 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r := &Relay{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), stories: newStories()}
 	g := cfg.Genesis
 	r.ledger = credit.NewLedger(g, r.seat.Shard, false)
-	r.keys = vouch.NewKeys(cfg, len(g.Relays), g.Nodes())
-	duty := mesh.Duty{Vouching: r.keys, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: foldTime(g)}
+	keys := vouch.NewKeys(cfg, len(g.Relays), g.Nodes())
+	duty := mesh.Duty{Vouching: keys, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: outbox.FoldTime(g)}
 	duty.Ledgers[r.seat.Shard] = r.ledger
 	r.mesh = mesh.New(cfg, duty, role{r})
-	r.vouchers = newVouchers(cfg, r.mesh, r.keys, r)
-	r.publisher = publish.New(g, cfg.Self, r.mesh.Pool(), cfg.Random, r.mesh.Fetcher().Offered)
-	r.publisher.SetUplink(cfg.Uplink)
+	r.vouchers = newVouchers(cfg, r.mesh, keys, r)
+	r.outbox = outbox.New(cfg, r.mesh, r.ledger, progress{r}, sender{r}, recovered)
 	r.ingress = ingress.New(cfg, ingress.Relay{
-		Mesh: r.mesh, Ledger: r.ledger, Status: standings{r}, Outbox: intake{r}, NotReady: r.notReady, Corroborated: r.clockCorroborated,
+		Mesh: r.mesh, Ledger: r.ledger, Status: standings{r}, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.clockCorroborated,
 	})
-	r.lineup = newLineup(recovered)
 	r.recovering, r.absent = &recovered, make(map[item.ID]absence)
-	r.earlier, r.released = recovered.Names, make(map[set.Name]bool)
+	r.released = make(map[set.Name]bool)
 	r.heirlooms = make(map[item.ID]item.Time)
 	r.stories.restore(recovered.Stories)
 	return r
@@ -102,32 +94,26 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 		r.started, r.startedAt = true, now.Steady
 		r.recover()
 	}
-	if !r.ingress.Handle(event) {
+	if !r.ingress.Handle(event) && !r.outbox.Handle(event) {
 		r.handle(event)
 	}
 	r.ingress.EndStep()
-	return r.showColumn(r.mesh.Effects())
+	return r.outbox.ShowColumn(r.mesh.Effects())
 }
 
 func (r *Relay) handle(event core.Event) {
 	switch e := event.(type) {
-	case core.Logged:
-		r.tookRelogged(e)
-	case bundled:
-		r.bundled(e)
 	case recovered:
 		r.recovered(e)
 	case columnProven:
 		r.columnProven(e)
-	case columnExported:
-		r.publisher.Export(e.column, e.aggregate)
 	case core.Checkpointed:
 		r.checkpointed(e)
 	case follower.Checked:
 		r.followered(e)
 	case core.Wake:
 		r.mesh.Handle(e)
-		r.pace()
+		r.outbox.Pace()
 		r.ingress.Wake()
 	default:
 		r.mesh.Handle(e)
@@ -184,12 +170,11 @@ func (r *Relay) Drain() { r.draining = true }
 func (r *Relay) Displace(displaced, unsure bool) { r.displaced, r.unplaced = displaced, unsure }
 
 // Drained reports whether every item that was accepted has gone out to the peers.
-func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && r.ingress.Idle() }
+func (r *Relay) Drained() bool { return r.outbox.Backlog().Unfolded == 0 && r.ingress.Idle() }
 
 // Delivered reports whether a builder has also had the last of them, so that a short absence delays none.
 func (r *Relay) Delivered() bool {
-	reached := func(p *peers.Peer) bool { return p.Beat.Report.Reached >= r.lastName }
-	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.mesh.Peers().Reporting(), reached))
+	return r.Drained() && r.recovering == nil && r.outbox.Delivered()
 }
 
 // HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
@@ -213,11 +198,11 @@ func (r *Relay) notReady() string {
 		return why
 	case !r.mesh.Roster().Latest(r.cfg.Self).Holds(r.cfg.Term):
 		return "its key is leaving the roster"
-	case r.recovering != nil || r.backlog:
+	case r.recovering != nil || r.outbox.Recovering():
 		return "it is proving again the items in its log"
 	case r.behindTheChain():
 		return "its clock is behind the time of the last batch"
-	case r.namesRunOut():
+	case r.outbox.NamesRunOut():
 		return "it may have used the names of the coming ticks"
 	case r.stories.overdue >= maxOverdue:
 		return "too many of its items' stories wait for the chain"
@@ -231,8 +216,7 @@ func (r *Relay) notReady() string {
 type role struct{ *Relay }
 
 func (r role) Tick() {
-	r.watchBuilders()
-	r.ingress.Tick(r.builders, r.undelivered)
+	r.ingress.Tick(r.mesh.Roster().Builders(), r.outbox.WatchBuilders())
 	r.tendCustody()
 	r.noteClosing()
 	if r.tellsExpiry() {
@@ -247,22 +231,17 @@ func (r role) Tick() {
 	r.salvageAhead()
 	r.salvageInherited()
 	if r.mesh.MayFold() {
-		r.fold()
+		r.outbox.Fold()
 	}
 	r.loseUnkept()
-	r.bundle()
+	r.outbox.Bundle()
 	r.checkpoint()
 }
 
 func (r role) Proven(_ fold.Claim, segments []*set.Segment) {
 	for _, s := range segments {
-		if s.Name().Origin == r.seat.Origin {
-			r.ownItems += s.Len()
-			r.lastName = max(r.lastName, s.Name().Tick)             // peers remember what a lost disk forgot
-			if s.Name() != r.closedName && s.Term() == r.cfg.Term { // or else the seat's last holder accepted it
-				r.returned(s)
-				r.noteUnvouched(s.Name(), true)
-			}
+		if s.Name().Origin == r.seat.Origin && r.outbox.Proven(s) {
+			r.returned(s)
 		}
 	}
 }
@@ -270,7 +249,7 @@ func (r role) Proven(_ fold.Claim, segments []*set.Segment) {
 func (r role) Dropped(segments []*set.Segment) {
 	for _, s := range segments {
 		if s.Name().Origin == r.seat.Origin {
-			r.ownItems -= s.Len()
+			r.outbox.Dropped(s)
 			r.endStories(s)
 			r.holdDropped(s)
 			r.loseIfVoid(s)

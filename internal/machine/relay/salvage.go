@@ -16,15 +16,15 @@ import (
 
 // salvage lines up those items of a segment that a test picks. They go in no log.
 func (r *Relay) salvage(s *set.Segment, under proof.Input, picks func(position int, id item.ID, body item.Body) bool) {
-	w := run{Part: under.Excerpt(s), since: r.mesh.Ticks()}
-	w.IDs = nil
+	part, bodies := under.Excerpt(s), []item.Body(nil)
+	part.IDs = nil
 	for position, body := range s.Items() {
-		if id := w.From.IDs[position]; picks(position, id, body) {
-			w.IDs, w.bodies = append(w.IDs, id), append(w.bodies, body)
+		if id := part.From.IDs[position]; picks(position, id, body) {
+			part.IDs, bodies = append(part.IDs, id), append(bodies, body)
 		}
 	}
-	if len(w.IDs) > 0 {
-		r.waiting = append(r.waiting, w)
+	if len(part.IDs) > 0 {
+		r.outbox.Requeue(part, bodies)
 	}
 }
 

@@ -15,7 +15,7 @@ var errRemoved = core.Refuse(core.CodeRemoved, "this relay's key has left the ro
 
 // loseIfVoid reports whether one of the relay's segments is from beyond its key's term. An earlier key's can be salvaged, while this one signs.
 func (r *Relay) loseIfVoid(s *set.Segment) bool {
-	if !r.mesh.Roster().Void(s) || s.Term() != r.cfg.Term && !r.termIsOver() {
+	if !r.mesh.Roster().Void(s) || s.Term() != r.cfg.Term && !r.outbox.TermIsOver() {
 		return false
 	}
 	for _, body := range s.Items() {
@@ -30,16 +30,12 @@ func (ss *stories) lose(id item.ID) {
 	}
 }
 
-func (r *Relay) termIsOver() bool {
-	return r.mesh.Removed() && !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, r.mesh.Row())
-}
-
 // cannotEnd is for an item that has a story. A relay whose term is over hears no more of the chain.
-func (r *Relay) cannotEnd(id item.ID) bool { return !r.stories.byID[id].Final && r.termIsOver() }
+func (r *Relay) cannotEnd(id item.ID) bool { return !r.stories.byID[id].Final && r.outbox.TermIsOver() }
 
 // loseUnsignable is for the items that are in no segment when the key's term is over.
 func (r *Relay) loseUnsignable() {
-	if !r.termIsOver() {
+	if !r.outbox.TermIsOver() {
 		return
 	}
 	for _, s := range r.stories.open {
@@ -51,7 +47,7 @@ func (r *Relay) loseUnsignable() {
 
 // loseUnkept is for a relay whose term is over. Nobody takes its older segments from it, so those that too few builders have may be gone.
 func (r *Relay) loseUnkept() {
-	if !r.termIsOver() {
+	if !r.outbox.TermIsOver() {
 		return
 	}
 	for _, cells := range r.mesh.Pool().Column(r.seat) {

@@ -1,4 +1,4 @@
-package relay
+package outbox
 
 import (
 	"slices"
@@ -37,87 +37,87 @@ type unvouched struct {
 	backlog bool          // it waited for a link or a start, and comes in bulk with others
 }
 
-func (r *Relay) noteUnvouched(name set.Name, backlog bool) {
-	r.unvouched = append(r.unvouched, unvouched{name, r.mesh.Steady(), backlog})
+func (o *Outbox) noteUnvouched(name set.Name, backlog bool) {
+	o.unvouched = append(o.unvouched, unvouched{name, o.mesh.Steady(), backlog})
 }
 
 // reviewUnvouched forgets the segments that need no more vouchers. When a relay has been cut off, the others start their wait again, once.
-func (r *Relay) reviewUnvouched() {
-	now, tick := r.mesh.Steady(), r.cfg.Genesis.Tick()
-	r.unvouched = slices.DeleteFunc(r.unvouched, func(u unvouched) bool {
-		s := r.mesh.Live(u.name)
-		vouched := r.enoughVouchers(s)
+func (o *Outbox) reviewUnvouched() {
+	now, tick := o.mesh.Steady(), o.cfg.Genesis.Tick()
+	o.unvouched = slices.DeleteFunc(o.unvouched, func(u unvouched) bool {
+		s := o.mesh.Live(u.name)
+		vouched := o.owner.Replicated(s)
 		if vouched && (u.backlog || now-u.since >= tick.Of(voucherWait)) {
-			r.progressAt = now
+			o.progressAt = now
 		}
 		return s == nil || vouched
 	})
-	if len(r.mesh.Peers().Reporting()) == 0 {
+	if len(o.mesh.Peers().Reporting()) == 0 {
 		return
 	}
-	for i, u := range r.unvouched {
-		if !u.backlog && now-r.builderAt > tick.Of(peers.DeadAfter) {
-			r.unvouched[i] = unvouched{u.name, now, true}
+	for i, u := range o.unvouched {
+		if !u.backlog && now-o.builderAt > tick.Of(peers.DeadAfter) {
+			o.unvouched[i] = unvouched{u.name, now, true}
 		}
 	}
-	r.builderAt = now
+	o.builderAt = now
 }
 
 // overdue reports whether some segment should have had its vouchers by now. While a backlog is getting them, it has up to slowTry longer.
-func (r *Relay) overdue() bool {
-	r.reviewUnvouched()
-	if len(r.unvouched) == 0 {
+func (o *Outbox) overdue() bool {
+	o.reviewUnvouched()
+	if len(o.unvouched) == 0 {
 		return false
 	}
-	tick, builders := r.cfg.Genesis.Tick(), r.mesh.Peers().Reporting()
-	slow, served := r.slowLinks(), slices.ContainsFunc(builders, (*peers.Peer).Serves)
-	return slices.ContainsFunc(r.unvouched, func(u unvouched) bool {
+	tick, builders := o.cfg.Genesis.Tick(), o.mesh.Peers().Reporting()
+	slow, served := o.slowLinks(), slices.ContainsFunc(builders, (*peers.Peer).Serves)
+	return slices.ContainsFunc(o.unvouched, func(u unvouched) bool {
 		wait := voucherWait
 		if len(builders) == overlay.MaxBuilderLinks { // a try would take the place of one
 			wait += slowWait
 		}
-		if vouchers := r.vouchersFor(r.mesh.Live(u.name)); slow || vouchers > len(builders) {
+		if vouchers := o.owner.Vouchers(o.mesh.Live(u.name)); slow || vouchers > len(builders) {
 			wait += slowWait
 		} else if vouchers == 0 && !served {
 			wait = firstWait
 		}
 		if u.backlog {
-			u.since = max(u.since, min(r.progressAt, u.since+tick.Of(slowTry)))
+			u.since = max(u.since, min(o.progressAt, u.since+tick.Of(slowTry)))
 		}
-		return r.mesh.Steady()-u.since >= tick.Of(wait)
+		return o.mesh.Steady()-u.since >= tick.Of(wait)
 	})
 }
 
 // slowLinks reports whether the relay has builders, and a round trip to each takes a tick.
-func (r *Relay) slowLinks() bool {
-	builders := r.mesh.Peers().Reporting()
+func (o *Outbox) slowLinks() bool {
+	builders := o.mesh.Peers().Reporting()
 	for _, p := range builders {
-		if p.RoundTrip < r.cfg.Genesis.Tick().Length() {
+		if p.RoundTrip < o.cfg.Genesis.Tick().Length() {
 			return false
 		}
 	}
 	return len(builders) > 0
 }
 
-// pursue is for a few times in a tick. After a stall the relay first reads what came meanwhile.
+// Pursue is for a few times in a tick. After a stall the relay first reads what came meanwhile.
 // And a new link would only add to a full line, until the window has had the time to shut.
-func (r *Relay) pursue() {
-	stalled := r.mesh.StalledSince(r.mesh.Steady() - r.cfg.Genesis.Tick().Length()/2)
-	full := r.undelivered && r.undeliveredFor < ingress.ShortageOver && r.slowLinks()
+func (o *Outbox) Pursue() {
+	stalled := o.mesh.StalledSince(o.mesh.Steady() - o.cfg.Genesis.Tick().Length()/2)
+	full := o.undelivered && o.undeliveredFor < ingress.ShortageOver && o.slowLinks()
 	switch {
-	case !r.overdue() || stalled || full:
-	case r.mesh.Steady()-max(r.unvouched[0].since, r.progressAt) < r.cfg.Genesis.Tick().Of(2*voucherWait):
-		r.mesh.Peers().Try(slowTry)
+	case !o.overdue() || stalled || full:
+	case o.mesh.Steady()-max(o.unvouched[0].since, o.progressAt) < o.cfg.Genesis.Tick().Of(2*voucherWait):
+		o.mesh.Peers().Try(slowTry)
 	default:
-		r.mesh.Peers().Try(voucherWait)
+		o.mesh.Peers().Try(voucherWait)
 	}
 }
 
-// showColumn has each dial of a builder name the segments that wait for vouchers, if those are overdue. That is the relay's claim to a place.
-func (r *Relay) showColumn(effects []core.Effect) []core.Effect {
+// ShowColumn has each dial of a builder name the segments that wait for vouchers, if those are overdue. That is the relay's claim to a place.
+func (o *Outbox) ShowColumn(effects []core.Effect) []core.Effect {
 	for i, effect := range effects {
-		if dial, ok := effect.(core.Dial); ok && !r.cfg.Genesis.IsRelay(dial.Peer) && r.overdue() {
-			for _, u := range r.unvouched {
+		if dial, ok := effect.(core.Dial); ok && !o.cfg.Genesis.IsRelay(dial.Peer) && o.overdue() {
+			for _, u := range o.unvouched {
 				dial.Column.Add(u.name.Tick)
 			}
 			effects[i] = dial

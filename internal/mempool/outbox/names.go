@@ -1,4 +1,4 @@
-package relay
+package outbox
 
 import (
 	"cmp"
@@ -28,53 +28,48 @@ type names struct {
 }
 
 // freshName returns a name for this tick's segment that no life of the relay has used, if there is one.
-func (r *Relay) freshName() (set.Name, bool) {
-	row, used := r.mesh.Row(), max(r.lastName, r.startRow()+restartGap)
-	name := set.Name{Tick: max(row, used+1), Shard: r.seat.Shard, Origin: r.seat.Origin}
-	timely := r.mesh.Clock().Confirmed() || r.termIsOver() // a removed relay has no peer to confirm its clock, and no batch takes its names
-	return name, timely && used <= row && !r.spanned(name.Tick) && !r.behindTheChain()
+func (o *Outbox) freshName() (set.Name, bool) {
+	row, used := o.mesh.Row(), max(o.lastName, o.startRow()+restartGap)
+	name := set.Name{Tick: max(row, used+1), Shard: o.seat.Shard, Origin: o.seat.Origin}
+	timely := o.mesh.Clock().Confirmed() || o.TermIsOver() // a removed relay has no peer to confirm its clock, and no batch takes its names
+	return name, timely && used <= row && !o.spanned(name.Tick) && !o.owner.BehindTheChain()
 }
 
-func (r *Relay) startRow() set.Tick { return r.cfg.Genesis.Tick().At(r.mesh.Clock().At(r.startedAt)) }
+func (o *Outbox) startRow() set.Tick {
+	return o.cfg.Genesis.Tick().At(o.mesh.Clock().At(o.owner.StartedAt()))
+}
 
 // spanned reports whether another run of the clock may have used a tick. If that was an earlier life
 // which was ahead of this one, it may have gone on until its next checkpoint was due.
-func (r *Relay) spanned(t set.Tick) bool {
-	return slices.ContainsFunc(r.pastRuns, func(s core.Span) bool { return s.First <= t && t <= s.Last }) ||
-		slices.ContainsFunc(r.earlier, func(s core.Span) bool {
-			return s.Last > r.startRow()+restartGap && s.First <= t && t <= s.Last+set.Tick(2*r.checkpointPeriod())
+func (o *Outbox) spanned(t set.Tick) bool {
+	return slices.ContainsFunc(o.pastRuns, func(s core.Span) bool { return s.First <= t && t <= s.Last }) ||
+		slices.ContainsFunc(o.earlier, func(s core.Span) bool {
+			return s.Last > o.startRow()+restartGap && s.First <= t && t <= s.Last+set.Tick(2*o.owner.CheckpointPeriod())
 		})
 }
 
-// behindTheChain reports whether the chain's cleared time is ahead of the relay's clock. One of them is wrong.
-// Names up to that time may have been used, and no item that expires by then can be included.
-func (r *Relay) behindTheChain() bool {
-	tip := r.mesh.Follower().Tip()
-	return tip != nil && r.mesh.TooEarlyFor(tip.Head.Cleared())
+// NamesRunOut reports whether an item that is accepted now might find no name for its segment.
+func (o *Outbox) NamesRunOut() bool {
+	row := o.mesh.Row()
+	return o.mesh.Ticks() <= restartGap || o.lastName > row+1 || o.spanned(row+1) || o.spanned(row+2)
 }
 
-// namesRunOut reports whether an item that is accepted now might find no name for its segment.
-func (r *Relay) namesRunOut() bool {
-	row := r.mesh.Row()
-	return r.mesh.Ticks() <= restartGap || r.lastName > row+1 || r.spanned(row+1) || r.spanned(row+2)
+func (o *Outbox) useName(t set.Tick) {
+	o.thisRun = core.Span{First: cmp.Or(o.thisRun.First, t), Last: t}
 }
 
-func (r *Relay) useName(t set.Tick) {
-	r.thisRun = core.Span{First: cmp.Or(r.thisRun.First, t), Last: t}
-}
-
-// endRunOfNames is for when the clock has been set.
-func (r *Relay) endRunOfNames() {
-	r.pastRuns = joinSpans(r.pastRuns, []core.Span{r.thisRun, {First: r.lastName, Last: r.lastName}})
-	r.thisRun, r.lastName = core.Span{}, 0
-	for _, cells := range r.mesh.Pool().Column(r.seat) {
-		r.lastName = cells.Tick
+// ClockSet is for when the clock has been set.
+func (o *Outbox) ClockSet() {
+	o.pastRuns = joinSpans(o.pastRuns, []core.Span{o.thisRun, {First: o.lastName, Last: o.lastName}})
+	o.thisRun, o.lastName = core.Span{}, 0
+	for _, cells := range o.mesh.Pool().Column(o.seat) {
+		o.lastName = cells.Tick
 	}
 }
 
-// usedNames is for a checkpoint.
-func (r *Relay) usedNames() []core.Span {
-	return joinSpans(r.earlier, r.pastRuns, []core.Span{r.thisRun})
+// UsedNames is for a checkpoint.
+func (o *Outbox) UsedNames() []core.Span {
+	return joinSpans(o.earlier, o.pastRuns, []core.Span{o.thisRun})
 }
 
 // joinSpans returns at most maxSpans, in order, that have every tick of some.
@@ -95,4 +90,9 @@ func joinSpans(lists ...[]core.Span) []core.Span {
 		spans = slices.Delete(spans, nearest+1, nearest+2)
 	}
 	return spans
+}
+
+// TermIsOver reports whether the relay's key has left the roster, and may sign no more.
+func (o *Outbox) TermIsOver() bool {
+	return o.mesh.Removed() && !o.mesh.Roster().MaySign(o.cfg.Self, o.cfg.Term, o.mesh.Row())
 }

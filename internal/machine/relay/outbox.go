@@ -1,0 +1,104 @@
+package relay
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// progress is the stories as the outbox sees them.
+type progress struct{ *Relay }
+
+func (r progress) Accepted(id item.ID, expiry item.Time) { r.stories.accept(id, expiry) }
+func (r progress) GiveUp(ids []item.ID)                  { r.stories.giveUp(ids, r.mesh.Time()) }
+func (r progress) Decided(ids []item.ID) bool            { return r.stories.decided(ids) }
+
+func (r progress) Covered(ids []item.ID, name set.Name) {
+	for _, id := range ids {
+		r.stories.cover(id, name)
+		r.stories.resume(id, r.mesh.Time())
+	}
+}
+
+func (r progress) Lost(ids []item.ID) {
+	for _, id := range ids {
+		r.stories.lose(id)
+	}
+}
+
+// sender is the relay as its outbox sees it.
+type sender struct{ *Relay }
+
+func (r sender) Demand() uint16                 { return r.ingress.Gate().Declare() }
+func (r sender) Folding()                       { r.strand() }
+func (r sender) Vouchers(s *set.Segment) int    { return r.vouchersFor(s) }
+func (r sender) Replicated(s *set.Segment) bool { return r.enoughVouchers(s) }
+func (r sender) BehindTheChain() bool           { return r.behindTheChain() }
+func (r sender) StartedAt() time.Duration       { return r.startedAt }
+func (r sender) CheckpointPeriod() uint64       { return r.checkpointPeriod() }
+
+func (r role) Folded() { r.outbox.Folded() }
+
+func (r role) Heard(p *peers.Peer) {
+	if p.Beat.Report != nil || p.Beat.Hearsay != nil {
+		r.ingress.HeedBuilders()
+	}
+	r.outbox.Heard(p)
+}
+
+func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
+	switch message := message.(type) {
+	case *wire.Pull:
+		r.outbox.Pull(p, message)
+		return true, nil
+	case *wire.Vouchers:
+		r.vouchers.take(p, message.List)
+		return true, nil
+	case *wire.Loan:
+		if !p.IsRelay() {
+			r.ingress.Borrowed(message)
+			return true, nil
+		}
+	case *wire.Export:
+		if p.IsRelay() {
+			return true, errors.New("it is not for a link between relays")
+		}
+		offence := mesh.CheckColumn(r.seat, message.Set)
+		return offence != nil, offence
+	}
+	return false, nil
+}
+
+func (role) Imported(genesis.Node, proof.Aggregate) {}
+
+func (r role) Vacated(name set.Name) { r.outbox.Vacated(name) }
+
+func (r role) Unlinked(p *peers.Peer) { r.outbox.Unlinked(p) }
+
+func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
+	r.vouchers.beat(p, beat)
+	if p.IsRelay() && r.cfg.Genesis.ShardCount() > 1 {
+		beat.Hearsay = r.ingress.Hearsay()
+	}
+	r.outbox.Beat(p, beat)
+}
+
+func (r role) Account() {
+	r.ingress.HeedBuilders()
+	r.mesh.TickLedgers()
+	r.vouchers.tick()
+}
+
+// behindTheChain reports whether the chain's cleared time is ahead of the relay's clock. One of them is wrong.
+// Names up to that time may have been used, and no item that expires by then can be included.
+func (r *Relay) behindTheChain() bool {
+	tip := r.mesh.Follower().Tip()
+	return tip != nil && r.mesh.TooEarlyFor(tip.Head.Cleared())
+}
