@@ -29,8 +29,7 @@ const (
 type aggregation struct {
 	foldedAt     uint64
 	folds        int
-	unaidedUntil int  // in folds
-	pressing     bool // a patch could not reach all that was wanted
+	unaidedUntil int // in folds
 }
 
 // aggregate folds what is live into the builder's aggregate. The tick's own step has enough to do, so this is for a later one.
@@ -54,8 +53,8 @@ func (b *Builder) aggregate() {
 		if b.lagging() {
 			b.unaidedUntil = b.folds + unaidedFolds
 		}
-		unaided := b.folds < b.unaidedUntil && b.shed == 0
-		if !unaided && !b.pressing && !folder.Crowded() || b.shed > 0 {
+		unaided := b.folds < b.unaidedUntil && b.relief.shed == 0
+		if !unaided && !b.exchange.pressing && !folder.Crowded() || b.relief.shed > 0 {
 			plan.Most = min(plan.Most, lazyInputs)
 		}
 		plan.Usual, plan.Rewrites = plan.Most, func(id set.RowID) bool {
@@ -64,7 +63,7 @@ func (b *Builder) aggregate() {
 		}
 	}
 	b.mesh.Fold(plan)
-	b.pressing = false
+	b.exchange.pressing = false
 }
 
 // lagging reports whether the aggregate lacks more of the fresh rows that it has begun than a hostile tenth could fill. Then the feeds

@@ -11,7 +11,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 		beat.Lead = 0
 	}
 	if !p.IsRelay() {
-		beat.Shedding = b.shed > 0
+		beat.Shedding = b.relief.shed > 0
 		beat.Feeds, beat.Fresh = b.feeds, true
 		if tip := b.mesh.Follower().Tip(); tip != nil {
 			watch := b.Watch()

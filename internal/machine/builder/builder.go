@@ -50,16 +50,15 @@ type Builder struct {
 	lender   *credit.Lender
 	backfill *backfill.Backfill
 	exporter *export.Exporter
+	exchange *exchange
+	relief   *relief
 	issuer   *issuer
 	courier  *courier
 	replicas *replica.Log
 
-	partners map[*peers.Peer]*partner
-	feeds    []genesis.Node // as of this tick
-	shards   []shard
-	exchange
+	feeds  []genesis.Node // as of this tick
+	shards []shard
 	aggregation
-	relief
 	index   index
 	expired Expired
 	sealer
@@ -71,7 +70,7 @@ type Builder struct {
 // New returns a builder that holds nothing. Its peers bring the pool back, and its disk whatever they don't.
 func New(cfg core.Config) *Builder {
 	g := cfg.Genesis
-	b := &Builder{cfg: cfg, partners: map[*peers.Peer]*partner{}}
+	b := &Builder{cfg: cfg}
 	b.sealer = newSealer()
 	for index := range g.ShardCount() {
 		b.ledgers, b.shards = append(b.ledgers, credit.NewLedger(g, index, true)), append(b.shards, shard{exported: map[set.Tick]exported{}})
@@ -85,6 +84,8 @@ func New(cfg core.Config) *Builder {
 	b.index.pool = b.mesh.Pool()
 	b.mesh.Follower().Consult(func(id item.ID) bool { story, _ := b.Story(id); return story.State == core.StateCovered })
 	b.backfill = backfill.New(g, cfg.Self, b.mesh.Pool(), func(id set.RowID) set.Bitmap { return b.ledgers[id.Shard].Waiting(id.Tick) })
+	b.relief = &relief{cfg: cfg, mesh: b.mesh, load: b}
+	b.exchange = &exchange{cfg: cfg, mesh: b.mesh, backfill: b.backfill, relief: b.relief, load: b, partners: map[*peers.Peer]*partner{}}
 	b.exporter = export.New(g, cfg.Cores, role{b})
 	b.replicas = replica.New(cfg, b.mesh, b.vouchFor)
 	return b
@@ -100,11 +101,11 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 	case export.Proven:
 		b.exporter.Proven(e)
 	case patched:
-		b.send(e.to, e.aggregate)
+		b.exchange.send(e.to, e.aggregate)
 	case indexed:
 		e.fill(e.contents)
 	case probed:
-		b.probed()
+		b.relief.probed()
 	case core.Seal:
 		b.request(e)
 	case sealed:
@@ -137,7 +138,7 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 // Status implements core.Machine.
 func (b *Builder) Status() core.Status {
 	s := b.mesh.Status(b.notReady())
-	s.Role, s.Index, s.Shedding = "builder", b.cfg.Self-len(b.cfg.Genesis.Relays), b.shedding()
+	s.Role, s.Index, s.Shedding = "builder", b.cfg.Self-len(b.cfg.Genesis.Relays), b.relief.shedding()
 	return s
 }
 
@@ -245,7 +246,8 @@ func (b role) Tick() {
 	}
 	b.expired.tick(b.Time(), b.notReady() == "")
 	b.backfill.Tick(b.builders(func(*peers.Peer) bool { return true }))
-	b.relieve(b.tickExchange())
+	b.exchange.tick()
+	b.relief.tick(!b.exporter.Tick())
 	b.askRecaps()
 	if b.cfg.Genesis.BlockInterval() == 0 && b.mesh.Ticks()%sealTicks == 0 && len(b.queue) == 0 {
 		b.request(core.Seal{})
@@ -293,8 +295,10 @@ func (b role) Unlinked(p *peers.Peer) {
 }
 
 // builders lists the other builders that are linked and pass a test.
-func (b *Builder) builders(pass func(*peers.Peer) bool) (list []*peers.Peer) {
-	for _, p := range b.mesh.Peers().Linked() {
+func (b *Builder) builders(pass func(*peers.Peer) bool) []*peers.Peer { return builders(b.mesh, pass) }
+
+func builders(m *mesh.Mesh, pass func(*peers.Peer) bool) (list []*peers.Peer) {
+	for _, p := range m.Peers().Linked() {
 		if !p.IsRelay() && pass(p) {
 			list = append(list, p)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/backfill"
-	"github.com/tidewater-chain/tidewater/internal/mempool/export"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
@@ -34,6 +33,14 @@ const (
 
 // exchange is a builder's proofs for the others.
 type exchange struct {
+	cfg      core.Config
+	mesh     *mesh.Mesh
+	backfill *backfill.Backfill
+	relief   *relief
+	load     load
+
+	partners map[*peers.Peer]*partner
+	pressing bool          // a patch could not reach all that was wanted
 	patching time.Duration // the price of the patches begun, less the time that past ticks had for them
 }
 
@@ -45,89 +52,59 @@ type partner struct {
 	spent     int           // inputs
 }
 
-func (b *Builder) partner(p *peers.Peer) *partner {
-	if b.partners[p] == nil {
-		b.partners[p] = new(partner)
+func (x *exchange) partner(p *peers.Peer) *partner {
+	if x.partners[p] == nil {
+		x.partners[p] = new(partner)
 	}
-	return b.partners[p]
+	return x.partners[p]
 }
 
-// exports reports whether builders make exports, to judge by this one.
-func (b *Builder) exports() bool {
-	return export.Pays(b.cfg.Genesis, b.cfg.Profile, len(b.feeds), b.cfg.Cores)
-}
-
-// exporting reports whether this one does now.
-func (b *Builder) exporting() bool { return b.shed < b.lastStep() && b.muted == 0 && b.exports() }
-
-// tickExchange reports whether the last export has run into this tick.
-func (b *Builder) tickExchange() (overran bool) {
-	b.patching = max(0, b.patching-b.patchTime())
-	for _, p := range b.partners {
+func (x *exchange) tick() {
+	x.patching = max(0, x.patching-x.patchTime())
+	for _, p := range x.partners {
 		p.spent = max(0, p.spent-patchInputs)
 	}
-	return !b.exporter.Tick()
 }
 
 // patchTime is how much proving a builder may give to patches in a tick. With no bound, patches make builders late, and those ask for more.
 // Beside exports they are repair, and have patchShare. With none they are the usual way, and have half of the cores less the builder's own fold.
 // Either is cut to a quarter for each step of relief.
-func (b *Builder) patchTime() time.Duration {
-	tick := b.cfg.Genesis.Tick()
+func (x *exchange) patchTime() time.Duration {
+	tick := x.cfg.Genesis.Tick()
 	budget := tick.Of(patchShare)
-	if !b.exports() {
-		budget = max(budget, tick.Of(set.Ticks(b.cfg.Cores)/2)-b.mesh.Folder().Price(len(b.shards)+1))
+	if !x.load.exports() {
+		budget = max(budget, tick.Of(set.Ticks(x.cfg.Cores)/2)-x.mesh.Folder().Price(x.cfg.Genesis.ShardCount()+1))
 	}
-	return budget >> (2 * b.felt())
-}
-
-func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
-	if a.Proof != nil {
-		b.mesh.Folder().Supersede(&fold.Whole{Aggregate: a, From: b.cfg.Self}, madeFrom)
-		b.noteExported(a.Set, b.cfg.Self, b.feeds)
-		b.replicas.Exported(a)
-	}
-	b.serve(a, b.builders((*peers.Peer).Heard))
-}
-
-func (b *Builder) ask() {
-	b.backfill.Ask(b.builders((*peers.Peer).Live), backfill.Pace{Exports: b.exports(), Patient: b.shed > 0})
-}
-
-// serveWants doesn't wait for an export where there will be none.
-func (b *Builder) serveWants(of ...*peers.Peer) {
-	if !b.exporting() {
-		b.serve(proof.Aggregate{}, of)
-	}
+	return budget >> (2 * x.relief.felt())
 }
 
 // serve sends some builders their proofs. Those that want much have half of the prover's time for patches of their own,
 // the longest unserved first. All others that want anything share one.
-func (b *Builder) serve(export proof.Aggregate, builders []*peers.Peer) {
+func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
 	var due []*peers.Peer
 	for _, p := range builders {
-		if to := b.partner(p); !to.proving && b.mesh.Steady() >= to.nextProof {
+		if to := x.partner(p); !to.proving && x.mesh.Steady() >= to.nextProof {
 			due = append(due, p)
 		} else if export.Proof != nil { // too soon after one that was late, so it goes with the next
-			b.backfill.Owe(p, export.Set)
+			x.backfill.Owe(p, export.Set)
 		}
 	}
-	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(b.partner(p).patchedAt, b.partner(q).patchedAt) })
+	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(x.partner(p).patchedAt, x.partner(q).patchedAt) })
 	var sharing []asker
 	for _, p := range due {
-		a, to := b.asker(p, export.Set), b.partner(p)
-		if a.cells > smallWant && b.patching < b.patchTime()/2 {
-			if inputs := b.patch(export, []asker{a}, a.wanted, savedInputs-to.spent); inputs > 0 {
-				to.spent, to.patchedAt = to.spent+inputs, b.mesh.Steady()
+		a, to := x.asker(p, export.Set), x.partner(p)
+		if a.cells > smallWant && x.patching < x.patchTime()/2 {
+			if inputs := x.patch(export, []asker{a}, a.wanted, savedInputs-to.spent); inputs > 0 {
+				to.spent, to.patchedAt = to.spent+inputs, x.mesh.Steady()
 			}
 		}
 		if a.cells > 0 && !to.proving {
 			sharing = append(sharing, a)
 		}
 	}
-	b.patch(export, sharing, b.union(sharing), savedInputs)
+	x.patch(export, sharing, x.union(sharing), savedInputs)
 	if export.Proof != nil {
-		b.send(slices.DeleteFunc(due, func(p *peers.Peer) bool { return b.partner(p).proving }), export)
+		x.send(slices.DeleteFunc(due, func(p *peers.Peer) bool { return x.partner(p).proving }), export)
 	}
 }
 
@@ -139,12 +116,12 @@ type asker struct {
 }
 
 // asker costs nothing while the prover has no time for patches.
-func (b *Builder) asker(p *peers.Peer, export set.Set) asker {
+func (x *exchange) asker(p *peers.Peer, export set.Set) asker {
 	a := asker{Peer: p}
-	if b.patching >= b.patchTime() {
+	if x.patching >= x.patchTime() {
 		return a
 	}
-	for _, cells := range b.backfill.Wanted(p) {
+	for _, cells := range x.backfill.Wanted(p) {
 		if cells.Origins = cells.Origins.Minus(export.Row(cells.RowID).Origins()); cells.Origins != nil {
 			a.wanted, a.cells = append(a.wanted, cells), a.cells+cells.Origins.Len()
 		}
@@ -153,16 +130,16 @@ func (b *Builder) asker(p *peers.Peer, export set.Set) asker {
 }
 
 // union lists what a shared patch should have. The askers choose in turn, each by rank, so neither a flood nor a backlog crowds out anybody.
-func (b *Builder) union(askers []asker) []wire.Cells {
+func (x *exchange) union(askers []asker) []wire.Cells {
 	choices := make([][]*set.Segment, len(askers))
 	for i, a := range askers {
 		for _, cells := range slices.Backward(a.wanted) { // the youngest, which can still be on time
 			if len(choices[i]) < smallWant {
-				choices[i] = append(choices[i], b.mesh.Pool().Find(cells.RowID).Pick(cells.Origins)...)
+				choices[i] = append(choices[i], x.mesh.Pool().Find(cells.RowID).Pick(cells.Origins)...)
 			}
 		}
-		slices.SortStableFunc(choices[i], func(s, t *set.Segment) int { return cmp.Compare(b.rank(s), b.rank(t)) })
-		choices[i] = append(choices[i], b.sequels(choices[i])...)
+		slices.SortStableFunc(choices[i], func(s, t *set.Segment) int { return cmp.Compare(x.rank(s), x.rank(t)) })
+		choices[i] = append(choices[i], x.sequels(choices[i])...)
 	}
 	chosen, weight := map[set.RowID]set.Bitmap{}, 0
 	for turn := range smallWant {
@@ -186,14 +163,14 @@ func (b *Builder) union(askers []asker) []wire.Cells {
 
 // sequels are the next segments of the origins of some fresh ones. A builder that lacks one is likely to want its sequel in a tick,
 // and one that is patched at every tick has used up its link's proofs: each of its wants then waits for the next.
-func (b *Builder) sequels(wanted []*set.Segment) (next []*set.Segment) {
-	if b.shed > 0 || b.muted > 0 { // it has nothing to spare for a guess
+func (x *exchange) sequels(wanted []*set.Segment) (next []*set.Segment) {
+	if x.relief.shed > 0 || x.relief.muted > 0 { // it has nothing to spare for a guess
 		return nil
 	}
 	for _, s := range wanted[:min(len(wanted), smallWant)] {
 		name := s.Name()
 		name.Tick++
-		if sequel := b.mesh.Live(name); sequel != nil && b.mesh.Pool().Fresh(s.Name().Row()) && !slices.Contains(wanted, sequel) {
+		if sequel := x.mesh.Live(name); sequel != nil && x.mesh.Pool().Fresh(s.Name().Row()) && !slices.Contains(wanted, sequel) {
 			next = append(next, sequel)
 		}
 	}
@@ -201,25 +178,25 @@ func (b *Builder) sequels(wanted []*set.Segment) (next []*set.Segment) {
 }
 
 // rank puts fresh segments first, from the smallest. Old ones keep their order: their askers may long have had them from the mesh.
-func (b *Builder) rank(s *set.Segment) int {
-	if b.mesh.Pool().Fresh(s.Name().Row()) {
+func (x *exchange) rank(s *set.Segment) int {
+	if x.mesh.Pool().Fresh(s.Name().Row()) {
 		return wire.Weight(s)
 	}
 	return math.MaxInt
 }
 
 // patch starts to prove some cells with an export, for some builders, if the prover has time. It returns the inputs that it takes.
-func (b *Builder) patch(export proof.Aggregate, askers []asker, cells []wire.Cells, most int) (inputs int) {
-	g, folder := b.cfg.Genesis, b.mesh.Folder()
-	if most = min(most, folder.Within(g.Tick().Of(0.25))); len(cells) == 0 || most < patchInputs || b.patching >= b.patchTime() {
+func (x *exchange) patch(export proof.Aggregate, askers []asker, cells []wire.Cells, most int) (inputs int) {
+	g, folder := x.cfg.Genesis, x.mesh.Folder()
+	if most = min(most, folder.Within(g.Tick().Of(0.25))); len(cells) == 0 || most < patchInputs || x.patching >= x.patchTime() {
 		return 0
 	}
 	weight := wire.MaxExportBytes
 	for s := range export.Set.Segments() {
 		weight -= wire.Weight(s)
 	}
-	e, leftOut := folder.Extract(cells, b.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(g)))
-	if b.pressing = b.pressing || leftOut; len(e.Segments) == 0 {
+	e, leftOut := folder.Extract(cells, x.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(g)))
+	if x.pressing = x.pressing || leftOut; len(e.Segments) == 0 {
 		return 0
 	}
 	if export.Proof != nil {
@@ -229,7 +206,7 @@ func (b *Builder) patch(export proof.Aggregate, askers []asker, cells []wire.Cel
 	for i, a := range askers {
 		to[i] = a.Peer
 	}
-	b.prove(e, to...)
+	x.prove(e, to...)
 	return len(e.Inputs)
 }
 
@@ -238,73 +215,36 @@ type patched struct {
 	aggregate proof.Aggregate
 }
 
-func (b *Builder) prove(e fold.Extract, to ...*peers.Peer) {
+func (x *exchange) prove(e fold.Extract, to ...*peers.Peer) {
 	for _, p := range to {
-		b.partner(p).proving = true
+		x.partner(p).proving = true
 	}
-	b.patching += b.mesh.Folder().Price(len(e.Inputs))
-	b.mesh.Emit(e.Task(core.LaneSpare, b.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{to, a} }))
+	x.patching += x.mesh.Folder().Price(len(e.Inputs))
+	x.mesh.Emit(e.Task(core.LaneSpare, x.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{to, a} }))
 }
 
 // send keeps each peer's proofs a tick apart on average, and never less than half of one.
-func (b *Builder) send(to []*peers.Peer, a proof.Aggregate) {
-	tick, export, proof := b.cfg.Genesis.Tick().Length(), &wire.Export{Cutoff: a.Cutoff, Set: a.Set}, &wire.Proof{Proof: a.Proof}
+func (x *exchange) send(to []*peers.Peer, a proof.Aggregate) {
+	tick, export, proof := x.cfg.Genesis.Tick().Length(), &wire.Export{Cutoff: a.Cutoff, Set: a.Set}, &wire.Proof{Proof: a.Proof}
 	for _, p := range to {
-		partner := b.partner(p)
+		partner := x.partner(p)
 		if partner.proving = false; p.Heard() {
-			partner.nextProof = max(partner.nextProof, b.mesh.Steady()-tick/2) + tick
+			partner.nextProof = max(partner.nextProof, x.mesh.Steady()-tick/2) + tick
 			p.Send(export)
 			p.Send(proof)
-			b.backfill.Sent(p, a.Set)
+			x.backfill.Sent(p, a.Set)
 		}
 	}
-}
-
-// Receive takes the exchange's messages, and leaves the exports that may be sent to the mesh.
-func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
-	switch message := message.(type) {
-	case *wire.Export:
-		if p.IsRelay() {
-			offence := mesh.CheckColumn(b.cfg.Genesis.Seat(p.Node), message.Set)
-			return offence != nil, offence
-		}
-	case *wire.Ask:
-		if p.IsRelay() {
-			p.Send(&wire.Loan{Asked: message.Items, Lent: b.lender.Lend(p.Node, message.Items)})
-			return true, nil
-		}
-	case *wire.Have:
-		if !p.IsRelay() {
-			if overdue := b.backfill.Have(p, message); overdue && !b.exports() { // with exports, asking waits for the next one anyway
-				b.ask()
-			}
-			return true, nil
-		}
-	case *wire.Vouchers:
-		if !p.IsRelay() {
-			b.courier.take(p.Node, message.List)
-			return true, nil
-		}
-	case *wire.Want:
-		if p.IsRelay() {
-			b.returnColumn(p)
-		} else {
-			b.backfill.Want(p, message)
-			b.serveWants(p)
-		}
-		return true, nil
-	}
-	return false, nil
 }
 
 // returnColumn gives a feed that has lost its disk its own segments back. Its peers would, unless they are all hostile.
-func (b *Builder) returnColumn(p *peers.Peer) {
-	to, g := b.partner(p), b.cfg.Genesis
-	if to.proving || b.mesh.Steady() < to.nextProof || b.patching >= b.patchTime() {
+func (x *exchange) returnColumn(p *peers.Peer) {
+	to, g := x.partner(p), x.cfg.Genesis
+	if to.proving || x.mesh.Steady() < to.nextProof || x.patching >= x.patchTime() {
 		return
 	}
-	to.nextProof = b.mesh.Steady() + g.Tick().Of(columnEvery)
-	if e, _ := b.mesh.Folder().Extract(b.mesh.Pool().Column(g.Seat(p.Node)), b.mesh.Claims(), patchInputs, wire.MaxExportBytes); len(e.Segments) > 0 {
-		b.prove(e, p)
+	to.nextProof = x.mesh.Steady() + g.Tick().Of(columnEvery)
+	if e, _ := x.mesh.Folder().Extract(x.mesh.Pool().Column(g.Seat(p.Node)), x.mesh.Claims(), patchInputs, wire.MaxExportBytes); len(e.Segments) > 0 {
+		x.prove(e, p)
 	}
 }

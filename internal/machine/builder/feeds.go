@@ -117,7 +117,7 @@ func (b *Builder) route(c fold.Claim, segments []*set.Segment) {
 		case !exporting:
 		case b.firstHand(name, c.Peer()):
 			feeds = append(feeds, s)
-		case b.shed == 0 && b.standsIn(name):
+		case b.relief.shed == 0 && b.standsIn(name):
 			strays = append(strays, s)
 		}
 	}
@@ -164,8 +164,8 @@ func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
 // When all links are slow, so does any that gets it while it is fresh: to hear of the segment and ask for it would take two more crossings.
 func (b *Builder) standsIn(name set.Name) bool {
 	tick := b.cfg.Genesis.Tick()
-	soon := b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(b.relayAt(name))+tick.Of(oneHop)+2*b.slowdown
-	delayed := b.slowdown > tick.Of(longestWait) && b.mesh.Pool().Fresh(name.Row())
+	soon := b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(b.relayAt(name))+tick.Of(oneHop)+2*b.relief.slowdown
+	delayed := b.relief.slowdown > tick.Of(longestWait) && b.mesh.Pool().Fresh(name.Row())
 	return b.shards[name.Shard].strays.Has(name.Origin) && (soon || delayed)
 }
 
@@ -187,4 +187,11 @@ func (b *Builder) inNeed(relay genesis.Node, column wire.Column) bool {
 		}
 	}
 	return false
+}
+
+func (b *Builder) mostFeeds() (most int) {
+	for _, s := range b.shards {
+		most = max(most, len(s.feeds))
+	}
+	return most
 }

@@ -71,7 +71,7 @@ func (b *Builder) notReady() string {
 	if (why == "" || why == mesh.CatchingUp) && b.checksNothing() {
 		return "its prover is failing: it checks none of the peers' proofs"
 	}
-	if why == "" && b.laggard() {
+	if why == "" && b.relief.laggard() {
 		return "it is too short of time to read what its peers send"
 	}
 	return why

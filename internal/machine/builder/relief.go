@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -34,6 +35,10 @@ const (
 // stands in for nobody, and makes few patches. Then it halves its feeds, step by step, and only at the last does it stop exporting.
 // The feeds keep their links and dial nobody, since the mesh carries their segments. The builder still gets everything from the others' exports.
 type relief struct {
+	cfg  core.Config
+	mesh *mesh.Mesh
+	load load
+
 	shed        int // steps taken
 	short, calm int // ticks in a row
 	unstarved   int // ticks in a row in which it has had the cores
@@ -47,66 +52,69 @@ type relief struct {
 	slow     bool // the last probe was
 }
 
+// load is what a builder has taken on.
+type load interface {
+	exports() bool
+	mostFeeds() int // in any one shard
+}
+
 type probed struct{}
 
-// relieve is for each tick. The prover may have shown a shortage already.
-func (b *Builder) relieve(overran bool) {
-	starved := overran || b.slow || b.probing
-	if b.unstarved++; starved {
-		b.unstarved = 0
+// tick is for each tick. The prover may have shown a shortage already.
+func (r *relief) tick(overran bool) {
+	starved := overran || r.slow || r.probing
+	if r.unstarved++; starved {
+		r.unstarved = 0
 	}
-	if b.muted = max(0, b.muted-1); b.unstarved >= calmTicks && b.uplinkFull() { // a want of cores holds up its beats too, and is no reason to mute
-		b.muted = mutedTicks + b.cfg.Self%returnTurns*calmTicks
+	if r.muted = max(0, r.muted-1); r.unstarved >= calmTicks && r.uplinkFull() { // a want of cores holds up its beats too, and is no reason to mute
+		r.muted = mutedTicks + r.cfg.Self%returnTurns*calmTicks
 	}
-	backlogged := b.watchQueues()
+	backlogged := r.watchQueues()
 	if starved || backlogged {
-		b.short, b.calm = b.short+1, 0
+		r.short, r.calm = r.short+1, 0
 	} else {
-		b.short, b.calm = 0, b.calm+1
+		r.short, r.calm = 0, r.calm+1
 	}
-	switch felt := b.felt(); {
-	case b.short >= shortTicks || backlogged && b.shed > 0: // a queue that outlasts one step is no chance, and grows while it waits for the next
-		for ; b.felt() == felt && b.shed < b.lastStep(); b.short = 0 {
-			b.shed++
+	switch felt := r.felt(); {
+	case r.short >= shortTicks || backlogged && r.shed > 0: // a queue that outlasts one step is no chance, and grows while it waits for the next
+		for ; r.felt() == felt && r.shed < r.lastStep(); r.short = 0 {
+			r.shed++
 		}
-	case b.calm >= calmTicks && b.shed > 0:
-		for ; b.felt() == felt; b.calm = calmTicks - shortTicks {
-			b.shed--
+	case r.calm >= calmTicks && r.shed > 0:
+		for ; r.felt() == felt; r.calm = calmTicks - shortTicks {
+			r.shed--
 		}
 	}
-	b.mesh.Peers().Short = b.shed > 0
-	if !b.probing {
-		b.probing, b.probedAt = true, b.mesh.Steady()+b.mesh.UntilTick()-b.cfg.Genesis.Tick().Length() // when the tick was due
-		b.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return probed{} }})
+	r.mesh.Peers().Short = r.shed > 0
+	if !r.probing {
+		r.probing, r.probedAt = true, r.mesh.Steady()+r.mesh.UntilTick()-r.cfg.Genesis.Tick().Length() // when the tick was due
+		r.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return probed{} }})
 	}
 }
 
 // watchQueues is for each tick, and reports whether the builder is backlogged. The feeds that it has declined
 // are soon read in time again, so once it is swamped only the builders' beats can show that this has ended.
-func (b *Builder) watchQueues() (backlogged bool) {
-	tick := b.cfg.Genesis.Tick()
-	wait := b.medianWait()
-	b.slowdown, b.swamped, backlogged = min(wait, tick.Length()), max(0, b.swamped-1), b.backlogged()
-	begins := b.shed > 0 && b.unstarved < 2*calmTicks && wait >= tick.Of(swampedAt)
-	if begins || b.swamped > 0 && wait >= tick.Length() {
-		b.swamped, backlogged = calmTicks, true
+func (r *relief) watchQueues() (backlogged bool) {
+	tick := r.cfg.Genesis.Tick()
+	wait := r.medianWait()
+	r.slowdown, r.swamped, backlogged = min(wait, tick.Length()), max(0, r.swamped-1), r.backlogged()
+	begins := r.shed > 0 && r.unstarved < 2*calmTicks && wait >= tick.Of(swampedAt)
+	if begins || r.swamped > 0 && wait >= tick.Length() {
+		r.swamped, backlogged = calmTicks, true
 	}
 	return backlogged
 }
 
 // laggard reports whether the builder is far behind, and one of few. When many are, the chain needs them all the same.
-func (b *Builder) laggard() bool {
-	return b.swamped > 0 && 3*(1+len(b.builders(func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < b.mesh.Roster().Builders()
+func (r *relief) laggard() bool {
+	return r.swamped > 0 && 3*(1+len(builders(r.mesh, func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < r.mesh.Roster().Builders()
 }
 
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
-func (b *Builder) felt() int {
-	feeds, steps := 0, min(b.shed, 1)
-	for _, s := range b.shards {
-		feeds = max(feeds, len(s.feeds))
-	}
-	for step := 2; step <= b.shed; step++ {
-		if step == b.lastStep() || b.places(step) < feeds {
+func (r *relief) felt() int {
+	feeds, steps := r.load.mostFeeds(), min(r.shed, 1)
+	for step := 2; step <= r.shed; step++ {
+		if step == r.lastStep() || r.places(step) < feeds {
 			steps++
 		}
 	}
@@ -114,15 +122,15 @@ func (b *Builder) felt() int {
 }
 
 // places is how many feeds of a shard are taken, after so many steps.
-func (b *Builder) places(steps int) int {
-	all := overlay.MaxFeeds(b.cfg.Genesis)
+func (r *relief) places(steps int) int {
+	all := overlay.MaxFeeds(r.cfg.Genesis)
 	return max(all>>max(0, steps-1), min(all, leastFeeds))
 }
 
 // lastStep stops the exports. It follows the last halving.
-func (b *Builder) lastStep() int {
+func (r *relief) lastStep() int {
 	step := 1
-	for b.places(step) > leastFeeds {
+	for r.places(step) > leastFeeds {
 		step++
 	}
 	return step + 1
@@ -131,28 +139,28 @@ func (b *Builder) lastStep() int {
 // backlogged reports whether messages are waiting, on the builder's line or for its loop. Such a queue holds up feeds too.
 // If only builders are late the delay is theirs, and for all of them to shed would leave nobody exporting.
 // The loop hears builders first, so its queue may show only in the feeds' beats. Those count alone if it has lately wanted cores.
-func (b *Builder) backlogged() bool {
+func (r *relief) backlogged() bool {
 	var builders, feeds int // those that are late, less those that aren't
-	for _, p := range b.mesh.Peers().Linked() {
+	for _, p := range r.mesh.Peers().Linked() {
 		lead := &builders
 		if p.IsRelay() {
 			lead = &feeds
 		}
-		if p.Heard() && b.queueing(p.In) {
+		if p.Heard() && r.queueing(p.In) {
 			*lead++
 		} else if p.Heard() {
 			*lead--
 		}
 	}
-	return builders > 1 && feeds >= 0 || feeds > 0 && b.unstarved < calmTicks
+	return builders > 1 && feeds >= 0 || feeds > 0 && r.unstarved < calmTicks
 }
 
 // uplinkFull reports whether this builder's own beats are waiting on their way to most of the others. Exports are nearly
 // all that it sends, so to stop them is the only step that helps. A longer route, or a cut, adds to the wait only once.
 // But beats leave a long queue in bunches, and their waits go up and down, so one that stays over a tick counts too.
-func (b *Builder) uplinkFull() bool {
-	tick, lead := b.cfg.Genesis.Tick(), 0
-	for _, p := range b.builders((*peers.Peer).Heard) {
+func (r *relief) uplinkFull() bool {
+	tick, lead := r.cfg.Genesis.Tick(), 0
+	for _, p := range builders(r.mesh, (*peers.Peer).Heard) {
 		q := p.Out
 		standing := min(q.Wait, q.Wait-q.Growth) >= tick.Length()
 		if standing || q.Wait > tick.Of(longestWait) && min(q.Growth, q.Grew) > tick.Of(leastGrowth) {
@@ -164,9 +172,9 @@ func (b *Builder) uplinkFull() bool {
 	return lead > 1
 }
 
-func (b *Builder) medianWait() time.Duration {
+func (r *relief) medianWait() time.Duration {
 	var waits []time.Duration
-	for _, p := range b.builders((*peers.Peer).Heard) {
+	for _, p := range builders(r.mesh, (*peers.Peer).Heard) {
 		waits = append(waits, p.In.Wait)
 	}
 	if slices.Sort(waits); len(waits) == 0 {
@@ -177,38 +185,38 @@ func (b *Builder) medianWait() time.Duration {
 
 // queueing tells a queue, which grows while there is too much, from a route that has got longer, which shedding
 // would not shorten. One of a tick or more is as good as a cut, whichever it is.
-func (b *Builder) queueing(q peers.Queue) bool {
-	tick := b.cfg.Genesis.Tick()
+func (r *relief) queueing(q peers.Queue) bool {
+	tick := r.cfg.Genesis.Tick()
 	return q.Wait >= tick.Length() || q.Wait > tick.Of(longestWait) && q.Growth > tick.Of(leastGrowth)
 }
 
-func (b *Builder) probed() {
-	b.probing, b.slow = false, b.mesh.Steady()-b.probedAt > b.cfg.Genesis.Tick().Of(longestWait)
+func (r *relief) probed() {
+	r.probing, r.slow = false, r.mesh.Steady()-r.probedAt > r.cfg.Genesis.Tick().Of(longestWait)
+}
+
+// shedding says what the builder has given up, for its status.
+func (r *relief) shedding() string {
+	switch {
+	case r.shed == 0 && r.muted > 0 && r.load.exports():
+		return "its line is full upwards, and it exports nothing"
+	case r.shed == 0:
+		return ""
+	case r.shed == 1:
+		return "it is short of time, and stands in for no other builder"
+	case r.shed < r.lastStep():
+		return fmt.Sprintf("it is short of time, and takes proofs from only %d feeds in each shard", r.places(r.shed))
+	}
+	return fmt.Sprintf("it is short of time: it exports nothing, and takes proofs from only %d feeds in each shard", r.places(r.shed))
 }
 
 // advanceBackfill has a builder that is short of time give exports as much longer as they wait here. What it lacks is most likely
 // waiting to be read, and to fetch it again would only add to that.
 func (b *Builder) advanceBackfill() {
 	at := b.mesh.Time()
-	if b.shed > 0 && b.exports() {
-		at = at.Add(-b.slowdown)
+	if b.relief.shed > 0 && b.exports() {
+		at = at.Add(-b.relief.slowdown)
 	}
 	b.backfill.Advance(b.mesh.Steady(), at)
 }
 
-func (b role) Inputs() int { return b.places(b.shed) }
-
-// shedding says what the builder has given up, for its status.
-func (b *Builder) shedding() string {
-	switch {
-	case b.shed == 0 && b.muted > 0 && b.exports():
-		return "its line is full upwards, and it exports nothing"
-	case b.shed == 0:
-		return ""
-	case b.shed == 1:
-		return "it is short of time, and stands in for no other builder"
-	case b.shed < b.lastStep():
-		return fmt.Sprintf("it is short of time, and takes proofs from only %d feeds in each shard", b.places(b.shed))
-	}
-	return fmt.Sprintf("it is short of time: it exports nothing, and takes proofs from only %d feeds in each shard", b.places(b.shed))
-}
+func (b role) Inputs() int { return b.relief.places(b.relief.shed) }

@@ -1,0 +1,78 @@
+package builder
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/backfill"
+	"github.com/tidewater-chain/tidewater/internal/mempool/export"
+	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// exports reports whether builders make exports, to judge by this one.
+func (b *Builder) exports() bool {
+	return export.Pays(b.cfg.Genesis, b.cfg.Profile, len(b.feeds), b.cfg.Cores)
+}
+
+// exporting reports whether this one does now.
+func (b *Builder) exporting() bool {
+	return b.relief.shed < b.relief.lastStep() && b.relief.muted == 0 && b.exports()
+}
+
+func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
+	if a.Proof != nil {
+		b.mesh.Folder().Supersede(&fold.Whole{Aggregate: a, From: b.cfg.Self}, madeFrom)
+		b.noteExported(a.Set, b.cfg.Self, b.feeds)
+		b.replicas.Exported(a)
+	}
+	b.exchange.serve(a, b.builders((*peers.Peer).Heard))
+}
+
+func (b *Builder) ask() {
+	b.backfill.Ask(b.builders((*peers.Peer).Live), backfill.Pace{Exports: b.exports(), Patient: b.relief.shed > 0})
+}
+
+// serveWants doesn't wait for an export where there will be none.
+func (b *Builder) serveWants(of ...*peers.Peer) {
+	if !b.exporting() {
+		b.exchange.serve(proof.Aggregate{}, of)
+	}
+}
+
+// Receive takes the exchange's messages, and leaves the exports that may be sent to the mesh.
+func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
+	switch message := message.(type) {
+	case *wire.Export:
+		if p.IsRelay() {
+			offence := mesh.CheckColumn(b.cfg.Genesis.Seat(p.Node), message.Set)
+			return offence != nil, offence
+		}
+	case *wire.Ask:
+		if p.IsRelay() {
+			p.Send(&wire.Loan{Asked: message.Items, Lent: b.lender.Lend(p.Node, message.Items)})
+			return true, nil
+		}
+	case *wire.Have:
+		if !p.IsRelay() {
+			if overdue := b.backfill.Have(p, message); overdue && !b.exports() { // with exports, asking waits for the next one anyway
+				b.ask()
+			}
+			return true, nil
+		}
+	case *wire.Vouchers:
+		if !p.IsRelay() {
+			b.courier.take(p.Node, message.List)
+			return true, nil
+		}
+	case *wire.Want:
+		if p.IsRelay() {
+			b.exchange.returnColumn(p)
+		} else {
+			b.backfill.Want(p, message)
+			b.serveWants(p)
+		}
+		return true, nil
+	}
+	return false, nil
+}
