@@ -1,7 +1,11 @@
 package docs
 
 import (
+	"go/ast"
 	"go/build"
+	"go/parser"
+	"go/token"
+	"go/types"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,6 +16,14 @@ import (
 )
 
 const module = "github.com/tidewater-chain/tidewater/"
+
+// protocol is the folders of pure code.
+var protocol = []string{"internal/machine", "internal/mempool", "internal/finality", "internal/boundary", "internal/core"}
+
+// under reports whether a package is in one of some folders.
+func under(path string, folders ...string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(path+"/", folder+"/") })
+}
 
 // layers reads the table in ARCHITECTURE.md, and returns each folder's row, from the top.
 func layers(t *testing.T) map[string]int {
@@ -81,13 +93,95 @@ func TestImportsPointOnlyDownwards(t *testing.T) {
 func TestTheProtocolCannotReachTheWorld(t *testing.T) {
 	world := []string{"os", "net", "sync", "syscall", "context", "log", "crypto/rand"}
 	for path, imported := range imports(t) {
-		if !regexp.MustCompile(`^internal/(machine|mempool|finality|boundary|core)(/|$)`).MatchString(path) {
+		if !under(path, protocol...) {
 			continue
 		}
 		for _, other := range imported {
-			if slices.ContainsFunc(world, func(w string) bool { return strings.HasPrefix(other+"/", w+"/") }) {
+			if under(other, world...) {
 				t.Errorf("%s imports %s, and so a seed may not replay it", path, other)
 			}
 		}
 	}
+}
+
+// The chain's engine and the store of its chunks do I/O, so they are in the world. They are on finality's side all the same.
+func TestTheMempoolAndFinalityMeetOnlyAtTheBoundary(t *testing.T) {
+	mempool := func(path string) bool { return under(path, "internal/mempool") }
+	finality := func(path string) bool {
+		return under(path, "internal/finality", "internal/world/engine", "internal/world/deposit")
+	}
+	for path, imported := range imports(t) {
+		for _, other := range imported {
+			if other = strings.TrimPrefix(other, module); mempool(path) && finality(other) || finality(path) && mempool(other) {
+				t.Errorf("%s imports %s: go through package boundary", path, other)
+			}
+		}
+	}
+}
+
+// oversized is the packages whose main structs have yet to be split. Nothing may be added.
+var oversized = []string{
+	"internal/machine/relay", "internal/machine/builder", "internal/mempool/backfill", "internal/mempool/credit",
+	"internal/finality/follower", "internal/finality/witness",
+}
+
+// An embedded struct's fields count, since any method can change them. A part that owns its fields counts as one.
+func TestNoStructOfTheProtocolHasOverFortyFields(t *testing.T) {
+	all := structs(t)
+	for name, s := range all {
+		if n := s.fields(all); n > 40 && under(s.path, protocol...) && !under(s.path, oversized...) {
+			t.Errorf("%s has %d fields: split it into parts that own theirs", name, n)
+		}
+	}
+}
+
+type declared struct {
+	*ast.StructType
+	path    string   // of its package
+	imports []string // of that package
+}
+
+// structs returns every struct type but those of tests, by its package's folder and its name.
+func structs(t *testing.T) map[string]declared {
+	t.Helper()
+	all := map[string]declared{}
+	for path, imported := range imports(t) {
+		p, _ := build.ImportDir(filepath.Join("..", path), 0)
+		for _, name := range p.GoFiles {
+			file, err := parser.ParseFile(token.NewFileSet(), filepath.Join(p.Dir, name), nil, parser.SkipObjectResolution)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for node := range ast.Preorder(file) {
+				if spec, ok := node.(*ast.TypeSpec); ok {
+					if s, ok := spec.Type.(*ast.StructType); ok {
+						all[path+"."+spec.Name.Name] = declared{s, path, imported}
+					}
+				}
+			}
+		}
+	}
+	return all
+}
+
+func (s declared) fields(all map[string]declared) (n int) {
+	for _, field := range s.Fields.List {
+		if embedded, ok := all[s.qualify(field.Type)]; ok && field.Names == nil {
+			n += embedded.fields(all)
+		} else {
+			n += max(1, len(field.Names))
+		}
+	}
+	return n
+}
+
+// qualify returns the name by which structs would list the type of a field.
+func (s declared) qualify(fieldType ast.Expr) string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(types.ExprString(fieldType), "*"), "[")
+	for _, other := range s.imports {
+		if bare, ok := strings.CutPrefix(name, filepath.Base(other)+"."); ok {
+			return strings.TrimPrefix(other, module) + "." + bare
+		}
+	}
+	return s.path + "." + name
 }

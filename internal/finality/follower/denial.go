@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -42,7 +42,7 @@ func (s *seconding) take(c *consultation, tick uint64) bool {
 
 // denials is a follower's part in them.
 type denials struct {
-	keys       *vouch.Keys
+	keys       boundary.Keys
 	canvassing []*consultation // a builder's, oldest first: one for each relay at most
 }
 
@@ -54,7 +54,7 @@ type canvass struct {
 }
 
 // TagWith takes the secrets that the node shares with those of the other role.
-func (h *Follower) TagWith(keys *vouch.Keys) { h.keys = keys }
+func (h *Follower) TagWith(keys boundary.Keys) { h.keys = keys }
 
 func (h *Follower) oneIsHonest() int { return (h.Roster().Builders()-1)/3 + 1 }
 

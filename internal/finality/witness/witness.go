@@ -22,11 +22,11 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -55,7 +55,7 @@ type Tally struct {
 	self  genesis.Node
 	term  set.Term // of its key
 	chain Chain
-	keys  *vouch.Keys
+	keys  boundary.Keys
 
 	ticks     uint64
 	links     map[genesis.Node]*link
@@ -103,7 +103,7 @@ type link struct {
 }
 
 // New returns a tally that has heard nothing.
-func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
+func New(cfg core.Config, c Chain, keys boundary.Keys) *Tally {
 	t := &Tally{
 		g: cfg.Genesis, self: cfg.Self, term: cfg.Term, chain: c, keys: keys,
 		links: map[genesis.Node]*link{}, words: map[genesis.Node]word{}, marks: map[*chain.Notice]wire.Mark{}, firm: map[*chain.Notice]bool{},

@@ -13,7 +13,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 	if !p.IsRelay() {
 		beat.Shedding = b.relief.shed > 0
 		beat.Feeds, beat.Fresh = b.feeds, true
-		if tip := b.mesh.Follower().Tip(); tip != nil {
+		if tip := b.mesh.Chain().Tip(); tip != nil {
 			watch := b.Watch()
 			beat.Anchored = watch.Vouches(tip.Head, beat.Time)
 			beat.Fresh = tip.Head.Date().Sub(watch.Since) < b.cfg.Genesis.Tick().Length() // Since moves as the clock slews

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/finality"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -45,6 +46,7 @@ const (
 type Builder struct {
 	cfg      core.Config
 	mesh     *mesh.Mesh
+	finality finality.Client
 	ledgers  []*credit.Ledger
 	budget   *credit.Budget
 	lender   *credit.Lender
@@ -78,11 +80,11 @@ func New(cfg core.Config) *Builder {
 	b.budget = credit.NewBudget(b.ledgers...)
 	b.lender = credit.NewLender(b.budget)
 	keys := vouch.NewKeys(cfg, 0, len(g.Relays))
-	b.mesh = mesh.New(cfg, mesh.Duty{Vouching: keys, Ledgers: b.ledgers, Places: overlay.MaxFeeds(g), FoldTime: g.Tick().Of(foldTime)}, role{b})
+	b.mesh = mesh.New(cfg, mesh.Duty{Vouching: keys, Finality: b.finality.Join, Ledgers: b.ledgers, Places: overlay.MaxFeeds(g), FoldTime: g.Tick().Of(foldTime)}, role{b})
 	b.courier = newCourier(cfg, b.mesh)
 	b.issuer = newIssuer(cfg, b.mesh, keys, b.courier)
 	b.index.pool = b.mesh.Pool()
-	b.mesh.Follower().Consult(func(id item.ID) bool { story, _ := b.Story(id); return story.State == core.StateCovered })
+	b.finality.Follower.Consult(func(id item.ID) bool { story, _ := b.Story(id); return story.State == core.StateCovered })
 	b.backfill = backfill.New(g, cfg.Self, b.mesh.Pool(), func(id set.RowID) set.Bitmap { return b.ledgers[id.Shard].Waiting(id.Tick) })
 	b.relief = &relief{cfg: cfg, mesh: b.mesh, load: b}
 	b.exchange = &exchange{cfg: cfg, mesh: b.mesh, backfill: b.backfill, relief: b.relief, load: b, partners: map[*peers.Peer]*partner{}}
@@ -119,13 +121,13 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 	case proposed:
 		b.proposed(e)
 	case follower.Checked:
-		b.mesh.Followered(e)
+		b.finality.Checked(e)
 	case core.FetchPart:
-		b.mesh.Follower().FetchPart(e)
+		b.finality.Follower.FetchPart(e)
 	case core.Finalized:
 		b.budget.Included(e.Notice.Head)
 		b.expired.apply(e.Notice.Head)
-		b.mesh.Finalized(e)
+		b.finality.Finalized(e)
 	default:
 		if !b.replicas.Handle(e) {
 			b.mesh.Handle(e)
@@ -155,10 +157,10 @@ func (b *Builder) ClockTrusted() bool { return b.mesh.Clock().Trusted() }
 func (b *Builder) InDoubt() bool { return b.mesh.Leapt() || b.mesh.Regaining() }
 
 // Follower is what the builder has heard of the chain.
-func (b *Builder) Follower() *follower.Follower { return b.mesh.Follower() }
+func (b *Builder) Follower() *follower.Follower { return b.finality.Follower }
 
 // Tally says which batches are witnessed.
-func (b *Builder) Tally() *witness.Tally { return b.mesh.Tally() }
+func (b *Builder) Tally() *witness.Tally { return b.finality.Tally }
 
 // Story tells of an item that the builder holds, unless that has expired by a clock which may be wrong.
 func (b *Builder) Story(id item.ID) (core.Story, bool) {

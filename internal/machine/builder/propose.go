@@ -83,7 +83,7 @@ func (b *Builder) propose(e core.Propose) {
 	for shard := range b.shards {
 		c.equivocators = append(c.equivocators, b.Equivocators(shard))
 	}
-	deferring := b.mesh.Follower().Deferring()
+	deferring := b.mesh.Chain().Deferring()
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
 		waiting := c.choose(slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool {
 			deferred := slices.ContainsFunc(deferring, func(n *chain.Notice) bool { return n.Settlement.Defers(s.Name()) })

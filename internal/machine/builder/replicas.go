@@ -25,6 +25,6 @@ func (b *Builder) tendReplicas() {
 // current reports whether the builder has caught up, with its peers and with the chain.
 func (b *Builder) current() bool {
 	_, behind := b.mesh.Behind()
-	ahead := b.builders(func(p *peers.Peer) bool { return p.Live() && p.Beat.Height > b.mesh.Follower().Tip().Height() })
+	ahead := b.builders(func(p *peers.Peer) bool { return p.Live() && p.Beat.Height > b.mesh.Chain().Tip().Height() })
 	return !behind && b.mesh.Clock().Confirmed() && 3*len(ahead) <= b.mesh.Roster().Builders()
 }

@@ -53,7 +53,7 @@ func (r *Relay) Estate() []bequest.Lot {
 	}
 	own := bequest.Lot{Under: r.saved.Column.Input()}
 	for s := range r.saved.Column.Set.Segments() {
-		if safe := r.enoughVouchers(s) || r.mesh.Follower().Settling(s) != nil; !safe && s.Expiry() > r.mesh.Time() {
+		if safe := r.enoughVouchers(s) || r.mesh.Chain().Settling(s) != nil; !safe && s.Expiry() > r.mesh.Time() {
 			own.Segments = append(own.Segments, s)
 		}
 	}
@@ -86,7 +86,7 @@ func (r *Relay) Inherit(from genesis.Node, b bequest.Bequest, declined map[item.
 	if !r.MayInherit(from) || slices.ContainsFunc(segments, refused) {
 		return false
 	}
-	segments = slices.DeleteFunc(segments, func(s *set.Segment) bool { return r.mesh.Tally().Firm(r.mesh.Follower().Settling(s)) })
+	segments = slices.DeleteFunc(segments, func(s *set.Segment) bool { return r.mesh.Chain().Firm(r.mesh.Chain().Settling(s)) })
 	bequest.Fair(segments)
 	if len(segments) > 0 {
 		r.inherited = append(r.inherited, &legacy{from, b.Input, b.Until, segments, 0, declined})
@@ -96,10 +96,10 @@ func (r *Relay) Inherit(from genesis.Node, b bequest.Bequest, declined map[item.
 
 // onItsWay reports whether a segment is in a batch that awaits its witnesses, or can be expected in one: it is live here, or may yet be.
 func (r *Relay) onItsWay(s *set.Segment) bool {
-	if n := r.mesh.Follower().Settling(s); n != nil {
-		return !r.mesh.Tally().Firm(n)
+	if n := r.mesh.Chain().Settling(s); n != nil {
+		return !r.mesh.Chain().Firm(n)
 	}
-	if r.mesh.Roster().Void(s) || r.mesh.Follower().Outrivalling(s) != nil {
+	if r.mesh.Roster().Void(s) || r.mesh.Chain().Outrivalling(s) != nil {
 		return false
 	}
 	live := r.mesh.Live(s.Name())

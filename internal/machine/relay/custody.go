@@ -78,10 +78,10 @@ func (r *Relay) keeps(s *set.Segment) bool {
 		ids = append(ids, id)
 	}
 	r.loseIfVoid(s) // it stays all the same, since the amendment may be replaced
-	switch n := r.mesh.Follower().Settling(s); {
+	switch n := r.mesh.Chain().Settling(s); {
 	case r.stories.decided(ids):
 		return false
-	case r.mesh.Tally().Firm(n):
+	case r.mesh.Chain().Firm(n):
 		r.endStories(s) // it may not have been live when its notice came
 		return !r.outlasted(s) && r.leftOpen(s)
 	case n != nil && r.mesh.Pool().Current(s.Name().Row()):
@@ -95,7 +95,7 @@ func (r *Relay) keeps(s *set.Segment) bool {
 
 // leftOpen reports whether a settled segment has an item that only its batch's date kept out. That date may be false.
 func (r *Relay) leftOpen(s *set.Segment) bool {
-	settled, tip := r.mesh.Follower().Settling(s).Head, r.mesh.Follower().Tip().Head
+	settled, tip := r.mesh.Chain().Settling(s).Head, r.mesh.Chain().Tip().Head
 	for _, body := range s.Items() {
 		if body.Expiry() <= settled.Date() && !tip.Closed(body.Expiry()) {
 			return true
@@ -141,7 +141,7 @@ func (r *Relay) tendCustody() {
 
 // tellsExpiry reports whether the relay's time may take a story past its expiry. Whether that has leapt, only a notice shows.
 func (r *Relay) tellsExpiry() bool {
-	awaitsNotice := r.mesh.Follower().Tip() == nil && r.mesh.Ticks() < mesh.DenialsWait &&
+	awaitsNotice := r.mesh.Chain().Tip() == nil && r.mesh.Ticks() < mesh.DenialsWait &&
 		slices.ContainsFunc(r.mesh.Peers().Linked(), func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Height > 0 })
 	return r.mesh.Clock().Trusted() && !r.mesh.Leapt() && !awaitsNotice
 }

@@ -24,7 +24,7 @@ func (r standings) Standing(id item.ID) ingress.Standing {
 }
 
 func (r standings) RulesOut(expiry item.Time) *core.Refusal {
-	if tip := r.mesh.Follower().Tip(); tip != nil && tip.Head.RulesOut(expiry, r.mesh.Time()) {
+	if tip := r.mesh.Chain().Tip(); tip != nil && tip.Head.RulesOut(expiry, r.mesh.Time()) {
 		return core.Reject(core.CodeExpiresSoon, "wrong clocks once took the chain past this item's expiry, %d, so no batch can include it; others may still do. %s", expiry, core.MayBeIncluded)
 	}
 	if until := r.lostUntil(); expiry <= until {

@@ -22,13 +22,13 @@ type tracing struct {
 
 // lostLately reports whether an item whose story would still be kept could be in a lost batch. Only its tags can deny that.
 func (r *Relay) lostLately() bool {
-	tip := r.mesh.Follower().Tip()
+	tip := r.finality.Follower.Tip()
 	return tip != nil && tip.Head.Lost.Height != 0 && tip.Head.Lost.Until.Add(core.StoryRetention) >= r.mesh.Time()
 }
 
 // untold is the expiry up to which a denial leaves open that an item is in a lost batch. Builders may know of a loss before the relay does.
 func (r *Relay) untold(f *chain.Findings) item.Time {
-	if tip := r.mesh.Follower().Tip(); tip != nil && tip.Height() >= f.Through {
+	if tip := r.finality.Follower.Tip(); tip != nil && tip.Height() >= f.Through {
 		return min(f.Untold, tip.Head.Lost.Until)
 	}
 	return f.Untold
@@ -45,7 +45,7 @@ var errUntold = core.Refuse(core.CodeNotReady, "the chain has lost a batch and i
 
 // trace is for each tick. It goes by the tags, and returns the next few items that builders should search for.
 func (r *Relay) trace() []item.ID {
-	tip := r.mesh.Follower().Tip()
+	tip := r.finality.Follower.Tip()
 	if tip == nil || len(r.traced) > 0 {
 		return r.traced
 	}
@@ -68,7 +68,7 @@ func (r *Relay) trace() []item.ID {
 			}
 		}
 	}
-	lost := slices.DeleteFunc(r.mesh.Follower().AllKept(), func(n *chain.Notice) bool { return n.Height() > tip.Head.Lost.Height })
+	lost := slices.DeleteFunc(r.finality.Follower.AllKept(), func(n *chain.Notice) bool { return n.Height() > tip.Head.Lost.Height })
 	for len(r.untraced) > 0 && len(r.traced) < chain.MaxInquiry {
 		s := r.stories.byID[r.untraced[0]]
 		if r.untraced = r.untraced[1:]; !open(s) {

@@ -99,6 +99,6 @@ func (r role) Account() {
 // behindTheChain reports whether the chain's cleared time is ahead of the relay's clock. One of them is wrong.
 // Names up to that time may have been used, and no item that expires by then can be included.
 func (r *Relay) behindTheChain() bool {
-	tip := r.mesh.Follower().Tip()
+	tip := r.mesh.Chain().Tip()
 	return tip != nil && r.mesh.TooEarlyFor(tip.Head.Cleared())
 }

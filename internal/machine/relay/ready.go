@@ -154,14 +154,14 @@ type backing struct {
 // spares it the asking of builders, but is no bar to their setting the time: a slow clock passes the date of an old batch too.
 func (r *Relay) borneOut() bool {
 	r.backing.batch = r.backing.batch || r.nearTheChain(r.mesh.Time())
-	tip := r.mesh.Follower().Tip()
+	tip := r.mesh.Chain().Tip()
 	return r.backing.batch && tip != nil && !r.mesh.TooEarlyFor(tip.Head.Date())
 }
 
 // clockCorroborated reports whether the relay may blame an item for its expiry. All the peers that confirm its time
 // may be hostile, so that takes a batch or a third of the builders. With no chain, peers are all that it has.
 func (r *Relay) clockCorroborated() bool {
-	return r.cfg.Genesis.BlockInterval() == 0 || r.backing.at > r.mesh.Clock().SetAt() || r.nearTheChain(r.mesh.Time())
+	return !r.mesh.Chain().Exists() || r.backing.at > r.mesh.Clock().SetAt() || r.nearTheChain(r.mesh.Time())
 }
 
 // SharesABuildersTime reports whether the relay may compare its start with a batch's date. Its
@@ -206,7 +206,7 @@ func (r *Relay) followsWallClock(o mesh.Opinions) bool {
 	if r.outvotesItsBuilders(peersToo && c.Followed(now, o.EveryRelay)) {
 		return true
 	}
-	return chainToo && r.mesh.TooEarlyFor(r.mesh.Follower().Tip().Head.Date()) || peersToo && (buildersToo || chainToo) && c.Followed(now, o.EveryBuilder)
+	return chainToo && r.mesh.TooEarlyFor(r.mesh.Chain().Tip().Head.Date()) || peersToo && (buildersToo || chainToo) && c.Followed(now, o.EveryBuilder)
 }
 
 // holdout is about a relay whose peers have begun to follow a jump, while its builders keep it at the old time.
@@ -240,7 +240,7 @@ func (r *Relay) outvotesItsBuilders(peersFollow bool) bool {
 
 // nearTheChain reports whether a right clock could read t just as the last batch became final.
 func (r *Relay) nearTheChain(t item.Time) bool {
-	tip := r.mesh.Follower().Tip()
+	tip := r.mesh.Chain().Tip()
 	return tip != nil && t.Sub(tip.Head.Date()).Abs() <= r.cfg.Genesis.Tick().Of(2*chain.MaxAge)
 }
 

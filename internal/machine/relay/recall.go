@@ -126,7 +126,7 @@ func (r *Relay) search() {
 			earliest, undated = min(earliest, r.mesh.Time().Add(-core.StoryRetention)), true
 		}
 	}
-	if len(ids) == 0 && !r.seeksPeak() && !r.mesh.Tally().Unfed() || !r.mesh.Follower().Search(ids, earliest, undated) {
+	if len(ids) == 0 && !r.seeksPeak() && !r.finality.Tally.Unfed() || !r.finality.Follower.Search(ids, earliest, undated) {
 		return
 	}
 	if r.searched, r.earliest = ids, earliest; r.clientsNext { // a client that is still waiting asks again
@@ -208,8 +208,8 @@ func (r *Relay) recalled(f *chain.Findings) {
 // replaced reports whether another batch has taken the place of the one that included an item. A builder's word that it
 // lacks the item is not enough: it may lie, or have searched through a height that gives the batch up as lost.
 func (r *Relay) replaced(s *story, through uint64) bool {
-	n := r.mesh.Follower().Kept(s.Height)
-	return n != nil && !n.Settlement.Tags(s.Segment.Row(), s.ID) && through <= r.mesh.Follower().Tip().Height()
+	n := r.finality.Follower.Kept(s.Height)
+	return n != nil && !n.Settlement.Tags(s.Segment.Row(), s.ID) && through <= r.finality.Follower.Tip().Height()
 }
 
 // found ends a story as a search has. If the disk has none to go back to, it needn't wait for a checkpoint: the next life would search again.

@@ -74,7 +74,7 @@ func (r *Relay) recovered(e recovered) {
 		}
 	}
 	r.adopt(e.Column)
-	for _, n := range r.mesh.Follower().AllKept() {
+	for _, n := range r.mesh.Chain().AllKept() {
 		r.salvageOwn(n)
 	}
 	var unsaved []core.Log

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/finality"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/mempool/clock"
@@ -37,6 +38,7 @@ import (
 type Relay struct {
 	cfg        core.Config
 	mesh       *mesh.Mesh
+	finality   finality.Client
 	outbox     *outbox.Outbox
 	seat       genesis.Seat
 	ledger     *credit.Ledger
@@ -72,7 +74,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	g := cfg.Genesis
 	r.ledger = credit.NewLedger(g, r.seat.Shard, false)
 	keys := vouch.NewKeys(cfg, len(g.Relays), g.Nodes())
-	duty := mesh.Duty{Vouching: keys, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: outbox.FoldTime(g)}
+	duty := mesh.Duty{Vouching: keys, Finality: r.finality.Join, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: outbox.FoldTime(g)}
 	duty.Ledgers[r.seat.Shard] = r.ledger
 	r.mesh = mesh.New(cfg, duty, role{r})
 	r.vouchers = newVouchers(cfg, r.mesh, keys, r)
@@ -157,10 +159,10 @@ func (r *Relay) Segment(name set.Name) *set.Segment { return r.mesh.Live(name) }
 func (r *Relay) Mesh() *mesh.Mesh { return r.mesh }
 
 // Follower is what the relay has heard of the chain.
-func (r *Relay) Follower() *follower.Follower { return r.mesh.Follower() }
+func (r *Relay) Follower() *follower.Follower { return r.finality.Follower }
 
 // Tally says which batches are witnessed.
-func (r *Relay) Tally() *witness.Tally { return r.mesh.Tally() }
+func (r *Relay) Tally() *witness.Tally { return r.finality.Tally }
 
 // Drain makes the relay refuse new items, and go on with the rest.
 func (r *Relay) Drain() { r.draining = true }
@@ -223,10 +225,10 @@ func (r role) Tick() {
 		r.stories.sweep(r.mesh.Time(), r.forgetsBy(), r.cfg.Genesis.BlockInterval() == 0)
 	}
 	r.followWitnesses()
-	r.mesh.Follower().Inquire(r.witnessedDoubts)
+	r.finality.Follower.Inquire(r.witnessedDoubts)
 	r.ingress.Resume()
 	r.search()
-	r.mesh.Follower().AskFurther(r.unsearched)
+	r.finality.Follower.AskFurther(r.unsearched)
 	r.loseUnsignable()
 	r.salvageAhead()
 	r.salvageInherited()

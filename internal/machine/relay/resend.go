@@ -42,7 +42,7 @@ func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind b
 	if blind = !r.mesh.Clock().Trusted(); !r.looksBack() {
 		return nil, blind
 	}
-	f, expiry, past := r.mesh.Follower(), body.Expiry(), r.hindsight
+	f, expiry, past := r.finality.Follower, body.Expiry(), r.hindsight
 	kept := f.AllKept()
 	if i := slices.IndexFunc(kept, r.sealedSinceStart); i >= 0 {
 		past.notePeak(kept[i].Height() - 1)
@@ -82,7 +82,7 @@ func (r *Relay) missed(n *chain.Notice) bool {
 
 // seeksPeak reports whether only the builders can tell how high the chain was at the start.
 func (r *Relay) seeksPeak() bool {
-	return r.looksBack() && !r.peakKnown && !r.sealedSinceStart(r.mesh.Follower().Tip())
+	return r.looksBack() && !r.peakKnown && !r.sealedSinceStart(r.finality.Follower.Tip())
 }
 
 func (r *Relay) sealedSinceStart(n *chain.Notice) bool {

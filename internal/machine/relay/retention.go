@@ -30,7 +30,7 @@ type closing struct {
 // noteClosing is for each tick.
 func (r *Relay) noteClosing() {
 	now := r.mesh.Steady()
-	if n, last := r.mesh.Tally().Witnessed(), len(r.closings)-1; n != nil && (last < 0 || r.closings[last].until != n.Head.Cleared()) {
+	if n, last := r.finality.Tally.Witnessed(), len(r.closings)-1; n != nil && (last < 0 || r.closings[last].until != n.Head.Cleared()) {
 		r.closings = append(r.closings, closing{now, n.Head.Cleared()})
 	}
 	for len(r.closings) > 0 && now-r.closings[0].at >= core.StoryRetention {

@@ -18,7 +18,7 @@ import (
 // Either ends it only once its batch is witnessed, since until then another may take its place.
 
 func (r *Relay) followered(e follower.Checked) {
-	switch outcome := r.mesh.Followered(e); {
+	switch outcome := r.finality.Checked(e); {
 	case outcome.Verdict != nil:
 		r.heedVerdict(outcome.Verdict)
 	case outcome.Notice != nil:
@@ -32,14 +32,14 @@ func (r *Relay) followered(e follower.Checked) {
 
 // lostUntil is the expiry up to which the chain bars items for now, since it has lost a batch and lacks its tags.
 func (r *Relay) lostUntil() item.Time {
-	if tip := r.mesh.Follower().Tip(); tip != nil {
+	if tip := r.finality.Follower.Tip(); tip != nil {
 		return tip.Head.Barred.Until
 	}
 	return 0
 }
 
 func (r *Relay) lostHeight() uint64 {
-	if tip := r.mesh.Follower().Tip(); tip != nil {
+	if tip := r.finality.Follower.Tip(); tip != nil {
 		return tip.Head.Lost.Height
 	}
 	return 0
@@ -50,7 +50,7 @@ func (r *Relay) endStories(s *set.Segment) {
 	if r.looksBack() {
 		r.released[s.Name()] = true
 	}
-	if n := r.mesh.Follower().Settling(s); n != nil {
+	if n := r.finality.Follower.Settling(s); n != nil {
 		for position, body := range s.Items() {
 			if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
 				r.stories.decide(body.ID(), height, n)
@@ -96,15 +96,15 @@ func (ss *stories) decide(id item.ID, height uint64, by *chain.Notice) {
 // Where the relay can't tell that, as after a restart, the story waits for a verdict. None
 // can speak for a lost batch, so there the item's tag leads back to the notice.
 func (r *Relay) followWitnesses() {
-	tally, witnessed := r.mesh.Tally(), r.mesh.Tally().Witnessed()
+	tally, witnessed := r.finality.Tally, r.finality.Tally.Witnessed()
 	for _, s := range r.stories.open {
 		switch n := s.decidedBy; {
 		case n == nil && s.decidedAt != 0 && !s.Final:
-			if n = r.mesh.Follower().Kept(s.decidedAt); n != nil && n.Head.Height <= r.lostHeight() && n.Settlement.Tags(s.Segment.Row(), s.ID) {
+			if n = r.finality.Follower.Kept(s.decidedAt); n != nil && n.Head.Height <= r.lostHeight() && n.Settlement.Tags(s.Segment.Row(), s.ID) {
 				r.stories.decide(s.ID, s.decidedAt, n)
 			}
 		case n == nil:
-		case r.mesh.Follower().Kept(n.Height()) != n:
+		case r.finality.Follower.Kept(n.Height()) != n:
 			s.decidedBy = nil
 		case n.Height() <= witnessed.Height() && tally.Links(n.Height(), witnessed):
 			r.stories.end(s.ID, s.Height)
@@ -113,14 +113,14 @@ func (r *Relay) followWitnesses() {
 	if tally.Withheld() {
 		r.mesh.Peers().Try(witness.AheadTicks)
 	}
-	for _, builder := range r.mesh.Follower().Headless() {
+	for _, builder := range r.finality.Follower.Headless() {
 		r.mesh.Peers().PassOver(builder)
 	}
 }
 
 // witnessedDoubts leaves out those on which no verdict would be final yet.
 func (r *Relay) witnessedDoubts(tip chain.Head) []follower.Doubt {
-	n := r.mesh.Tally().Witnessed()
+	n := r.finality.Tally.Witnessed()
 	if n == nil {
 		return nil
 	}

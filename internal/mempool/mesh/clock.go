@@ -40,6 +40,13 @@ const (
 	regainTicks = followTicks + BuilderWait + 6
 )
 
+// anchors is what ties the node's time to the chain's.
+type anchors struct {
+	// By the steady clock: when a batch last agreed with the node's time, and the last review if enough of its relays, or of the builders, then said that of theirs.
+	batch, relays, builders time.Duration
+	backedBy                uint64 // in ticks: until when a proposal must do without a quorum that vouches for the time
+}
+
 // Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
 type Opinions struct {
 	All, Relays, Builders, SureRelays, SureBuilders []clock.Opinion
@@ -86,14 +93,14 @@ func (m *Mesh) opinions() (o Opinions) {
 func (m *Mesh) reviewClock() {
 	was, actedOn := m.Time(), m.clock.Confirmed()
 	o := m.opinions()
-	if m.relaysAnchored = 0; m.relaysVouch(o) {
-		m.relaysAnchored = m.now.Steady
+	if m.anchors.relays = 0; m.relaysVouch(o) {
+		m.anchors.relays = m.now.Steady
 	}
-	if m.buildersAnchored = 0; 3*o.anchoringBuilders >= m.Roster().Builders() {
-		m.buildersAnchored = m.now.Steady
+	if m.anchors.builders = 0; 3*o.anchoringBuilders >= m.Roster().Builders() {
+		m.anchors.builders = m.now.Steady
 	}
 	if o.adriftBuilders > 0 && 1+o.anchoringBuilders < chain.Quorum(m.Roster().Builders()) {
-		m.backedBy = m.ticks + 2 // the others hear of a quorum at their own next reviews
+		m.anchors.backedBy = m.ticks + 2 // the others hear of a quorum at their own next reviews
 	}
 	m.role.ReviewClock(o)
 	m.Advance(m.now)
@@ -144,7 +151,7 @@ func (m *Mesh) TryJump(seconded bool) bool {
 		return false
 	}
 	m.jumpedAt = cmp.Or(m.jumpedAt, m.ticks)
-	backAtTheChain := m.Leapt() && m.now.Wall.Sub(m.follower.Tip().Head.Date()) <= chain.Horizon
+	backAtTheChain := m.Leapt() && m.now.Wall.Sub(m.finality.Tip().Head.Date()) <= chain.Horizon
 	return backAtTheChain || m.ticks-m.jumpedAt >= trialTicks
 }
 
@@ -181,19 +188,19 @@ func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }
 func (m *Mesh) Watch() chain.Watch {
 	return chain.Watch{
 		Stride: m.stride, Since: m.clock.At(m.clock.SetAt()),
-		Anchored: m.anchored() || m.buildersAnchored > m.clock.SetAt(), Unbacked: m.ticks < m.backedBy,
+		Anchored: m.anchored() || m.anchors.builders > m.clock.SetAt(), Unbacked: m.ticks < m.anchors.backedBy,
 		Shared: !slices.ContainsFunc(m.peers.Linked(), func(p *peers.Peer) bool { return !p.IsRelay() && p.Beat != nil && p.Beat.Fresh }),
 	}
 }
 
 func (m *Mesh) anchored() bool {
-	return m.anchoredAt > m.clock.SetAt() || m.cfg.Anchor != 0 && m.clock.Near(m.cfg.Anchor)
+	return m.anchors.batch > m.clock.SetAt() || m.cfg.Anchor != 0 && m.clock.Near(m.cfg.Anchor)
 }
 
 // anchor notes a batch that has closed all up to its date, if that is one which the clock has read since it was set.
 func (m *Mesh) anchor(head chain.Head) {
 	if date := head.Date(); head.Cleared() == date && m.Watch().Since <= date && !m.TooEarlyFor(date) {
-		m.anchoredAt = m.now.Steady
+		m.anchors.batch = m.now.Steady
 	}
 }
 
@@ -207,7 +214,7 @@ func (m *Mesh) Kept() time.Duration { return m.clock.Kept(m.now.Steady) }
 // Either the chain has long stood still, or the clock is wrong, and the peers that confirm it may have the same source.
 // The doubt ends with the next batch, on the word of peers that stayed up, or when it has lasted as long as a story can wait for its ending.
 func (m *Mesh) Leapt() bool {
-	tip := m.follower.Tip()
+	tip := m.finality.Tip()
 	return tip != nil && m.clock.At(m.clock.SetAt()).Sub(tip.Head.Date()) > chain.Horizon && m.Kept() < core.StoryRetention &&
-		!m.Watch().Anchored && m.relaysAnchored <= m.clock.SetAt()
+		!m.Watch().Anchored && m.anchors.relays <= m.clock.SetAt()
 }

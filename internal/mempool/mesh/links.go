@@ -31,8 +31,7 @@ func (m *Mesh) Connected(peer genesis.Node, needy bool) {
 
 func (m *Mesh) unlinked(p *peers.Peer) {
 	m.fetcher.Remove(p.Node)
-	m.follower.Forget(p.Node)
-	m.tally.Forget(p.Node)
+	m.finality.Unlinked(p.Node)
 	m.secrets.Unlinked(p)
 	m.role.Unlinked(p)
 }
@@ -106,18 +105,18 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 		}
 	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan, *wire.Vouchers:
 	default:
-		return m.follower.Receive(p.Node, message)
+		return m.finality.Receive(p.Node, message)
 	}
 	return errors.New("it is not for this kind of link")
 }
 
 // Beat sends a peer a beat.
 func (m *Mesh) Beat(p *peers.Peer) {
-	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Anchored: m.anchored(), Lead: m.clock.Lead(m.now), Height: m.follower.Tip().Height()}
+	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Anchored: m.anchored(), Lead: m.clock.Lead(m.now), Height: m.finality.Tip().Height()}
 	if p.IsRelay() {
 		b.Offers, b.Stranded = m.fetcher.Offers(p.Node), m.peers.Stranded()
 	}
-	m.tally.Beat(p.Node, b)
+	m.finality.Beat(p.Node, b)
 	if p.Beat != nil {
 		b.Echo, b.Held = p.Beat.Time, m.now.Steady-p.BeatAt
 	}
@@ -131,11 +130,7 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 	if opinion, ok := m.clock.Hear(b, m.now.Steady); ok {
 		p.Opinion = &opinion
 	}
-	m.follower.Heard(p.Node, b.Height)
-	m.follower.Named(p.Node, b.Witnessed)
-	m.follower.Chosen(p.Node, p.Chosen())
-	m.tally.Chosen(p.Node, p.Chosen())
-	m.tally.Heard(p.Node, b)
+	m.finality.Heard(p.Node, p.Chosen(), b)
 	if first {
 		m.Beat(p) // at once, so that the peer can confirm its clock
 	}

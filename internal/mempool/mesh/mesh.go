@@ -15,10 +15,9 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
-	"github.com/tidewater-chain/tidewater/internal/finality/follower"
-	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/clock"
@@ -87,6 +86,8 @@ type Duty struct {
 	Places   int              // for links to relays, in each shard
 	Vouching *vouch.Keys      // with the nodes of the other role
 	FoldTime time.Duration    // that a fold of its aggregate may take
+	// Finality starts the other side of the boundary.
+	Finality func(core.Config, boundary.Mempool, boundary.Keys) boundary.Finality
 }
 
 // Mesh is one node's view of the network.
@@ -104,8 +105,7 @@ type Mesh struct {
 	pool      *pool.Pool
 	fetcher   *fetch.Fetcher
 	folder    *fold.Folder
-	follower  *follower.Follower
-	tally     *witness.Tally
+	finality  boundary.Finality
 	keys      *vouch.Keys
 	secrets   *vouch.Exchange
 	retrier   core.Retrier
@@ -125,10 +125,8 @@ type Mesh struct {
 
 	jumpedAt   uint64        // in ticks: since when the whole network's wall clocks have left the time, or 0
 	regainedBy uint64        // in ticks, after the clock was set back
-	backedBy   uint64        // in ticks: until when a proposal must do without a quorum that vouches for the time
 	wokeAt     time.Duration // by the steady clock: since when its own wall clock has been ahead of the time, or 0
-	// By the steady clock: when a batch last agreed with the node's time, and the last review if enough of its relays, or of the builders, then said that of theirs.
-	anchoredAt, relaysAnchored, buildersAnchored time.Duration
+	anchors    anchors
 
 	behind      bool // it has started, stalled or been cut off, and has not caught up since
 	behindSince time.Duration
@@ -147,11 +145,7 @@ func New(cfg core.Config, duty Duty, role Role) *Mesh {
 	m.peers.Secret = int(binary.BigEndian.Uint16(cfg.Random[:]))
 	m.fetcher = fetch.New(g, m.pool, len(m.carried), len(m.carried)*duty.Places, owner{m})
 	m.folder = fold.New(m.pool, cfg.Profile, duty.FoldTime)
-	m.follower = follower.New(cfg, m.Emit)
-	m.tally = witness.New(cfg, m.follower, m.keys)
-	m.follower.Heed(m.tally)
-	m.follower.RelyOn(m.tally.Witnessed)
-	m.follower.TagWith(m.keys)
+	m.finality = duty.Finality(cfg, side{m}, m.keys)
 	m.secrets = vouch.NewExchange(cfg, m.keys, m.peers, m.Emit)
 	m.peers.Reseat(m.seatedShape(), nil)
 	return m
@@ -274,7 +268,7 @@ func (m *Mesh) Effects() []core.Effect {
 func (m *Mesh) wake() {
 	if elapsed := m.now.Steady - m.tickAt; elapsed >= m.cadence.Length() {
 		m.tickAt += elapsed.Truncate(m.cadence.Length())
-		m.tally.Missed(uint64(elapsed/m.cadence.Length()) - 1)
+		m.finality.Missed(uint64(elapsed/m.cadence.Length()) - 1)
 		m.tick()
 		m.keepPhase()
 	} else {
@@ -313,9 +307,9 @@ func (m *Mesh) tick() {
 	m.fetcher.Tick()
 	m.folder.Tick()
 	m.role.Account()
-	m.tally.Tick()
+	m.finality.BeforeBeats()
 	m.tickLinks()
-	m.follower.Tick(max(m.Time(), m.now.Wall)) // peers can't prolong its trust by setting its clock back
+	m.finality.AfterBeats(max(m.Time(), m.now.Wall)) // peers can't prolong its trust by setting its clock back
 	if m.retrier.Tick(m.Emit); m.retrier.Err() != nil {
 		m.folder.Retried(m.now.Steady)
 	}
@@ -363,7 +357,7 @@ func (m *Mesh) Status(notReady string) core.Status {
 	total, links := m.pool.Total(), m.peers.Linked()
 	s := core.Status{
 		Network: m.cfg.Network, Ready: notReady == "", NotReady: notReady,
-		Clock: m.clock.String(), Time: m.Time(), Height: m.follower.Tip().Height(), Roster: m.Roster().Number(),
+		Clock: m.clock.String(), Time: m.Time(), Height: m.finality.Tip().Height(), Roster: m.Roster().Number(),
 		Items: total.Items, Segments: total.Segments, Bytes: total.Bytes,
 		Ticks: m.ticks, Skipped: m.skipped, LatePulls: m.fetcher.LatePulls(), Links: make([]core.LinkStatus, len(links)),
 	}

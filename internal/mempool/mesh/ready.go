@@ -50,8 +50,8 @@ const (
 // NotReady says why the node should not accept or seal, or returns "".
 func (m *Mesh) NotReady() string {
 	switch {
-	case m.follower.NotReady() != "":
-		return m.follower.NotReady()
+	case m.finality.NotReady() != "":
+		return m.finality.NotReady()
 	case m.unseated() != "":
 		return m.unseated()
 	case m.retrier.Err() != nil:

@@ -11,7 +11,7 @@ import (
 )
 
 // Roster is the newest that the node has verified. Its last amendments may not be in force yet.
-func (m *Mesh) Roster() *roster.Roster { return m.follower.Roster() }
+func (m *Mesh) Roster() *roster.Roster { return m.finality.Roster() }
 
 // Seats is what is in force. It may be zero before the first amendment.
 func (m *Mesh) Seats() core.Reseated { return m.seats }
@@ -33,7 +33,7 @@ func (m *Mesh) reseat() {
 	if r.Number() == 0 {
 		return
 	}
-	m.seats = core.Reseated{Roster: r, Epoch: r.Epoch(m.cadence.At(m.Time()), m.follower.Tip().Height())}
+	m.seats = core.Reseated{Roster: r, Epoch: r.Epoch(m.cadence.At(m.Time()), m.finality.Tip().Height())}
 	if m.seats == was {
 		return
 	}

@@ -3,45 +3,30 @@ package mesh
 import (
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/finality/follower"
-	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Follower is the node's link with the chain.
-func (m *Mesh) Follower() *follower.Follower { return m.follower }
+// Chain is what the node has verified of the chain.
+func (m *Mesh) Chain() boundary.Chain { return m.finality }
 
-// Tally says which batches are witnessed.
-func (m *Mesh) Tally() *witness.Tally { return m.tally }
+// side is the mesh as finality sees it.
+type side struct{ *Mesh }
 
-// Finalized takes a batch that this builder has from the chain itself.
-func (m *Mesh) Finalized(e core.Finalized) {
-	m.follower.Finalized(e)
-	m.anchor(e.Notice.Head)
-	m.settle(e.Notice)
-	m.reseat()
+func (m side) Committed(n *chain.Notice) {
+	m.anchor(n.Head)
+	m.settle(n)
 }
 
-// Followered takes the result of a follower's task, and drops what a new notice
-// settles. Verdicts and findings are for the role.
-func (m *Mesh) Followered(e follower.Checked) follower.Outcome {
-	outcome := m.follower.Checked(e)
-	if outcome.Offence != nil {
-		m.peers.Convict(outcome.Offender, outcome.Offence)
-	}
-	if outcome.Notice != nil {
-		m.anchor(outcome.Notice.Head)
-		m.settle(outcome.Notice)
-	}
-	m.reseat()
-	return outcome
-}
+func (m side) Reseat() { m.reseat() }
+
+func (m side) Convict(peer genesis.Node, offence error) { m.peers.Convict(peer, offence) }
 
 // settleAgain goes through every notice that is kept.
 func (m *Mesh) settleAgain() {
-	for _, n := range m.follower.AllKept() {
+	for _, n := range m.finality.AllKept() {
 		m.settle(n)
 	}
 }

@@ -50,7 +50,7 @@ func newOrphanage() orphanage {
 // outrivalled reports whether a batch has given a live segment's name to another. Only the builders that had it first could propose it.
 func (l *Log) outrivalled(s *set.Segment) bool {
 	name := s.Name()
-	return l.mesh.Pool().Shard(name.Shard).Equivocators.Has(name.Origin) && l.live(s) && l.mesh.Follower().Outrivalling(s) != nil
+	return l.mesh.Pool().Shard(name.Shard).Equivocators.Has(name.Origin) && l.live(s) && l.mesh.Chain().Outrivalling(s) != nil
 }
 
 // displaced reports whether a segment that is not settled can't become live.
@@ -64,7 +64,7 @@ func (l *Log) adopt(s *set.Segment, under *fold.Whole) {
 		return
 	}
 	l.adopted[s.Digest()], l.orphans = true, append(l.orphans, &orphan{s, under, l.mesh.Ticks()})
-	rival := l.mesh.Follower().Outrivalling(s)
+	rival := l.mesh.Chain().Outrivalling(s)
 	for _, id := range s.EachID() {
 		if rival == nil || !rival.Settlement.Tags(s.Name().Row(), id) { // or else its client has tried both twins
 			l.awaited[id] = true
@@ -93,7 +93,7 @@ func (l *Log) forgetOrphans() {
 		if o.under == nil {
 			return !l.live(o.Segment)
 		}
-		return !l.displaced(o.Segment) || l.mesh.Follower().Settling(o.Segment) != nil
+		return !l.displaced(o.Segment) || l.mesh.Chain().Settling(o.Segment) != nil
 	}
 	if !slices.ContainsFunc(l.orphans, over) {
 		return

@@ -43,7 +43,7 @@ func (l *Log) sift(r *record) {
 		if l.live(s) {
 			return false
 		}
-		if n := l.mesh.Follower().Settling(s); n != nil {
+		if n := l.mesh.Chain().Settling(s); n != nil {
 			if n.Height() > r.settled.Height() {
 				r.settled = n
 			}
@@ -71,7 +71,7 @@ func (l *Log) trim() {
 	aged, dead := ago(item.MaxLifetime), ago(item.MaxLifetime+longestLead)
 	needed := func(r *record) bool {
 		// To builders whose clocks are ahead, the chain seems to stand. So with a chain, their word that an item has expired is not enough.
-		return r.seq > aged || r.seq > dead && l.cfg.Genesis.BlockInterval() > 0 ||
+		return r.seq > aged || r.seq > dead && l.mesh.Chain().Exists() ||
 			slices.ContainsFunc(r.segments, func(s *set.Segment) bool { return l.live(s) || r.seq > dead && s.Expiry() > l.mesh.Time() })
 	}
 	l.scanned = max(l.scanned, min(l.inherited, dead))
@@ -95,7 +95,7 @@ func (l *Log) trim() {
 
 // decided reports whether witnessed batches have ended all that a record has. One that is not witnessed may yet be replaced.
 func (l *Log) decided(r *record) bool {
-	tally := l.mesh.Tally()
-	closed := r.expiry == 0 || tally.Witnessed() != nil && r.expiry <= tally.Witnessed().Head.Cleared()
-	return len(r.segments) == 0 && closed && (r.settled == nil || tally.Firm(r.settled))
+	chain := l.mesh.Chain()
+	closed := r.expiry == 0 || chain.Witnessed() != nil && r.expiry <= chain.Witnessed().Head.Cleared()
+	return len(r.segments) == 0 && closed && (r.settled == nil || chain.Firm(r.settled))
 }

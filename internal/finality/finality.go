@@ -1,0 +1,95 @@
+// Package finality finds out what the chain has made of the mempool's items. Its parts each state their own invariant:
+//
+//	follower  which batches the builders have committed
+//	witness   which of those no reorg can replace
+//
+// It knows the mempool only through package boundary.
+package finality
+
+import (
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/boundary"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Client is a node's light client of the chain. It is a part of a core.Machine, and as pure.
+type Client struct {
+	Follower *follower.Follower
+	Tally    *witness.Tally
+
+	mempool boundary.Mempool
+}
+
+// Join starts a zero Client beside a mempool, and returns what that mempool is to see of it.
+func (c *Client) Join(cfg core.Config, mempool boundary.Mempool, keys boundary.Keys) boundary.Finality {
+	c.mempool, c.Follower = mempool, follower.New(cfg, mempool.Emit)
+	c.Tally = witness.New(cfg, c.Follower, keys)
+	c.Follower.Heed(c.Tally)
+	c.Follower.RelyOn(c.Tally.Witnessed)
+	c.Follower.TagWith(keys)
+	return side{c, cfg.Genesis.BlockInterval() > 0}
+}
+
+// Finalized takes a batch that a builder has from the chain itself.
+func (c *Client) Finalized(e core.Finalized) {
+	c.Follower.Finalized(e)
+	c.mempool.Committed(e.Notice)
+	c.mempool.Reseat()
+}
+
+// Checked takes the result of a follower's task, and tells the mempool what concerns it.
+func (c *Client) Checked(e follower.Checked) follower.Outcome {
+	outcome := c.Follower.Checked(e)
+	if outcome.Offence != nil {
+		c.mempool.Convict(outcome.Offender, outcome.Offence)
+	}
+	if outcome.Notice != nil {
+		c.mempool.Committed(outcome.Notice)
+	}
+	c.mempool.Reseat()
+	return outcome
+}
+
+// side is the client as the mempool sees it.
+type side struct {
+	*Client
+	exists bool
+}
+
+func (c side) Exists() bool                              { return c.exists }
+func (c side) NotReady() string                          { return c.Follower.NotReady() }
+func (c side) Roster() *roster.Roster                    { return c.Follower.Roster() }
+func (c side) Tip() *chain.Notice                        { return c.Follower.Tip() }
+func (c side) AllKept() []*chain.Notice                  { return c.Follower.AllKept() }
+func (c side) Settling(s *set.Segment) *chain.Notice     { return c.Follower.Settling(s) }
+func (c side) Outrivalling(s *set.Segment) *chain.Notice { return c.Follower.Outrivalling(s) }
+func (c side) Deferring() []*chain.Notice                { return c.Follower.Deferring() }
+func (c side) Witnessed() *chain.Notice                  { return c.Tally.Witnessed() }
+func (c side) Firm(n *chain.Notice) bool                 { return c.Tally.Firm(n) }
+
+func (c side) Missed(ticks uint64)                { c.Tally.Missed(ticks) }
+func (c side) BeforeBeats()                       { c.Tally.Tick() }
+func (c side) AfterBeats(now item.Time)           { c.Follower.Tick(now) }
+func (c side) Beat(to genesis.Node, b *wire.Beat) { c.Tally.Beat(to, b) }
+
+func (c side) Heard(from genesis.Node, chosen bool, b *wire.Beat) {
+	c.Follower.Heard(from, b.Height)
+	c.Follower.Named(from, b.Witnessed)
+	c.Follower.Chosen(from, chosen)
+	c.Tally.Chosen(from, chosen)
+	c.Tally.Heard(from, b)
+}
+
+func (c side) Receive(from genesis.Node, m wire.Message) error { return c.Follower.Receive(from, m) }
+
+func (c side) Unlinked(peer genesis.Node) {
+	c.Follower.Forget(peer)
+	c.Tally.Forget(peer)
+}
