@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -161,7 +161,8 @@ func TestWithNoChainABatchIsNotServedUntilItsFolderIsSynced(t *testing.T) {
 	defer close(release)
 	builder, _ := w.start(theBuilder, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync && op.Path == w.folder(theBuilder) {
-			if _, err := disk.Stat(filepath.Join(op.Path, fmt.Sprintf("%020d.batch", 1))); err == nil {
+			isFirst := func(name string) bool { return strings.Contains(name, fmt.Sprintf("%020d.batch", 1)) }
+			if slices.ContainsFunc(fixture.Must(disk.List(op.Path)), isFirst) {
 				syncing.Store(true)
 				<-release
 			}

@@ -24,6 +24,7 @@ type Batches struct {
 	lock io.Closer
 
 	writing sync.Mutex
+	placer  *placer  // under writing
 	staged  []staged // oldest first; under writing
 	mu      sync.RWMutex
 	heights []uint64 // ascending
@@ -37,11 +38,20 @@ func OpenBatches(disk vfs.FS, path string) (*Batches, error) {
 	if err != nil {
 		return nil, err
 	}
+	p, err := openPlacer(dir, func(name string) string {
+		if s, ok := parseStaged(name); ok {
+			return batchName(s.height)
+		}
+		return name
+	})
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	names, err := dir.list("")
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	b := &Batches{dir: dir, lock: lock}
+	b := &Batches{dir: dir, lock: lock, placer: p}
 	for _, name := range names {
 		var height uint64
 		if _, err := fmt.Sscanf(name, "%d", &height); err == nil && name == batchName(height) {
@@ -61,7 +71,7 @@ func batchName(height uint64) string { return fmt.Sprintf("%020d%s", height, bat
 func (b *Batches) Put(height uint64, encoded []byte) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	if err := b.dir.replace(batchName(height), encoded); err != nil {
+	if err := b.placer.place(batchName(height), batchName(height), encoded); err != nil {
 		return fmt.Errorf("store batch %d: %w", height, err)
 	}
 	b.stored(height)

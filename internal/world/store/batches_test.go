@@ -81,15 +81,15 @@ func TestABatchIsOldOrNewAfterPowerLoss(t *testing.T) {
 
 func TestWhatALifeFindsOnItsDiskOutlivesAPowerLoss(t *testing.T) {
 	disk, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	renamed := false
+	written := false
 	killed := fixture.Must(OpenBatches(beforeEachWrite(disk, func(op errorfs.Op) error {
-		if renamed = renamed || op.Kind == errorfs.OpRename; renamed && isSync(op) {
+		if written = written || op.Kind == errorfs.OpFileWrite; written && op.Kind != errorfs.OpFileWrite {
 			return errorfs.ErrInjected
 		}
 		return nil
 	}), dir))
 	if killed.Put(1, encodedBatch(1)) == nil || killed.Close() != nil || !fixture.Must(OpenBatches(disk, dir)).Has(1) {
-		t.Fatal("the next life was to find a batch whose name is not synced")
+		t.Fatal("the next life was to find a batch of which nothing is synced")
 	}
 	for _, left := range powerLosses(disk, rng) {
 		if _, err := fixture.Must(OpenBatches(left, dir)).Get(1); err != nil {

@@ -12,7 +12,7 @@ const cellName = "value"
 
 // Cell is one small value that survives a crash. It is not safe for concurrent use.
 type Cell struct {
-	dir  folder
+	*placer
 	lock io.Closer
 }
 
@@ -22,11 +22,15 @@ func OpenCell(disk vfs.FS, path string) (*Cell, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Cell{dir, lock}, nil
+	p, err := openPlacer(dir, func(string) string { return cellName })
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &Cell{p, lock}, nil
 }
 
 // Save replaces the value durably. A crash leaves the old one or the new.
-func (c *Cell) Save(value []byte) error { return c.dir.replace(cellName, value) }
+func (c *Cell) Save(value []byte) error { return c.place(cellName, cellName, value) }
 
 // Load returns the value, or nil if none was ever saved, or a *CorruptError.
 func (c *Cell) Load() ([]byte, error) {
@@ -39,7 +43,7 @@ func (c *Cell) Load() ([]byte, error) {
 
 // Clear makes it as if nothing was ever saved.
 func (c *Cell) Clear() error {
-	if err := c.dir.remove(cellName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := errors.Join(c.tidy(), c.dir.remove(cellName)); err != nil {
 		return err
 	}
 	return c.dir.sync()

@@ -236,16 +236,13 @@ func (d folder) remove(name string) error {
 
 // replace makes name hold one record. After a crash at any point, the name has
 // its old contents or the new. Only one replace may run in a folder at a time.
-func (d folder) replace(name string, parts ...[]byte) error { return d.prepare(name, name, parts...) }
-
-// prepare is replace for a file that is to be renamed to final later.
-func (d folder) prepare(name, final string, parts ...[]byte) error {
-	return d.replaceVia(partial, name, final, parts...)
+func (d folder) replace(name string, parts ...[]byte) error {
+	return d.replaceVia(partial, name, parts...)
 }
 
-// replaceVia is prepare with a temporary name of its own, so that it may run beside a replace.
-func (d folder) replaceVia(temporary, name, final string, parts ...[]byte) error {
-	if err := d.write(temporary, newFramer(final).frame(parts)...); err != nil {
+// replaceVia is replace with a temporary name of its own, so that it may run beside a replace.
+func (d folder) replaceVia(temporary, name string, parts ...[]byte) error {
+	if err := d.write(temporary, newFramer(name).frame(parts)...); err != nil {
 		return errors.Join(err, d.remove(temporary))
 	}
 	if err := d.fs.Rename(d.join(temporary), d.join(name)); err != nil {
@@ -264,16 +261,24 @@ func (d folder) loadPrepared(name, final string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	records, _ := newFramer(final).scan(data)
-	if len(records) != 1 || headerBytes+len(records[0].payload) != len(data) {
+	record, whole := newFramer(final).only(data)
+	if !whole {
 		return nil, &CorruptError{File: d.join(name), Bytes: int64(len(data))}
 	}
-	return records[0].payload, nil
+	return record, nil
 }
 
-// writeSynced appends the parts to file and syncs it. A vfs.File may scribble on what
-// it is given, so they are copied, a piece at a time: a whole batch would be 60 MB of garbage.
+// writeSynced appends the parts to file and syncs it.
 func writeSynced(file vfs.File, parts ...[]byte) error {
+	if err := writeAll(file, parts...); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+// writeAll appends the parts to file. A vfs.File may scribble on what
+// it is given, so they are copied, a piece at a time: a whole batch would be 60 MB of garbage.
+func writeAll(file vfs.File, parts ...[]byte) error {
 	left := lengthOf(parts)
 	piece, filled := pool.Get(min(left, pieceBytes)), 0
 	defer pool.Put(piece)
@@ -289,7 +294,7 @@ func writeSynced(file vfs.File, parts ...[]byte) error {
 			filled = 0
 		}
 	}
-	return file.SyncData()
+	return nil
 }
 
 // CorruptError reports bytes that were synced and no longer read back.

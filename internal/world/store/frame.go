@@ -146,6 +146,15 @@ func (f framer) scan(data []byte) (records []frame, corrupt []span) {
 	return records, corrupt
 }
 
+// only returns the record of a file that is one whole frame.
+func (f framer) only(data []byte) (record []byte, whole bool) {
+	records, _ := f.scan(data)
+	if len(records) != 1 || headerBytes+len(records[0].payload) != len(data) {
+		return nil, false
+	}
+	return records[0].payload, true
+}
+
 // intact returns where the last of a file's records ends that has no damage before it.
 func (f framer) intact(data []byte, records []frame) (end int64) {
 	for _, r := range records {

@@ -106,7 +106,7 @@ func (m *manifest) ensure() (err error) {
 		return nil
 	}
 	m.bytes = 0
-	if err := m.dir.replaceVia(manifestFile+"."+partial, manifestFile, manifestFile, m.encode()); err != nil {
+	if err := m.dir.replaceVia(manifestFile+"."+partial, manifestFile, m.encode()); err != nil {
 		return fmt.Errorf("write the manifest: %w", err)
 	}
 	m.file, err = m.dir.fs.OpenReadWrite(m.dir.join(manifestFile), vfs.WriteCategoryUnspecified)

@@ -55,7 +55,7 @@ func (b *Batches) StageOver(abandoned func(tag item.Hash) bool, height uint64, t
 			return fmt.Errorf("stage batch %d: %w: there are %d", height, ErrCrowded, len(rivals))
 		}
 	}
-	if err := b.dir.prepare(s.name(), batchName(height), encoded); err != nil {
+	if err := b.placer.place(s.name(), batchName(height), encoded); err != nil {
 		return fmt.Errorf("stage batch %d: %w", height, err)
 	}
 	b.staged = append(b.staged, s)

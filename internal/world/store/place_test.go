@@ -1,0 +1,46 @@
+package store
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+// From each step on, a few fail. The power is cut before every step.
+func TestACellNeverFallsBelowWhatWasSaved(t *testing.T) {
+	for failing := range 4 {
+		for first := range 20 {
+			disk, rng, step := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1)), -1000
+			var saved []byte
+			check := func() {
+				for _, left := range powerLosses(disk, rng) {
+					if got, err := fixture.Must(OpenCell(left, dir)).Load(); err != nil || bytes.Compare(got, saved) < 0 {
+						t.Errorf("%d steps fail from %d: it saved %v, and has %v, %v", failing, first, saved, got, err)
+					}
+				}
+			}
+			c := fixture.Must(OpenCell(beforeEachWrite(disk, func(errorfs.Op) error {
+				check()
+				if step++; first < step && step <= first+failing {
+					return errorfs.ErrInjected
+				}
+				return nil
+			}), dir))
+			step = 0
+			for value := range byte(8) {
+				if c.Save([]byte{value}) == nil {
+					saved = []byte{value}
+				}
+				check()
+			}
+			if !bytes.Equal(saved, []byte{7}) {
+				t.Errorf("%d steps fail from %d, and the last value saved is %v", failing, first, saved)
+			}
+		}
+	}
+}
