@@ -80,6 +80,7 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
 		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,
 	}
+	a.recorder.hasten()
 	if err = a.App.Vet(ctx, p); err != nil && p.Endorsed {
 		a.bound(fmt.Errorf("it can't check the one that a quorum prevoted for: %w", err))
 	}
@@ -144,5 +145,6 @@ func (b blockStore) SaveBlock(block *types.Block, parts *types.PartSet, seen *ty
 		// CometBFT recovers, and stops.
 		panic(fmt.Errorf("two thirds of the builders finalized a malformed block: %w", err))
 	}
-	b.session.finalize(chain.NewNotice(decided, commit))
+	b.session.recorder.settle(nil)
+	b.session.recorder.beside(func() { b.session.finalize(chain.NewNotice(decided, commit)) })
 }

@@ -91,10 +91,24 @@ func (r *recorder) WriteSync(logged consensus.WALMessage) error {
 	return nil
 }
 
-// FlushAndSync comes before each signature.
+// FlushAndSync comes before each signature. The signer syncs the log, beside its own record.
 func (r *recorder) FlushAndSync() error {
 	r.settle(nil)
-	return r.insist(logComplaint, r.log.sync)
+	return nil
+}
+
+// beside syncs the log during another write, so that a slow disk is waited for once. It reports whether the log is synced.
+func (r *recorder) beside(write func()) bool {
+	synced := make(chan error, 1)
+	go func() { synced <- r.attempt(logComplaint, r.log.sync) }()
+	write()
+	return <-synced == nil
+}
+
+// hasten begins to sync a block that consensus is acting on, which the vote on it would otherwise wait for.
+func (r *recorder) hasten() {
+	r.settle(nil)
+	r.spawn(func() { _ = r.attempt(logComplaint, r.log.sync) })
 }
 
 // keepSyncing saves the other builders' votes, to which this one may have to testify.

@@ -127,8 +127,11 @@ func (s signer) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
 	}
 	if s.signed.noteVote(vote); s.signed.Lock == stepOf(vote) {
 		s.signed.Endorsement = s.lockedOn()
+		if err := s.insist(logComplaint, s.log.sync); err != nil { // only the log can give CometBFT its lock again
+			return err
+		}
 	}
-	return s.record(s.signed)
+	return s.save()
 }
 
 func (s signer) SignProposal(chainID string, proposal *cmtproto.Proposal) (err error) {
@@ -140,7 +143,15 @@ func (s signer) SignProposal(chainID string, proposal *cmtproto.Proposal) (err e
 		return err
 	}
 	s.signed.noteProposal(proposal)
-	return s.record(s.signed)
+	return s.save()
+}
+
+// save makes the record and the log durable. A crash that keeps only the record is like a log that is a little old.
+func (s signer) save() (err error) {
+	if synced := s.recorder.beside(func() { err = s.record(s.signed) }); synced || err != nil {
+		return err
+	}
+	return s.insist(logComplaint, s.log.sync)
 }
 
 func (s signer) maySign(at step) error {

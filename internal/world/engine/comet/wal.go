@@ -29,16 +29,19 @@ type WAL interface {
 // consensusLog has, in order, the messages and timeouts that have moved consensus on at one height.
 // A session begins by going through them again. They stay in memory from one session to the next.
 //
-// Invariant: all that led to a signature is durable before that is made, so no lock outlives its block.
+// Invariant: all that led to a signature is durable before that is let out, and before a lock is recorded. So no lock outlives its block.
 // Only verified votes and the parts of signed proposals get in, so a peer can't choose the log's size.
 type consensusLog struct {
 	disk WAL
 
-	mu      sync.Mutex
+	// writing is held while the disk is used, and comes before mu. So consensus can add entries during a sync.
+	writing sync.Mutex
 	height  int64
-	entries []*entry
 	saved   int  // of the entries are in the height's file. With 0 that must be written afresh.
 	partial bool // some of the height's records could not be read
+
+	mu      sync.Mutex
+	entries []*entry
 }
 
 // entry is a message of CometBFT's own log, in its encoding.
@@ -51,6 +54,8 @@ type entry struct {
 
 // open moves to a height, unless the log is there already. It reports what it could not read, and goes on without.
 func (l *consensusLog) open(height int64) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if height == l.height && !l.partial {
@@ -71,8 +76,8 @@ func (l *consensusLog) open(height int64) error {
 
 // readable reports whether records that could not be read can be now, for which a new session is needed.
 func (l *consensusLog) readable() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	return l.partial && l.disk.Readable(uint64(l.height))
 }
 
@@ -90,21 +95,23 @@ func (l *consensusLog) add(e *entry) {
 
 // drop reports whether there was anything to drop.
 func (l *consensusLog) drop(unwanted func(*entry) bool) bool {
+	if !slices.ContainsFunc(l.list(), unwanted) {
+		return false
+	}
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	before := len(l.entries)
-	if l.entries = slices.DeleteFunc(l.entries, unwanted); len(l.entries) < before {
-		l.saved = 0
-	}
-	return len(l.entries) < before
+	l.entries, l.saved = slices.DeleteFunc(l.entries, unwanted), 0
+	return true
 }
 
 // sync makes the entries durable. An error costs nothing but another call.
 func (l *consensusLog) sync() (err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	var records [][]byte
-	for _, e := range l.entries[l.saved:] {
+	for _, e := range l.list()[l.saved:] {
 		records = append(records, e.encoded)
 	}
 	switch {
@@ -114,7 +121,7 @@ func (l *consensusLog) sync() (err error) {
 	default:
 		err = l.disk.Append(records)
 	}
-	if l.saved = len(l.entries); err != nil {
+	if l.saved += len(records); err != nil {
 		l.saved = 0
 	}
 	return err

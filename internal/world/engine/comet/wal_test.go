@@ -103,7 +103,7 @@ func TestABuilderWhoseLogCannotBeWrittenSaysSoAndThenResumes(t *testing.T) {
 func TestEachWriteAtWhichConsensusCanHangIsReported(t *testing.T) {
 	virtual.Exempt() // a write hangs under a mutex, which would stop virtual time
 	t.Parallel()
-	for caller, want := range map[string]error{"FlushAndSync": errHung, "WriteSync": errHung, "keepSyncing": errHung, "ProcessProposal": errVetHung} {
+	for caller, want := range map[string]error{"beside": errHung, "WriteSync": errHung, "keepSyncing": errHung, "ProcessProposal": errVetHung} {
 		t.Run(caller, func(t *testing.T) {
 			c := newCouncil(t, 3)
 			s := c.seats[0]
