@@ -13,6 +13,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 // redialPause spares a relay that is down a dial for each block.
@@ -26,7 +28,8 @@ type Dealer struct {
 	grouping
 	self   genesis.Node
 	host   Host
-	relays []*holder // by seat, since any may come to be in its group
+	roster func() *roster.Roster // see TakeTurns
+	relays []*holder             // by seat, since any may come to be in its group
 	// overlap says that its relays are in other groups too.
 	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.
@@ -80,7 +83,7 @@ func (d *Dealer) holders() (holders []*holder) {
 	return holders
 }
 
-// Deal returns once half of the group have synced their pieces, which is enough to rebuild the batch. The others' are still on their way.
+// Deal sends all the pieces, evenly spread. It returns once half of the group have synced theirs, which is enough to rebuild the batch. The others' are still on their way.
 func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) error {
 	holders := d.holders()
 	if len(holders) == 0 {
@@ -91,13 +94,18 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 		return err
 	}
 	d.mu.Lock()
-	if height > d.newest+1 {
+	if d.passesOver(d.newest, height) {
 		defer d.unchecked.Store(true)
 	}
 	d.newest = max(d.newest, height)
 	d.mu.Unlock()
+	began, gap := time.Now(), Spread(d.g, len(pieces)*len(pieces[0]))/time.Duration(len(pieces))
+	inTurn := func(i int) frame {
+		wait.For(ctx, time.Until(began.Add(time.Duration(i)*gap)))
+		return frame{height: height, piece: pieces[i]}
+	}
 	kept := 0
-	for answer := range d.askAll(ctx, holders, func(i int) frame { return frame{height: height, piece: pieces[i]} }) {
+	for answer := range d.askAll(ctx, holders, inTurn) {
 		if answer.height != height {
 			continue
 		}

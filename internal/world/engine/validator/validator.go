@@ -106,9 +106,7 @@ type Validator struct {
 	gaps      chan struct{} // wakes the backfill; sent to under mu
 	unheard   atomic.Bool   // the backfill's last pass lacked something, and some builder has that, or did not say what it has
 	tried     uint64        // is the backfill's: see fill
-	sought    uint64        // is deal's: a hole that the relays' pieces do not fill
-	undealt   chan undealt
-	dealtTo   atomic.Uint64
+	dealing   *dealing
 	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
 	requests  roster.Queue           // in memory only: whoever wants a change asks until it is final
 	suppliers suppliers
@@ -165,7 +163,7 @@ type candidate struct {
 // answers other builders. It can vote only while Run runs.
 func New(cfg Config) *Validator {
 	v := &Validator{Config: cfg, tellings: newTellings(cfg.Tick), ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
-	v.undealt = make(chan undealt, maxUndealt)
+	v.dealing = newDealing()
 	v.ancestry.fetching, v.ancestry.leapt = make(chan struct{}, 1), make(chan struct{}, 1)
 	v.resume()
 	v.serve()
