@@ -1,7 +1,7 @@
 // Package comet is the chain's engine: CometBFT, with the builders as its
 // validators. No other package imports CometBFT.
 //
-// It runs CometBFT's consensus state machine and reactor unchanged, and
+// It runs CometBFT's consensus state machine and reactor, with the departures that docs/protocol.md lists, and
 // nothing else of a CometBFT node. The mesh is the mempool; the App's notices
 // are the block store; and since a notice is all it takes to resume consensus
 // at any height, a builder that is behind adopts the newest and starts a new
@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -126,6 +127,9 @@ type Engine struct {
 
 // New returns an engine that answers other builders, and does nothing more until Run.
 func New(cfg Config) (*Engine, error) {
+	if err := checkVersion(debug.ReadBuildInfo()); err != nil {
+		return nil, err
+	}
 	seed := cfg.Key.ValidatorSeed()
 	key, err := mldsa65.GenPrivKeyFromSeed(seed[:])
 	if err != nil {
