@@ -140,7 +140,7 @@ func (v *Validator) awaitRebuilding(ctx context.Context) uint64 {
 func (v *Validator) backfilling() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.filling != 0
+	return v.holes.filling != 0
 }
 
 // dealBelow gives relays the batches under a height that are neither dealt nor witnessed, newest first, until they have no room for older ones.
@@ -157,7 +157,7 @@ func (v *Validator) dealBelow(ctx context.Context, top uint64) bool {
 		}
 		h := v.History()
 		v.mu.Lock()
-		coming := height >= h.Wanted && (v.filling != 0 || v.unanswered)
+		coming := height >= h.Wanted && (v.holes.filling != 0 || v.holes.unanswered)
 		v.mu.Unlock()
 		if coming || v.Batches.Has(height) && v.Notices.Has(height) && v.Linked(height) {
 			wait.For(ctx, retryPause)
@@ -199,7 +199,7 @@ func (v *Validator) mend(ctx context.Context) {
 // insist stays with a batch until relays have it, and reports false if it is witnessed without that, or is so old that it is left to dealBelow.
 // One that is witnessed has been dealt by some builder, and perhaps by an earlier life of this one.
 func (v *Validator) insist(ctx context.Context, u undealt) bool {
-	height, inherited := u.head.Height, u.head.Height <= v.resumed
+	height, inherited := u.head.Height, u.head.Height <= v.keeper.resumed
 	for pause := retryPause; !v.Tip().Head.Bygone(u.head, 0); pause = min(2*pause, gapTime) {
 		witnessed := height <= v.Witnessed()
 		if witnessed && (u.late || !v.Batches.Has(height) || inherited && v.Deposits.Below(ctx, height+1) == height) {
@@ -247,7 +247,7 @@ func (v *Validator) withdraw(ctx context.Context, height uint64, fits func(notic
 	if v.Deposits == nil {
 		return false
 	}
-	if since := v.behindSince.Load(); since != nil {
+	if since := v.keeper.behindSince.Load(); since != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, since.Add(gapTime))
 		defer cancel()
@@ -262,7 +262,7 @@ func (v *Validator) fromDealers(ctx context.Context, height uint64, ask func(con
 	if v.Deposits == nil || v.Deposits.Standby(height) == 0 {
 		return false
 	}
-	end := cmp.Or(v.behindSince.Load(), new(time.Now())).Add(gapTime)
+	end := cmp.Or(v.keeper.behindSince.Load(), new(time.Now())).Add(gapTime)
 	for time.Now().Before(end) && wait.For(ctx, retryPause/2) {
 		if ask(ctx) {
 			return true

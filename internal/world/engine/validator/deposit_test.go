@@ -301,7 +301,7 @@ func TestTheBackfillKeepsTryingForWhatTheKeeperHasSkipped(t *testing.T) {
 		r := newRuin()
 		r.store(t, r.chain[2:]...)
 		r.restart()
-		if r.v.base = 1; r.v.backfill(t.Context()) == nil {
+		if r.v.keeper.base = 1; r.v.backfill(t.Context()) == nil {
 			t.Error("it lacks batch 1, and is content")
 		}
 		time.Sleep(2 * holdOut)
@@ -347,8 +347,8 @@ func TestABuilderThatStoodByWaitsForThoseThatRebuildABatch(t *testing.T) {
 			}
 			return r.chain[fixture.Must(chain.ParseHead(request)).Height].Batch.MarshalBinary()
 		})
-		if r.resume(t, gapTime); r.v.skipped.height != 0 {
-			t.Errorf("it went on without batch %d", r.v.skipped.height)
+		if r.resume(t, gapTime); r.v.losses.skipped.height != 0 {
+			t.Errorf("it went on without batch %d", r.v.losses.skipped.height)
 		}
 	})
 }

@@ -100,10 +100,10 @@ func (v *Validator) gather(ctx context.Context, p chain.Proposal) (set.Set, erro
 		}
 		bytes := g.missingBytes()
 		if !p.Endorsed { // or else it needs the time to ask for the file
-			bytes += int(v.unavailable.Load()) * underestimate
+			bytes += int(v.proposals.unavailable.Load()) * underestimate
 		}
 		if err := v.askAround(ctx, builders, query{segmentsService, g.request, bytes, v.Limits.BatchBytes, g.accept, false, nil}); err != nil {
-			v.unavailable.Add(1)
+			v.proposals.unavailable.Add(1)
 			return set.Set{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
@@ -174,7 +174,7 @@ func (v *Validator) answerSegments(_ int, request []byte) (backbone.File, error)
 
 func (v *Validator) answerWith(request []byte, form func(*set.Segment) *set.Segment) (backbone.File, error) {
 	r := codec.NewReader(request)
-	c, known := v.candidate(r.Hash())
+	c, known := v.proposals.candidate(r.Hash())
 	if !known {
 		return backbone.InMemory(nil), nil
 	}
@@ -375,8 +375,8 @@ func (v *Validator) putNotice(n *chain.Notice) error {
 	if err := v.displace(n.Head); err != nil { // first, since nothing looks again at a height that has both files
 		return err
 	}
-	v.storing.Lock()
-	defer v.storing.Unlock()
+	v.parts.storing.Lock()
+	defer v.parts.storing.Unlock()
 	if !n.Settlement.Whole() && v.Notices.Has(n.Height()) {
 		return nil
 	}

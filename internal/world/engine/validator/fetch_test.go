@@ -19,7 +19,7 @@ func FuzzSegmentsService(f *testing.F) {
 	proposed := n.Aggregate(n.Segment(fixture.Tick, 0, 1), n.Segment(fixture.Tick+1, 1, 2, 3))
 	limits := chain.LimitsOf(n.Genesis)
 	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, limits, 0, proposed))
-	proposer := &Validator{Config: Config{Limits: limits}, candidates: []candidate{{draft, proposed.Set}}}
+	proposer := &Validator{Config: Config{Limits: limits}, proposals: proposals{candidates: []candidate{{draft, proposed.Set}}}}
 
 	honest := gathering{block: draft.Block, limits: limits}
 	_ = honest.add(nil) // fails, and lists what is missing

@@ -21,7 +21,7 @@ func TestACommitIsShownToNobodyUntilItIsOnTheDisk(t *testing.T) {
 	h := chaintest.NewHistory(g, fixture.Now, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
 	h.Add()
 	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected}
-	v := &Validator{changed: make(chan struct{}), Config: Config{
+	v := &Validator{keeper: keeper{changed: make(chan struct{})}, Config: Config{
 		Batches: fixture.Must(store.OpenBatches(vfs.NewMem(), "/")), Heads: fixture.Must(store.OpenHeads(vfs.NewMem(), "/", nil)),
 		Roster:  fixture.Must(store.OpenRoster(vfs.NewMem(), "roster", roster.New(g), commits, func(err error) { t.Error(err) })),
 		Notices: fixture.Must(store.OpenBatches(errorfs.Wrap(vfs.NewMem(), failing), "notices")),
@@ -49,7 +49,7 @@ func TestAnAmendmentIsSavedOnlyAfterItsNotice(t *testing.T) {
 		failing, flaky := &errorfs.Toggle{Injector: errorfs.ErrInjected}, maps.Clone(disks)
 		flaky[step.stopsAt] = errorfs.Wrap(disks[step.stopsAt], failing)
 		start := func() *Validator {
-			v := &Validator{changed: make(chan struct{}), Config: Config{
+			v := &Validator{keeper: keeper{changed: make(chan struct{})}, Config: Config{
 				Batches: fixture.Must(store.OpenBatches(vfs.NewMem(), "/")), Heads: fixture.Must(store.OpenHeads(vfs.NewMem(), "/", nil)),
 				Roster:   fixture.Must(store.OpenRoster(flaky["roster"], "roster", roster.New(g), commits, func(err error) { t.Error(err) })),
 				Notices:  fixture.Must(store.OpenBatches(flaky["notices"], "notices")),

@@ -16,7 +16,7 @@ import (
 func (v *Validator) Fork() string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.fork
+	return v.ancestry.fork
 }
 
 // forks reports whether the tip's chain has another head in the firm batch's place, and keeps the evidence.
@@ -30,7 +30,7 @@ func (v *Validator) forks(height uint64, hash item.Hash) bool {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.fork = fmt.Sprintf("%v: batch %d is witnessed as %v, and batch %d comes after %v", chain.ErrForked, height, firm, height+1, hash)
+	v.ancestry.fork = fmt.Sprintf("%v: batch %d is witnessed as %v, and batch %d comes after %v", chain.ErrForked, height, firm, height+1, hash)
 	return true
 }
 
@@ -38,14 +38,14 @@ func (v *Validator) forks(height uint64, hash item.Hash) bool {
 func (v *Validator) Passed(firm, later uint64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return firm == 0 || later <= v.applied && !v.unlinked(firm)
+	return firm == 0 || later <= v.applied && !v.ancestry.unlinked(firm)
 }
 
 // Unlinked reports whether the builder has leapt from the firm batch, and is still seeking the heads in between, or has found a fork.
 func (v *Validator) Unlinked(firm uint64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.unlinked(firm)
+	return v.ancestry.unlinked(firm)
 }
 
 // Severed is Unlinked, and stays true if those heads are lost.
@@ -53,9 +53,8 @@ func (v *Validator) Severed(firm uint64) bool {
 	return firm > 0 && (v.Fork() != "" || v.lowest().Height > firm)
 }
 
-func (v *Validator) unlinked(firm uint64) bool {
-	a := &v.ancestry
-	return firm > 0 && (v.fork != "" || a.low.Height > firm && a.low.Height != a.severedAt+1)
+func (a *ancestry) unlinked(firm uint64) bool {
+	return firm > 0 && (a.fork != "" || a.low.Height > firm && a.low.Height != a.severedAt+1)
 }
 
 // Linked reports whether hashes lead from the tip down to a height. During a leap, those from the firm batch will do.
@@ -69,7 +68,7 @@ func (v *Validator) Linked(height uint64) bool {
 func (v *Validator) linkedFrom(height uint64) uint64 {
 	a := &v.ancestry
 	if height < a.low.Height && height <= a.earlier.top.Height {
-		if firm := v.Witnessed(); v.unlinked(firm) && a.earlier.low.Height <= firm && firm <= a.earlier.top.Height {
+		if firm := v.Witnessed(); v.ancestry.unlinked(firm) && a.earlier.low.Height <= firm && firm <= a.earlier.top.Height {
 			return a.earlier.low.Height
 		}
 	}

@@ -47,8 +47,8 @@ func (r *ruin) leap(t *testing.T, forked bool) {
 	r.store(t, r.chain[1], r.chain[2], own, r.chain[tipHeight])
 	r.v.Relays, r.v.Witnessed, r.v.Firm = nil, func() uint64 { return forkHeight }, own.Head.Hash
 	r.restart()
-	r.v.applied, r.v.base = tipHeight, tipHeight-1
-	if r.v.fillFrom(tipHeight - 1); !r.v.Unlinked(forkHeight) {
+	r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+	if r.v.holes.fillFrom(tipHeight - 1); !r.v.Unlinked(forkHeight) {
 		t.Error("it would serve the tip before it has asked")
 	}
 }
@@ -81,8 +81,8 @@ func TestABuilderThatLeapsToAnotherBranchServesNothingOfThat(t *testing.T) {
 			}
 			stop := r.run(t)
 			time.Sleep(time.Minute)
-			if stop(); r.v.base <= forkHeight || r.v.Unlinked(forkHeight) != forked {
-				t.Errorf("with a fork %v, it has leapt to %d, and holds the tip back: %v", forked, r.v.base, r.v.Unlinked(forkHeight))
+			if stop(); r.v.keeper.base <= forkHeight || r.v.Unlinked(forkHeight) != forked {
+				t.Errorf("with a fork %v, it has leapt to %d, and holds the tip back: %v", forked, r.v.keeper.base, r.v.Unlinked(forkHeight))
 			}
 		})
 	}

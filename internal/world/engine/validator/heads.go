@@ -39,6 +39,7 @@ type ancestry struct {
 	earlier stretch
 	// severedAt is a height whose head a quorum of the builders lack, and no relay has given; or 0.
 	severedAt uint64
+	fork      string // see Fork
 
 	walking  sync.Mutex    // for one step down
 	fetching chan struct{} // holds a token during a search
@@ -193,7 +194,7 @@ func (v *Validator) refill(height uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if height <= v.applied {
-		v.fillFrom(height)
+		v.holes.fillFrom(height)
 	}
 }
 

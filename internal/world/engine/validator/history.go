@@ -49,13 +49,13 @@ func (h History) Hole() uint64 {
 func (v *Validator) History() History {
 	v.mu.Lock()
 	linked := v.linkedFrom(v.applied)
-	h := History{Applied: v.applied, Tip: v.tip.Height(), Filling: max(v.filling, min(v.going.Load(), v.applied))}
-	h.Wanted = v.oldestWanted(h.Tip)
-	if v.applied <= v.skipped.atTip {
-		h.Filling = max(h.Filling, v.skipped.height)
+	h := History{Applied: v.applied, Tip: v.tip.Height(), Filling: max(v.holes.filling, min(v.holes.going.Load(), v.applied))}
+	h.Wanted = v.retention.oldestWanted(v.Keep, h.Tip)
+	if v.applied <= v.losses.skipped.atTip {
+		h.Filling = max(h.Filling, v.losses.skipped.height)
 	}
-	h.Unplaced, h.Unanswered = v.unplaced, v.unanswered || v.unheard.Load()
-	unfilled, owedKnown, owedAtMost := v.unfilled, v.owedKnown, max(v.servedLong+1, v.pruned)
+	h.Unplaced, h.Unanswered = v.holes.unplaced, v.holes.unanswered || v.holes.unheard.Load()
+	unfilled, owedKnown, owedAtMost := v.holes.unfilled, v.retention.owedKnown, max(v.retention.servedLong+1, v.retention.pruned)
 	v.mu.Unlock()
 	if h.Unplaced > 0 && v.Notices.Has(h.Unplaced) {
 		h.Unplaced = 0

@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
-	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/codec"
 )
 
 const (
@@ -23,6 +21,19 @@ const (
 	retryPause = 500 * time.Millisecond
 )
 
+// keeper is how far Run has got.
+type keeper struct {
+	told        uint64                    // the highest batch that the pool has heard of
+	resumed     uint64                    // the tip that it found on its disk
+	behindSince atomic.Pointer[time.Time] // nil unless it is catching up
+
+	// These are under Validator.mu.
+	base     uint64        // the ledger began with the batch above this
+	remaking bool          // see reconsider; it is as if applied were below the tip
+	stuck    error         // why it can't reach the tip, or nil
+	changed  chan struct{} // closed when the tip or the applied height changes
+}
+
 // Run is the keeper. Until ctx ends, it brings each finalized batch to the
 // disk, applies it to the ledger, tells the pool, and prunes.
 //
@@ -31,12 +42,12 @@ func (v *Validator) Run(ctx context.Context) {
 	v.loadServings()
 	v.tendServings() // a disk that is full takes no batch until it is pruned
 	step := servingStep
-	if v.Keep > 0 && v.resumed > uint64(v.Keep) {
+	if v.Keep > 0 && v.keeper.resumed > uint64(v.Keep) {
 		step = firstServingStep
 	}
 	tending := time.NewTicker(step)
 	defer tending.Stop()
-	defer v.lingering.Wait()
+	defer v.holes.lingering.Wait()
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	filling.Go(func() { v.repair(ctx) })
@@ -49,16 +60,16 @@ func (v *Validator) Run(ctx context.Context) {
 
 	for failures := 0; ctx.Err() == nil; {
 		v.mu.Lock()
-		tip, applied, remaking, changed := v.tip, v.applied, v.remaking, v.changed
+		tip, applied, remaking, changed := v.tip, v.applied, v.keeper.remaking, v.keeper.changed
 		v.mu.Unlock()
 		var retry <-chan time.Time
 		if tip.Height() > applied || remaking {
 			err := v.catchUp(ctx, tip)
 			v.mu.Lock()
-			v.stuck = err
+			v.keeper.stuck = err
 			v.mu.Unlock()
 			if err == nil && remaking {
-				v.advance(func() { v.remaking = false })
+				v.advance(func() { v.keeper.remaking = false })
 			}
 			if err == nil {
 				failures = 0
@@ -91,8 +102,8 @@ func (v *Validator) Run(ctx context.Context) {
 // catchUp applies batches up to the tip: all that follow the ledger's, or if
 // that is too long ago, those that still matter to a new ledger.
 func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
-	v.behindSince.Store(new(time.Now()))
-	defer v.behindSince.Store(nil)
+	v.keeper.behindSince.Store(new(time.Now()))
+	defer v.keeper.behindSince.Store(nil)
 	v.suppliers.forgetWhoLacked()
 	v.parts.tidy()
 	floor := max(v.ledger.Tip().Height, tip.Head.Lost.Height)
@@ -128,8 +139,8 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 // startAbove begins a new ledger, and leaves the batches up to a height to the backfill.
 func (v *Validator) startAbove(height uint64) {
 	v.advance(func() {
-		v.ledger, v.base, v.owedKnown = new(chain.Ledger), height, false
-		v.fillFrom(height)
+		v.ledger, v.keeper.base, v.retention.owedKnown = new(chain.Ledger), height, false
+		v.holes.fillFrom(height)
 	})
 }
 
@@ -159,8 +170,8 @@ func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*
 
 // announce tells of a height that the ledger has reached.
 func (v *Validator) announce(n *chain.Notice, census *chain.Census) {
-	if n.Height() > v.told {
-		v.told = n.Height()
+	if n.Height() > v.keeper.told {
+		v.keeper.told = n.Height()
 		v.Pool.Finalized(n, census)
 	}
 	v.prune(n.Head)
@@ -207,7 +218,7 @@ func (v *Validator) keepAll(ctx context.Context, notices []*chain.Notice) ([]*ba
 // keep returns a finalized batch, which is then on the disk at its height.
 func (v *Validator) keep(ctx context.Context, head chain.Head) (*batch.Batch, error) {
 	published := v.Batches.Publish(head.Height, head.Hash()) == nil
-	if c, known := v.candidate(head.Hash()); known {
+	if c, known := v.proposals.candidate(head.Hash()); known {
 		if published {
 			return c.Batch, nil
 		}
@@ -243,71 +254,4 @@ func (v *Validator) put(b *batch.Batch) error {
 		return err
 	}
 	return v.Batches.Put(b.Height, file)
-}
-
-// prune deletes what is beyond the setting, and the batches that a relay's story may depend on, and has been served for long.
-// That is enough for a builder that joins, which needs one horizon, and may take another to fetch it.
-func (v *Validator) prune(last chain.Head) {
-	if v.Keep == 0 || last.Height <= uint64(v.Keep) {
-		return
-	}
-	v.mu.Lock()
-	storied := v.storied
-	v.mu.Unlock()
-	heights := v.Notices.Heights()
-	from, _ := slices.BinarySearch(heights, storied+1)
-	to, _ := slices.BinarySearch(heights, last.Height-uint64(v.Keep)+2)
-	heights = heights[min(from, to):to]
-	if bygone := sort.Search(len(heights), func(i int) bool {
-		head, known := v.storedHead(heights[i])
-		return !known || !last.BygoneBelow(head, core.StoryRetention)
-	}); bygone > 0 {
-		storied = heights[bygone-1]
-	}
-	v.mu.Lock()
-	v.storied = max(v.storied, storied)
-	oldest := min(v.oldestByDate(last.Height)-1, v.served.long) + 1
-	v.pruned = max(v.pruned, oldest) // first, so that no reader takes a pruned file for a lost one
-	v.mu.Unlock()
-	v.Batches.Prune(oldest)
-	if heights := v.Notices.Heights(); len(heights) > 0 && heights[0] < oldest {
-		if v.walkTo(heights[0]); v.Heads.SyncBelow(oldest) == nil {
-			v.Notices.Prune(oldest)
-		}
-	}
-}
-
-// storedHead spares the check of a commit, which the notice passed before it was stored.
-func (v *Validator) storedHead(height uint64) (chain.Head, bool) {
-	encoded, err := v.read(v.Notices, height)
-	r := codec.NewReader(encoded)
-	head := chain.ReadHead(&r)
-	return head, err == nil && r.OK()
-}
-
-// oldestWanted bounds what is fetched and vouched for. The caller holds v.mu.
-func (v *Validator) oldestWanted(tip uint64) uint64 {
-	if v.owed > 0 {
-		return min(v.oldestByDate(tip), max(v.owed, v.pruned))
-	}
-	return v.oldestByDate(tip)
-}
-
-// oldestByDate is what the setting and the stories need, had every batch been served on time. The caller holds v.mu.
-func (v *Validator) oldestByDate(tip uint64) uint64 {
-	if v.Keep == 0 || tip < uint64(v.Keep) {
-		return 1
-	}
-	return min(tip-uint64(v.Keep)+1, max(1, v.storied))
-}
-
-// wants is for a batch that the builder lacks. The head above may show that no story depends on it.
-func (v *Validator) wants(height uint64) bool {
-	above := v.ownNotice(height + 1)
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if above != nil && v.tip.Head.BygoneBelow(above.Head, core.StoryRetention) {
-		v.storied = max(v.storied, height+1)
-	}
-	return height >= v.oldestWanted(v.tip.Height())
 }

@@ -24,7 +24,7 @@ func (v *Validator) linger(ctx context.Context, height uint64) {
 			}
 		}, builder)
 		if begins {
-			v.lingering.Go(func() {
+			v.holes.lingering.Go(func() {
 				v.lingerBelow(ctx, builder, height)
 				v.suppliers.each(func(b *supplier) { b.lingering = false }, builder)
 			})
@@ -40,7 +40,7 @@ func (v *Validator) lingerBelow(ctx context.Context, builder int, height uint64)
 			return
 		}
 		v.mu.Lock()
-		v.fillFrom(height) // for a pass that sees what is left
+		v.holes.fillFrom(height) // for a pass that sees what is left
 		v.mu.Unlock()
 	}
 }

@@ -62,7 +62,7 @@ func TestABatchThatTakesAMinuteToSendComesInTheEnd(t *testing.T) {
 		r.store(t, r.chain[2])
 		r.restart()
 		r.v.ledger, r.v.applied = ledger, 2
-		r.v.fillFrom(1)
+		r.v.holes.fillFrom(1)
 		defer r.run(t)()
 		if time.Sleep(3 * time.Minute); !r.v.Batches.Has(1) || r.v.Missing(0) > 0 {
 			t.Errorf("an honest builder has been sending its %d bytes for three minutes, and it has %v", len(file), r.v.Batches.Heights())
@@ -148,7 +148,7 @@ func TestALiarCannotKeepABuilderThatYieldsFromBeingAsked(t *testing.T) {
 				if !c.othersLack {
 					r.silence(5)
 				}
-				r.v.line.begin(t.Context(), 2).arrived(1) // the liar's answer
+				r.v.suppliers.line.begin(t.Context(), 2).arrived(1) // the liar's answer
 				if err := r.v.Finalize(r.notice(r.chain[1])); err != nil {
 					t.Fatal(err)
 				}
@@ -156,8 +156,8 @@ func TestALiarCannotKeepABuilderThatYieldsFromBeingAsked(t *testing.T) {
 				time.Sleep(c.within)
 				r.v.mu.Lock()
 				defer r.v.mu.Unlock()
-				if r.v.applied != 1 || r.v.skipped.height != 0 {
-					t.Errorf("after %d calls it has applied %d batches, and skipped %d", calls.Load(), r.v.applied, r.v.skipped.height)
+				if r.v.applied != 1 || r.v.losses.skipped.height != 0 {
+					t.Errorf("after %d calls it has applied %d batches, and skipped %d", calls.Load(), r.v.applied, r.v.losses.skipped.height)
 				}
 			})
 		})

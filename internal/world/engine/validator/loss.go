@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -31,6 +32,16 @@ const (
 	relayTime = 15 * time.Second
 )
 
+// losses is what the keeper has gone on without, and how that is turning up.
+type losses struct {
+	skipped skipped // under Validator.mu
+
+	// narrowing guards the ledger while applied is the tip, and these times.
+	narrowing                   sync.Mutex
+	firstTurnedUp, lastTurnedUp time.Time
+	heldFor                     time.Duration // how long the keeper had been catching up when it last skipped a batch
+}
+
 // errTurningUp passes a proposer's turn, so that the chain doesn't give up what an honest builder has just come back with.
 var errTurningUp = errors.New("batches that seemed lost are turning up")
 
@@ -46,7 +57,7 @@ func (v *Validator) recall(ctx context.Context, tip *chain.Notice, lost chain.Lo
 		return nil, nil
 	}
 	began := time.Now()
-	defer v.behindSince.Store(v.behindSince.Swap(&began))
+	defer v.keeper.behindSince.Store(v.keeper.behindSince.Swap(&began))
 	if lost.Height > tip.Head.Lost.Height { // those that have just lost a batch are the less likely to have its notice
 		v.parts.seek()
 	}
@@ -56,7 +67,7 @@ func (v *Validator) recall(ctx context.Context, tip *chain.Notice, lost chain.Lo
 			if err == nil {
 				close(here)
 			}
-			if !errors.Is(err, ErrLost) || v.Relays == nil || height <= tip.Head.Barred.Height || time.Now().After(linked) || v.outOfPatience() || !wait.For(ctx, retryPause) {
+			if !errors.Is(err, ErrLost) || v.Relays == nil || height <= tip.Head.Barred.Height || time.Now().After(linked) || v.keeper.outOfPatience() || !wait.For(ctx, retryPause) {
 				return n, err
 			}
 		}
@@ -77,19 +88,19 @@ func (v *Validator) recall(ctx context.Context, tip *chain.Notice, lost chain.Lo
 
 // skip takes up the chain just above a batch that is lost, whose notice may be nil.
 func (v *Validator) skip(ctx context.Context, tip *chain.Notice, lost chain.Head, notice *chain.Notice) error {
-	heldFor := time.Since(*v.behindSince.Load())
+	heldFor := time.Since(*v.keeper.behindSince.Load())
 	notices, err := v.recall(ctx, tip, lost.Loss())
 	if err != nil {
 		return err
 	}
 	if lost.Height > tip.Head.Lost.Height {
-		v.advance(func() { v.skipped = skipped{lost.Height, tip.Height()} })
+		v.advance(func() { v.losses.skipped = skipped{lost.Height, tip.Height()} })
 	}
 	v.startAbove(lost.Height)
-	v.narrowing.Lock()
+	v.losses.narrowing.Lock()
 	v.ledger.Skip(lost, notices...)
-	v.firstTurnedUp, v.heldFor = time.Time{}, heldFor
-	v.narrowing.Unlock()
+	v.losses.firstTurnedUp, v.losses.heldFor = time.Time{}, heldFor
+	v.losses.narrowing.Unlock()
 	if lost.Height <= tip.Head.Lost.Height { // the chain has been through this
 		return nil
 	}
@@ -107,26 +118,26 @@ func (v *Validator) skip(ctx context.Context, tip *chain.Notice, lost chain.Head
 }
 
 // endOfPatience is when to stop waiting for builders that a quorum can do without, in a wait that began at a moment.
-func (v *Validator) endOfPatience(began time.Time) time.Time {
-	if since := v.behindSince.Load(); since != nil && since.Before(began) {
+func (k *keeper) endOfPatience(began time.Time) time.Time {
+	if since := k.behindSince.Load(); since != nil && since.Before(began) {
 		began = *since
 	}
 	return began.Add(holdOut)
 }
 
 // outOfPatience reports whether it is too late for relays as well.
-func (v *Validator) outOfPatience() bool { return time.Since(v.endOfPatience(time.Now())) >= relayTime }
+func (k *keeper) outOfPatience() bool { return time.Since(k.endOfPatience(time.Now())) >= relayTime }
 
 // gap is for the keeper, and for the engine's calls once they have caught up. So are blank and their narrowing.
 func (v *Validator) gap() chain.Loss {
-	v.narrowing.Lock()
-	defer v.narrowing.Unlock()
+	v.losses.narrowing.Lock()
+	defer v.losses.narrowing.Unlock()
 	return v.ledger.Gap()
 }
 
 func (v *Validator) blank() chain.Loss {
-	v.narrowing.Lock()
-	defer v.narrowing.Unlock()
+	v.losses.narrowing.Lock()
+	defer v.losses.narrowing.Unlock()
 	return v.ledger.Blank()
 }
 
@@ -149,14 +160,14 @@ func (v *Validator) narrowBlank(ctx context.Context, blank chain.Loss) bool {
 
 // narrow gives the ledger something, and reports whether it then lacks less.
 func (v *Validator) narrow(give func()) bool {
-	v.narrowing.Lock()
-	defer v.narrowing.Unlock()
+	v.losses.narrowing.Lock()
+	defer v.losses.narrowing.Unlock()
 	gap, blank := v.ledger.Gap(), v.ledger.Blank()
 	if give(); gap == v.ledger.Gap() && blank == v.ledger.Blank() {
 		return false
 	}
-	if v.lastTurnedUp = time.Now(); v.firstTurnedUp.IsZero() {
-		v.firstTurnedUp = v.lastTurnedUp
+	if v.losses.lastTurnedUp = time.Now(); v.losses.firstTurnedUp.IsZero() {
+		v.losses.firstTurnedUp = v.losses.lastTurnedUp
 		v.Log.Info("what seemed lost is turning up", "height", max(gap.Height, blank.Height))
 	}
 	return true
@@ -208,21 +219,21 @@ func (v *Validator) narrowTo(ctx context.Context, head chain.Head) {
 // applied, and which a quorum do lack now, the keeper makes the ledger again from the disk, as it would after a restart.
 func (v *Validator) reconsider(ctx context.Context, lost uint64) {
 	v.mu.Lock()
-	applied := v.base < lost && lost <= v.applied && v.pruned <= lost && v.tip.Head.Lost.Height < lost
+	applied := v.keeper.base < lost && lost <= v.applied && v.retention.pruned <= lost && v.tip.Head.Lost.Height < lost
 	v.mu.Unlock()
 	if !applied || !errors.Is(v.fetch(ctx, lost), ErrLost) {
 		return
 	}
 	v.Log.Warn("a batch that this builder has applied is lost; it goes through the others again", "height", lost)
-	v.narrowing.Lock()
-	defer v.narrowing.Unlock()
-	v.advance(func() { v.ledger, v.remaking = new(chain.Ledger), true })
+	v.losses.narrowing.Lock()
+	defer v.losses.narrowing.Unlock()
+	v.advance(func() { v.ledger, v.keeper.remaking = new(chain.Ledger), true })
 }
 
 func (v *Validator) turningUp() bool {
-	v.narrowing.Lock()
-	defer v.narrowing.Unlock()
-	since := time.Since(v.firstTurnedUp)
+	v.losses.narrowing.Lock()
+	defer v.losses.narrowing.Unlock()
+	since := time.Since(v.losses.firstTurnedUp)
 	worthIt := v.ledger.Gap().Height != 0 && since < gapTime
-	return worthIt && time.Since(v.lastTurnedUp) < veryLate*answerTime && v.heldFor+since < holdOut
+	return worthIt && time.Since(v.losses.lastTurnedUp) < veryLate*answerTime && v.losses.heldFor+since < holdOut
 }

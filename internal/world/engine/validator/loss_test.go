@@ -298,8 +298,8 @@ func TestTheBackfillFindsOutThatTheChainDoesNotComeAfterAWitnessedBatch(t *testi
 			r.has(1, r.chain[1:]...)
 			r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, own.Head.Hash
 			r.restart()
-			r.v.applied, r.v.base = tipHeight, tipHeight-1
-			if r.v.fillFrom(tipHeight - 1); r.v.Passed(forkHeight, tipHeight) {
+			r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+			if r.v.holes.fillFrom(tipHeight - 1); r.v.Passed(forkHeight, tipHeight) {
 				t.Error("it takes the tip for its own before it has looked")
 			}
 			stop := r.run(t)
@@ -321,8 +321,8 @@ func TestAPassThatNobodyAnswersDoesNotCountAsALookForTheLink(t *testing.T) {
 		}
 		r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, r.rival.Head.Hash
 		r.restart()
-		r.v.applied, r.v.base = tipHeight, tipHeight-1
-		r.v.fillFrom(tipHeight - 1)
+		r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+		r.v.holes.fillFrom(tipHeight - 1)
 		defer r.run(t)()
 		for range 120 {
 			if time.Sleep(time.Second); r.v.Passed(forkHeight, tipHeight) {

@@ -25,6 +25,8 @@ type Relays interface {
 // parts are those that this builder's relays have supplied. Relays ration them, so other builders can't make it ask twice.
 // They are kept only while it is seeking, and are no more than relays keep.
 type parts struct {
+	storing sync.Mutex // see putNotice
+
 	mu       sync.Mutex
 	soughtAt time.Time
 	held     map[partName]*chain.Notice
@@ -120,7 +122,7 @@ func (v *Validator) fromRelays(ctx context.Context, height uint64, own *chain.No
 		found = append(found, own)
 	}
 	for _, get := range []func(context.Context, partName, opener) *chain.Notice{v.ownPart, v.othersPart} {
-		if v.outOfPatience() || chain.Join(found...) != nil {
+		if v.keeper.outOfPatience() || chain.Join(found...) != nil {
 			break
 		}
 		more, _ := inParallel(v.Shards, func(shard int) (*chain.Notice, error) {
@@ -145,7 +147,7 @@ func (v *Validator) ownPart(ctx context.Context, name partName, open opener) *ch
 			return n
 		}
 	}
-	for liars := []genesis.Node(nil); v.Relays != nil && ctx.Err() == nil && !v.outOfPatience(); {
+	for liars := []genesis.Node(nil); v.Relays != nil && ctx.Err() == nil && !v.keeper.outOfPatience(); {
 		from, encoded, err := v.Relays.Part(ctx, name.height, name.shard, liars)
 		if err != nil || encoded == nil {
 			break

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -18,6 +19,24 @@ import (
 
 // maxRepairPause spaces out requests for batches that nobody may have any more.
 const maxRepairPause = time.Minute
+
+// holes is what the backfill knows of the batches that the builder lacks.
+type holes struct {
+	unheard   atomic.Bool    // the last pass lacked something, and some builder has that, or did not say what it has
+	tried     uint64         // see fill
+	lingering sync.WaitGroup // the calls that outlast a pass
+
+	discarding sync.Mutex
+	going      atomic.Uint64 // the height whose file is being discarded, or 0
+
+	// These are under Validator.mu.
+	gaps       chan struct{} // wakes the backfill
+	filling    uint64        // see History
+	unanswered bool          // likewise
+	unfilled   uint64        // a hole that neither a quorum of the builders nor this one's relays could fill
+	unplaced   uint64        // the highest notice that another builder has shown, and that nothing placed in the chain
+	lost       uint64        // the lowest batch that it has discarded, or 0
+}
 
 // File returns the stored batch of a height. One that turns out to be damaged or
 // gone is reported, is from then on not stored, and is fetched again.
@@ -37,7 +56,7 @@ func (v *Validator) read(files *store.Batches, height uint64) ([]byte, error) {
 func (v *Validator) wasPruned(height uint64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return height < v.pruned
+	return height < v.retention.pruned
 }
 
 // discard is drop for a file that is damaged.
@@ -52,18 +71,18 @@ func (v *Validator) discard(files *store.Batches, height uint64, why error) {
 
 // drop leaves what is above the applied height to the keeper, which is on its way there.
 func (v *Validator) drop(files *store.Batches, height uint64) {
-	v.discarding.Lock()
-	defer v.discarding.Unlock()
-	v.going.Store(height)
-	defer v.going.Store(0)
+	v.holes.discarding.Lock()
+	defer v.holes.discarding.Unlock()
+	v.holes.going.Store(height)
+	defer v.holes.going.Store(0)
 	files.Discard(height)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if files == v.Batches {
-		v.lost = min(cmp.Or(v.lost, height), height)
+		v.holes.lost = min(cmp.Or(v.holes.lost, height), height)
 	}
 	if height <= v.applied {
-		v.fillFrom(height)
+		v.holes.fillFrom(height)
 	}
 }
 
@@ -86,10 +105,10 @@ func (v *Validator) restored(height uint64) *chain.Notice {
 }
 
 // fillFrom asks for a pass of the backfill. The caller holds v.mu.
-func (v *Validator) fillFrom(height uint64) {
-	v.filling = max(v.filling, height)
+func (h *holes) fillFrom(height uint64) {
+	h.filling = max(h.filling, height)
 	select {
-	case v.gaps <- struct{}{}:
+	case h.gaps <- struct{}{}:
 	default:
 	}
 }
@@ -99,7 +118,7 @@ func (v *Validator) repair(ctx context.Context) {
 	var retry <-chan time.Time
 	for pause := retryPause; ; pause = min(2*pause, maxRepairPause) {
 		select {
-		case <-v.gaps:
+		case <-v.holes.gaps:
 			pause = retryPause
 		case <-retry:
 		case <-ctx.Done():
@@ -116,9 +135,9 @@ func (v *Validator) repair(ctx context.Context) {
 			v.Log.Warn("the history that this builder serves has a gap, which no other builder has filled", "err", err)
 		}
 		v.mu.Lock()
-		v.unanswered = err != nil && !nobodyHas(err)
-		if len(v.gaps) == 0 { // or else there is a newer gap, and another pass to come
-			v.filling = 0
+		v.holes.unanswered = err != nil && !nobodyHas(err)
+		if len(v.holes.gaps) == 0 { // or else there is a newer gap, and another pass to come
+			v.holes.filling = 0
 		}
 		v.mu.Unlock()
 	}
@@ -129,12 +148,12 @@ func (v *Validator) repair(ctx context.Context) {
 // gap until nobody has the next, goes on from the highest that anybody has, and returns the first failure.
 func (v *Validator) backfill(ctx context.Context) (failure error) {
 	v.mu.Lock()
-	top, served := max(v.filling, v.applied, v.base), v.servedLong
-	wanted := min(v.oldestWanted(v.tip.Height()), served+1)
+	top, served := max(v.holes.filling, v.applied, v.keeper.base), v.retention.servedLong
+	wanted := min(v.retention.oldestWanted(v.Keep, v.tip.Height()), served+1)
 	v.mu.Unlock()
 	learnOwed := sync.OnceValue(func() error { return v.learnOwed(ctx) })
 	guides, offers, unheard := v.seatedOthers(), []uint64(nil), false
-	defer func() { v.unheard.Store(unheard || ctx.Err() != nil && v.unheard.Load()) }()
+	defer func() { v.holes.unheard.Store(unheard || ctx.Err() != nil && v.holes.unheard.Load()) }()
 	for height := top; height >= wanted && ctx.Err() == nil; height-- {
 		if v.walkTo(height); v.Batches.Has(height) && v.Notices.Has(height) && v.Linked(height) {
 			continue
@@ -180,14 +199,14 @@ func (v *Validator) offered(ctx context.Context, height uint64) bool {
 // fill is fetch for the backfill. If nobody supplies the history's hole, that is no longer awaited; but only
 // if the relays were in reach just before. It finds that out once a first try has failed.
 func (v *Validator) fill(ctx context.Context, height uint64) error {
-	informed := v.Deposits == nil || height == v.tried && v.Deposits.InReach(ctx, height)
+	informed := v.Deposits == nil || height == v.holes.tried && v.Deposits.InReach(ctx, height)
 	err := v.fetch(ctx, height)
 	if nobodyHas(err) && v.History().Hole() == height {
-		if v.tried = height; informed {
-			v.tried = 0
+		if v.holes.tried = height; informed {
+			v.holes.tried = 0
 			v.mu.Lock()
 			defer v.mu.Unlock()
-			v.unfilled = height
+			v.holes.unfilled = height
 		}
 	}
 	return err
@@ -233,17 +252,17 @@ func (v *Validator) askBelow(ctx context.Context, builder int, height uint64) (u
 // One that keeps all can't tell loss from the others' pruning, so it leaves out those below its oldest that no builder has.
 // Until it has heard what the others keep for clients, the next older one counts too.
 func (v *Validator) Missing(heard uint64) int {
-	filling := v.History().Filling > 0 || v.unheard.Load()
+	filling := v.History().Filling > 0 || v.holes.unheard.Load()
 	v.mu.Lock()
 	tip := max(heard, v.tip.Height())
-	from, to, oldest := v.oldestWanted(tip), v.applied, v.lost
+	from, to, oldest := v.retention.oldestWanted(v.Keep, tip), v.applied, v.holes.lost
 	if filling || v.Keep > 0 || v.tip != nil && v.tip.Head.Lost.Height > 0 { // whatever went with that batch was not pruned either
 		oldest = 1
 	}
-	if far, _ := behind(v.applied, tip); far || v.stuck != nil { // the newest is always on its way for a moment
+	if far, _ := behind(v.applied, tip); far || v.keeper.stuck != nil { // the newest is always on its way for a moment
 		to = tip
 	}
-	unsure, owedAtMost := filling && !v.owedKnown, max(v.servedLong+1, v.pruned)
+	unsure, owedAtMost := filling && !v.retention.owedKnown, max(v.retention.servedLong+1, v.retention.pruned)
 	v.mu.Unlock()
 	stored := v.Batches.Heights()
 	if len(stored) > 0 {
@@ -264,8 +283,8 @@ func (v *Validator) Missing(heard uint64) int {
 func (v *Validator) Stuck() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if far, err := behind(v.applied, v.tip.Height()); far && v.stuck == nil {
+	if far, err := behind(v.applied, v.tip.Height()); far && v.keeper.stuck == nil {
 		return err
 	}
-	return v.stuck
+	return v.keeper.stuck
 }

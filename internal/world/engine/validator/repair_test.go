@@ -102,7 +102,7 @@ func TestABatchThatWasReplacedIsNoDamage(t *testing.T) {
 
 // Its operator goes by that before the builder that has the older ones leaves.
 func TestANewBuilderCountsTheBatchesThatItHasYetToFetch(t *testing.T) {
-	v := &Validator{applied: 5, filling: 3, Config: Config{Batches: fixture.Must(store.OpenBatches(vfs.NewMem(), "batches"))}}
+	v := &Validator{applied: 5, holes: holes{filling: 3}, Config: Config{Batches: fixture.Must(store.OpenBatches(vfs.NewMem(), "batches"))}}
 	for _, height := range []uint64{4, 5} {
 		if err := v.Batches.Put(height, []byte("batch")); err != nil {
 			t.Fatal(err)
@@ -131,7 +131,7 @@ func TestBatchesThatAreWitnessedLateAreKeptFromThen(t *testing.T) {
 				r.v.Keep, r.v.Witnessed = 1, witnessed.Load
 				start := func() (stop func()) {
 					r.restart()
-					r.v.storied = tipHeight // as if they were old
+					r.v.retention.storied = tipHeight // as if they were old
 					return r.run(t)
 				}
 				stop := start()
@@ -168,7 +168,7 @@ func TestEachBatchIsKeptFromWhenItselfWasWitnessed(t *testing.T) {
 		var witnessed atomic.Uint64
 		r.v.Keep, r.v.Witnessed = 1, witnessed.Load
 		r.restart()
-		r.v.storied = tipHeight // as if they were old
+		r.v.retention.storied = tipHeight // as if they were old
 		defer r.run(t)()
 		for _, height := range []uint64{2, 5, tipHeight} { // five minutes apart
 			witnessed.Store(height)
@@ -195,8 +195,8 @@ func TestANewBuilderFetchesWhatTheOthersHaveOnlyLatelyServed(t *testing.T) {
 				r.store(t, r.chain[tipHeight])
 				r.v.Keep = 1
 				r.restart()
-				r.v.applied, r.v.base, r.v.storied = tipHeight, tipHeight-1, tipHeight // as if the rest were old
-				r.v.fillFrom(tipHeight - 1)
+				r.v.applied, r.v.keeper.base, r.v.retention.storied = tipHeight, tipHeight-1, tipHeight // as if the rest were old
+				r.v.holes.fillFrom(tipHeight - 1)
 				defer r.run(t)()
 				time.Sleep(time.Minute)
 				if h := r.v.History(); h.Heights[0] != c.oldest || h.Wanted != c.oldest || r.v.Missing(0) != 0 {
@@ -215,15 +215,15 @@ func TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem(t *testing
 		r.silence(5)
 		r.store(t, r.chain[tipHeight])
 		r.restart()
-		r.v.applied, r.v.base = tipHeight, tipHeight-1
-		r.v.fillFrom(tipHeight - 1)
+		r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+		r.v.holes.fillFrom(tipHeight - 1)
 		stop := r.run(t)
 		time.Sleep(5 * time.Minute)
 		if stop(); r.v.Missing(0) != tipHeight-1 {
 			t.Errorf("a builder that is down may have %d batches, and it says that it lacks %d", tipHeight-1, r.v.Missing(0))
 		}
 		maps.Copy(r.services[5], present)
-		r.v.fillFrom(tipHeight - 1)
+		r.v.holes.fillFrom(tipHeight - 1)
 		stop = r.run(t)
 		time.Sleep(5 * time.Minute)
 		if stop(); r.v.Missing(0) != 0 {
@@ -239,8 +239,8 @@ func TestBatchesThatABuilderIsSetToKeepCountAsMissingThoughNobodyHasThem(t *test
 		r.v.Relays, r.v.Keep = nil, 1000
 		r.store(t, r.chain[tipHeight])
 		r.restart()
-		r.v.applied, r.v.base = tipHeight, tipHeight-1
-		r.v.fillFrom(tipHeight - 1)
+		r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+		r.v.holes.fillFrom(tipHeight - 1)
 		defer r.run(t)()
 		if time.Sleep(5 * time.Minute); r.v.Missing(0) != tipHeight-1 {
 			t.Errorf("it lacks %d batches, and says %d", tipHeight-1, r.v.Missing(0))
@@ -257,8 +257,8 @@ func TestAVacantSeatIsNotWaitedForToSayWhatItHas(t *testing.T) {
 		r.silence(5)
 		r.store(t, r.chain[tipHeight])
 		r.restart()
-		r.v.applied, r.v.base = tipHeight, tipHeight-1
-		r.v.fillFrom(tipHeight - 1)
+		r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+		r.v.holes.fillFrom(tipHeight - 1)
 		defer r.run(t)()
 		if time.Sleep(5 * time.Minute); r.v.Missing(0) != 0 {
 			t.Errorf("all have pruned them, and it says that it lacks %d", r.v.Missing(0))
@@ -273,7 +273,7 @@ func TestBatchesAreKeptFromWhenTheyWereServedThoughThatIsNotOnTheDisk(t *testing
 		r.store(t, r.chain[1:]...)
 		r.v.Keep, r.v.Shown = 1, func() uint64 { return tipHeight }
 		r.restart()
-		r.v.storied = tipHeight // as if they were old
+		r.v.retention.storied = tipHeight // as if they were old
 		defer r.run(t)()
 		if time.Sleep(13 * time.Minute); r.v.Batches.Has(1) {
 			t.Error("batch 1 has been served for 13 minutes, and is still kept")

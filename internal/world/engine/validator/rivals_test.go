@@ -34,7 +34,7 @@ func TestAProposalThatCannotBeFetchedShowsUpTheRelaysThatMadeRivalsAndNoOthers(t
 				if framed {
 					d.Head.Root, want = r.Aggregate(shared).Statement().Root, nil
 				}
-				proposer := &Validator{Config: Config{Limits: r.v.Limits}, candidates: []candidate{{d, proposed.Set}}}
+				proposer := &Validator{Config: Config{Limits: r.v.Limits}, proposals: proposals{candidates: []candidate{{d, proposed.Set}}}}
 				r.other(1).HandleFiles(stubsService, proposer.answerStubs)
 				for builder := 1; builder < 4; builder++ {
 					r.other(builder).HandleFiles(segmentsService, func(int, []byte) (backbone.File, error) { return zeros{backbone.InMemory(nil)}, nil })

@@ -22,6 +22,12 @@ const (
 	tellBurst      = 16
 )
 
+// requests to change the roster are in memory only: whoever wants a change asks until it is final.
+type requests struct {
+	roster.Queue
+	tellings map[bool]*rate.Limiter // to the other builders, by whether a request is a quorum's
+}
+
 func newTellings(tick set.Cadence) map[bool]*rate.Limiter {
 	each := rate.Every(tick.Of(tellEveryTicks))
 	return map[bool]*rate.Limiter{false: rate.NewLimiter(each, tellBurst), true: rate.NewLimiter(each, tellBurst)}
@@ -29,7 +35,7 @@ func newTellings(tick set.Cadence) map[bool]*rate.Limiter {
 
 // Request checks a request to change the roster, and has the next proposer put it in a block.
 func (v *Validator) Request(ctx context.Context, q *roster.Request) error {
-	if byBuilders, err := v.enqueue(q); err != nil || !v.tellings[byBuilders].Allow() {
+	if byBuilders, err := v.enqueue(q); err != nil || !v.requests.tellings[byBuilders].Allow() {
 		return err
 	}
 	encoded := roster.AppendRequests(nil, q)

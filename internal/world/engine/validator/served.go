@@ -34,7 +34,7 @@ type serving struct {
 
 // tendServings is the keeper's. It also prunes, since a full disk may keep any further batch from coming.
 func (v *Validator) tendServings() {
-	s := &v.served
+	s := &v.retention.served
 	witnessed := v.Witnessed()
 	if v.Shown != nil {
 		witnessed = max(witnessed, v.Shown())
@@ -46,7 +46,7 @@ func (v *Validator) tendServings() {
 		s.long, s.lately = s.lately[0].height, s.lately[1:]
 	}
 	v.mu.Lock()
-	v.servedLong = s.long
+	v.retention.servedLong = s.long
 	v.mu.Unlock()
 	if tip := v.Tip(); tip != nil {
 		v.prune(tip.Head)
@@ -96,8 +96,8 @@ func (v *Validator) learnOwed(ctx context.Context) error {
 	defer v.mu.Unlock()
 	for _, height := range named {
 		if agreed, _ := slices.BinarySearch(sure, height+1); agreed+unsure > liars {
-			if enough || v.owed == 0 || height < v.owed {
-				v.owed = max(1, height)
+			if enough || v.retention.owed == 0 || height < v.retention.owed {
+				v.retention.owed = max(1, height)
 			}
 			break
 		}
@@ -105,7 +105,7 @@ func (v *Validator) learnOwed(ctx context.Context) error {
 	if !enough {
 		return err
 	}
-	v.owedKnown = true
+	v.retention.owedKnown = true
 	return nil
 }
 
@@ -113,13 +113,13 @@ func (v *Validator) learnOwed(ctx context.Context) error {
 func (v *Validator) Served() uint64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.servedLong
+	return v.retention.servedLong
 }
 
 func (v *Validator) saveServings() {
 	var w codec.Writer
-	w.Uint(v.served.long)
-	for _, s := range v.served.lately {
+	w.Uint(v.retention.served.long)
+	for _, s := range v.retention.served.lately {
 		w.Uint(s.height)
 		w.Uint(uint64(time.Since(s.since)))
 	}
@@ -132,12 +132,12 @@ func (v *Validator) loadServings() {
 		v.Damaged("the note of what has been served", err)
 	}
 	r := codec.NewReader(note)
-	v.served = servings{long: r.Uint()}
+	v.retention.served = servings{long: r.Uint()}
 	for {
 		height, age := r.Uint(), r.Uint()
 		if !r.OK() {
 			return
 		}
-		v.served.lately = append(v.served.lately, serving{height, time.Now().Add(-time.Duration(age))})
+		v.retention.served.lately = append(v.retention.served.lately, serving{height, time.Now().Add(-time.Duration(age))})
 	}
 }

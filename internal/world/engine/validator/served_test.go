@@ -25,8 +25,8 @@ func (r *ruin) join(t *testing.T, keep int) {
 	r.store(t, r.chain[tipHeight])
 	r.v.Keep, r.v.Relays = keep, nil
 	r.restart()
-	r.v.applied, r.v.base, r.v.storied = tipHeight, tipHeight-1, tipHeight
-	r.v.fillFrom(tipHeight - 1)
+	r.v.applied, r.v.keeper.base, r.v.retention.storied = tipHeight, tipHeight-1, tipHeight
+	r.v.holes.fillFrom(tipHeight - 1)
 }
 
 // owes has another builder hold every batch, and keep them for clients from a height.
@@ -52,7 +52,7 @@ func TestThreeBuildersThatJoinOneFetchWhatItHasOnlyLatelyServed(t *testing.T) {
 		}
 		r.owes(1, 5)
 		r.other(1).Handle(belowService, func(int, []byte) ([]byte, error) { return nil, nil })
-		r.v.fillFrom(tipHeight - 1)
+		r.v.holes.fillFrom(tipHeight - 1)
 		defer r.run(t)()
 		time.Sleep(time.Minute)
 		if h := r.v.History(); h.Heights[0] != 5 || r.v.Missing(0) != 0 {
@@ -129,7 +129,7 @@ func TestABuilderPrunesThoughItRestartsMoreOftenThanOnceAMinute(t *testing.T) {
 		const life = 50 * time.Second
 		for ran := life; ran < 25*time.Minute; ran += life {
 			r.restart()
-			r.v.storied = tipHeight // as if they were old
+			r.v.retention.storied = tipHeight // as if they were old
 			stop := r.run(t)
 			time.Sleep(life)
 			if stop(); ran < 11*time.Minute && !r.v.Batches.Has(1) {
@@ -203,7 +203,7 @@ func TestABuilderDeniesNoOlderBatchUntilItHasHeardWhatIsOwed(t *testing.T) {
 		stop()
 		maps.Copy(r.services[3], present)
 		r.owes(1, tipHeight)
-		r.v.fillFrom(tipHeight - 1)
+		r.v.holes.fillFrom(tipHeight - 1)
 		defer r.run(t)()
 		if time.Sleep(time.Second); r.v.History().Awaits(5) {
 			t.Errorf("no older batch is owed, and it has %+v", r.v.History())
@@ -217,13 +217,13 @@ func TestBuildersThatHaveLostOldBatchesDoNotOutvoteTheOneThatOwesThem(t *testing
 		for builder := 2; builder <= 3; builder++ {
 			damaged := newRuin()
 			damaged.join(t, 1)
-			damaged.v.servedLong = 4 // by its note, which it has kept
+			damaged.v.retention.servedLong = 4 // by its note, which it has kept
 			r.other(builder).Handle(owedService, damaged.v.answerOwed)
 		}
 		r.join(t, 1)
 		r.owes(1, 5)
-		if err := r.v.learnOwed(t.Context()); err != nil || r.v.owed != 5 {
-			t.Errorf("batches from 5 are owed, and it has heard of those from %d: %v", r.v.owed, err)
+		if err := r.v.learnOwed(t.Context()); err != nil || r.v.retention.owed != 5 {
+			t.Errorf("batches from 5 are owed, and it has heard of those from %d: %v", r.v.retention.owed, err)
 		}
 	})
 }

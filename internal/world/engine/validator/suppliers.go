@@ -46,6 +46,8 @@ type query struct {
 
 // suppliers is what this builder has seen of each other one.
 type suppliers struct {
+	line line
+
 	mu    sync.Mutex
 	known map[int]*supplier
 }
@@ -195,8 +197,8 @@ func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, 
 	}
 	began := time.Now()
 	for left := slices.Concat(silent, failed); len(left) > 0; {
-		if q.service == batchService && v.behindSince.Load() != nil { // the keeper skips nothing for want of asking
-			v.line.hear(left)
+		if q.service == batchService && v.keeper.behindSince.Load() != nil { // the keeper skips nothing for want of asking
+			v.suppliers.line.hear(left)
 		}
 		var usefulAt time.Time
 		v.suppliers.each(func(b *supplier) {
@@ -208,7 +210,7 @@ func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, 
 		if usefulAt.After(hope) {
 			hope = usefulAt
 		}
-		rest := min(time.Until(hope.Add(veryLate*q.due())), time.Until(v.endOfPatience(began)))
+		rest := min(time.Until(hope.Add(veryLate*q.due())), time.Until(v.keeper.endOfPatience(began)))
 		if rest <= 0 {
 			v.suppliers.fail(silent...)
 			break
@@ -271,7 +273,7 @@ func (v *Validator) call(ctx context.Context, builder int, q query, request []by
 	defer stop()
 	onLine := func(int) {}
 	if q.service == batchService {
-		t := v.line.begin(wanted, builder)
+		t := v.suppliers.line.begin(wanted, builder)
 		defer func() { t.end(len(reply) > 0, err != nil && wanted.Err() == nil) }()
 		onLine = t.arrived
 	}

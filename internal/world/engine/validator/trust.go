@@ -32,7 +32,7 @@ func (v *Validator) placed(head chain.Head) error {
 	if !known {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		v.unplaced = max(v.unplaced, head.Height)
+		v.holes.unplaced = max(v.holes.unplaced, head.Height)
 	}
 	return errLacks
 }

@@ -14,14 +14,10 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -29,10 +25,6 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
-
-// keptCandidates is how many proposals stay in memory, for builders that lack
-// their segments: this round's, and the last round's for the slow.
-const keptCandidates = 2
 
 // Reasons not to vote, beside those of packages chain and proof.
 var (
@@ -98,72 +90,32 @@ type Config struct {
 type Validator struct {
 	Config
 
-	// These are the keeper's.
-	served  servings
-	told    uint64 // the highest batch that the pool has heard of
-	resumed uint64 // the tip that it found on its disk
-
-	gaps      chan struct{} // wakes the backfill; sent to under mu
-	unheard   atomic.Bool   // the backfill's last pass lacked something, and some builder has that, or did not say what it has
-	tried     uint64        // is the backfill's: see fill
-	dealing   *dealing
-	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
-	requests  roster.Queue           // in memory only: whoever wants a change asks until it is final
+	proposals proposals
+	requests  requests
 	suppliers suppliers
-	line      line
-	lingering sync.WaitGroup // the backfill's calls that outlast it
 	parts     parts
-	storing   sync.Mutex // see putNotice
+	dealing   *dealing
 
-	discarding sync.Mutex
-	going      atomic.Uint64 // the height whose file is being discarded, or 0
-
-	unavailable atomic.Int32              // proposals since the tip whose segments it could not gather
-	lateDrafts  atomic.Int32              // its own since the tip, which were done too long after their time
-	behindSince atomic.Pointer[time.Time] // nil unless the keeper is catching up
-
-	// narrowing guards the ledger while applied is the tip, and these times.
-	narrowing                   sync.Mutex
-	firstTurnedUp, lastTurnedUp time.Time
-	heldFor                     time.Duration // how long it had been catching up when it last skipped a batch
-
+	// mu also guards those fields of the parts below that say so, since History reads them all at one moment.
 	mu sync.Mutex
 	// The keeper moves a ledger on only while applied is below the tip, and the
 	// engine's calls use one only otherwise. Only the engine raises the tip.
-	ledger     *chain.Ledger
-	tip        *chain.Notice
-	applied    uint64
-	base       uint64        // the ledger began with the batch above this
-	remaking   bool          // see reconsider; it is as if applied were below the tip
-	changed    chan struct{} // closed when either of them does
-	filling    uint64        // see History
-	unfilled   uint64        // a hole that neither a quorum of the builders nor this one's relays could fill
-	skipped    skipped
-	storied    uint64 // no story depends on a batch below this; 0 until a head has shown that of some
-	servedLong uint64 // is served.long, for other goroutines
-	owed       uint64 // the other builders keep batches from here for clients, whatever their dates; or 0
-	owedKnown  bool   // it has asked them since the ledger began, and enough have answered
-	fork       string // see Fork
-	ancestry   ancestry
-	unanswered bool        // see History
-	pruned     uint64      // what is below this height was deleted on purpose
-	unplaced   uint64      // the highest notice that another builder has shown, and that nothing placed in the chain
-	lost       uint64      // the lowest batch that it has discarded, or 0
-	stuck      error       // why the keeper can't reach the tip, or nil
-	candidates []candidate // newest last
-}
+	ledger  *chain.Ledger
+	tip     *chain.Notice
+	applied uint64
 
-// candidate is a block that this builder has derived, and the segments that it did so from.
-type candidate struct {
-	*chain.Draft
-	set set.Set
+	keeper    keeper
+	ancestry  ancestry
+	holes     holes
+	retention retention
+	losses    losses
 }
 
 // New returns a validator that resumes from the newest notice on its disk, and
 // answers other builders. It can vote only while Run runs.
 func New(cfg Config) *Validator {
-	v := &Validator{Config: cfg, tellings: newTellings(cfg.Tick), ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
-	v.dealing = newDealing()
+	v := &Validator{Config: cfg, ledger: new(chain.Ledger), dealing: newDealing()}
+	v.requests.tellings, v.keeper.changed, v.holes.gaps = newTellings(cfg.Tick), make(chan struct{}), make(chan struct{}, 1)
 	v.ancestry.fetching, v.ancestry.leapt = make(chan struct{}, 1), make(chan struct{}, 1)
 	v.resume()
 	v.serve()
@@ -177,7 +129,7 @@ func (v *Validator) resume() {
 			break
 		}
 	}
-	v.resumed = v.tip.Height()
+	v.keeper.resumed = v.tip.Height()
 	v.crown(v.tip)
 	v.Roster.Finalized(v.tip)
 }
@@ -191,15 +143,15 @@ func (v *Validator) Tip() *chain.Notice {
 func (v *Validator) progress() (tip *chain.Notice, applied uint64, changed <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.tip, v.applied, v.changed
+	return v.tip, v.applied, v.keeper.changed
 }
 
 func (v *Validator) advance(change func()) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	change()
-	close(v.changed)
-	v.changed = make(chan struct{})
+	close(v.keeper.changed)
+	v.keeper.changed = make(chan struct{})
 }
 
 // Finalize implements chain.App. The batch is left to the keeper: builders that
@@ -220,8 +172,8 @@ func (v *Validator) Finalize(n *chain.Notice) error {
 	if err := v.Roster.Sync(); err != nil {
 		return err
 	}
-	v.unavailable.Store(0)
-	v.lateDrafts.Store(0)
+	v.proposals.unavailable.Store(0)
+	v.proposals.lateDrafts.Store(0)
 	v.advance(func() { v.crown(n) })
 	return nil
 }
@@ -243,7 +195,7 @@ func behind(applied, tip uint64) (far bool, _ error) {
 func (v *Validator) caughtUp(ctx context.Context) (*chain.Ledger, error) {
 	for {
 		v.mu.Lock()
-		ledger, tip, applied, remaking, changed := v.ledger, v.tip, v.applied, v.remaking, v.changed
+		ledger, tip, applied, remaking, changed := v.ledger, v.tip, v.applied, v.keeper.remaking, v.keeper.changed
 		v.mu.Unlock()
 		if tip.Height() == applied && !remaking {
 			return ledger, nil
@@ -271,14 +223,14 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 		return nil, errTurningUp
 	}
 	requests := v.nextRequests()
-	overrun := v.Tick.Of(chain.MaxAge * set.Ticks(v.lateDrafts.Load()))
-	aggregate, err := v.Pool.Aggregate(ctx, int(v.unavailable.Load()), max(lead, overrun))
+	overrun := v.Tick.Of(chain.MaxAge * set.Ticks(v.proposals.lateDrafts.Load()))
+	aggregate, err := v.Pool.Aggregate(ctx, int(v.proposals.unavailable.Load()), max(lead, overrun))
 	if err != nil {
 		return nil, err
 	}
-	v.narrowing.Lock()
+	v.losses.narrowing.Lock()
 	draft, err := ledger.DraftWith(chain.Head{Time: v.watch().Cleared(ledger.Tip(), aggregate.Cutoff)}, v.Network, v.Limits, v.Backbone.Self(), aggregate)
-	v.narrowing.Unlock()
+	v.losses.narrowing.Unlock()
 	if err == nil {
 		err = v.grant(draft, aggregate.Set, requests)
 	}
@@ -287,13 +239,13 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 	}
 	v.order(ctx, draft)
 	if age := v.Now().Sub(draft.Head.Date()); age > v.Tick.Of(chain.MaxAge) {
-		v.lateDrafts.Add(1)
+		v.proposals.lateDrafts.Add(1)
 		return nil, fmt.Errorf("%w: it was drafted %v after its time", ErrUntimely, age)
 	}
 	if err := v.hold(ctx, draft.Head.Date().Add(-lead)); err != nil {
 		return nil, err
 	}
-	v.remember(candidate{draft, aggregate.Set})
+	v.proposals.remember(candidate{draft, aggregate.Set})
 	return &draft.Block, nil
 }
 
@@ -349,7 +301,7 @@ func (v *Validator) watch() chain.Watch {
 
 func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch, error) {
 	block := p.Block
-	if c, known := v.candidate(block.Head.Hash()); known && bytes.Equal(c.Proof, block.Proof) && bytes.Equal(c.Requests, block.Requests) {
+	if c, known := v.proposals.candidate(block.Head.Hash()); known && bytes.Equal(c.Proof, block.Proof) && bytes.Equal(c.Requests, block.Requests) {
 		return c.Batch, nil
 	}
 	ledger, err := v.caughtUp(ctx)
@@ -361,9 +313,9 @@ func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch,
 		return nil, err
 	}
 	v.narrowTo(ctx, block.Head)
-	v.narrowing.Lock()
+	v.losses.narrowing.Lock()
 	draft, err := ledger.DraftWith(block.Head, v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Date(), Proof: block.Proof})
-	v.narrowing.Unlock()
+	v.losses.narrowing.Unlock()
 	if err == nil {
 		err = errors.Join(v.grant(draft, segments, block.Requests), draft.Reorder(block.Order))
 	}
@@ -375,46 +327,6 @@ func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch,
 		return nil, fmt.Errorf("%w: it claims %d items and the loss of batch %d, and they make %d and %d",
 			ErrNotDerived, block.Head.Items, block.Head.Lost.Height, draft.Head.Items, draft.Head.Lost.Height)
 	}
-	v.remember(candidate{draft, segments})
+	v.proposals.remember(candidate{draft, segments})
 	return draft.Batch, nil
-}
-
-func (v *Validator) remember(c candidate) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.candidates = append(slices.DeleteFunc(v.candidates, func(old candidate) bool { return old.Head.Height < c.Head.Height }), c)
-	v.candidates = slices.Delete(v.candidates, 0, max(0, len(v.candidates)-keptCandidates))
-}
-
-// Undecided returns the batches of the blocks that this builder has derived, at heights that it has not applied.
-func (v *Validator) Undecided() (batches []*batch.Batch) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, c := range v.candidates {
-		if c.Head.Height > v.applied {
-			batches = append(batches, c.Batch)
-		}
-	}
-	return batches
-}
-
-func (v *Validator) candidate(head item.Hash) (candidate, bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, c := range v.candidates {
-		if c.Head.Hash() == head {
-			return c, true
-		}
-	}
-	return candidate{}, false
-}
-
-// Recent returns the finalized batch at a height if that is the tip's and is still in memory, or else nil.
-func (v *Validator) Recent(height uint64) *batch.Batch {
-	if tip := v.Tip(); tip != nil && tip.Height() == height {
-		if c, known := v.candidate(tip.Head.Hash()); known {
-			return c.Batch
-		}
-	}
-	return nil
 }

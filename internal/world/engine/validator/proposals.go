@@ -1,0 +1,73 @@
+package validator
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// keptCandidates is how many proposals stay in memory, for builders that lack
+// their segments: this round's, and the last round's for the slow.
+const keptCandidates = 2
+
+// proposals is what the builder remembers of recent rounds.
+type proposals struct {
+	unavailable atomic.Int32 // proposals since the tip whose segments it could not gather
+	lateDrafts  atomic.Int32 // its own since the tip, which were done too long after their time
+
+	mu         sync.Mutex
+	candidates []candidate // newest last
+}
+
+// candidate is a block that this builder has derived, and the segments that it did so from.
+type candidate struct {
+	*chain.Draft
+	set set.Set
+}
+
+func (p *proposals) remember(c candidate) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.candidates = append(slices.DeleteFunc(p.candidates, func(old candidate) bool { return old.Head.Height < c.Head.Height }), c)
+	p.candidates = slices.Delete(p.candidates, 0, max(0, len(p.candidates)-keptCandidates))
+}
+
+// Undecided returns the batches of the blocks that this builder has derived, at heights that it has not applied.
+func (v *Validator) Undecided() (batches []*batch.Batch) {
+	_, applied, _ := v.progress()
+	p := &v.proposals
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.candidates {
+		if c.Head.Height > applied {
+			batches = append(batches, c.Batch)
+		}
+	}
+	return batches
+}
+
+func (p *proposals) candidate(head item.Hash) (candidate, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.candidates {
+		if c.Head.Hash() == head {
+			return c, true
+		}
+	}
+	return candidate{}, false
+}
+
+// Recent returns the finalized batch at a height if that is the tip's and is still in memory, or else nil.
+func (v *Validator) Recent(height uint64) *batch.Batch {
+	if tip := v.Tip(); tip != nil && tip.Height() == height {
+		if c, known := v.proposals.candidate(tip.Head.Hash()); known {
+			return c.Batch
+		}
+	}
+	return nil
+}
