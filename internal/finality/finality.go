@@ -28,13 +28,17 @@ type Client struct {
 }
 
 // Join starts a zero Client beside a mempool, and returns what that mempool is to see of it.
+// In a network with no chain that is boundary.NoChain, so the client never hears of anything.
 func (c *Client) Join(cfg core.Config, mempool boundary.Mempool, keys boundary.Keys) boundary.Finality {
 	c.mempool, c.Follower = mempool, follower.New(cfg, mempool.Emit)
 	c.Tally = witness.New(cfg, c.Follower, keys)
 	c.Follower.Heed(c.Tally)
 	c.Follower.RelyOn(c.Tally.Witnessed)
 	c.Follower.TagWith(keys)
-	return side{c, cfg.Genesis.BlockInterval() > 0}
+	if cfg.Genesis.BlockInterval() == 0 {
+		return boundary.NoChain(c.Follower.Roster())
+	}
+	return side{c}
 }
 
 // Finalized takes a batch that a builder has from the chain itself.
@@ -58,12 +62,9 @@ func (c *Client) Checked(e follower.Checked) follower.Outcome {
 }
 
 // side is the client as the mempool sees it.
-type side struct {
-	*Client
-	exists bool
-}
+type side struct{ *Client }
 
-func (c side) Exists() bool                              { return c.exists }
+func (side) Exists() bool                                { return true }
 func (c side) NotReady() string                          { return c.Follower.NotReady() }
 func (c side) Roster() *roster.Roster                    { return c.Follower.Roster() }
 func (c side) Tip() *chain.Notice                        { return c.Follower.Tip() }

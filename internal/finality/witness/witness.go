@@ -142,7 +142,7 @@ func (t *Tally) Tick() {
 	t.ticks++
 	maps.DeleteFunc(t.marks, func(n *chain.Notice, _ wire.Mark) bool { return t.chain.Kept(n.Height()) != n })
 	switch {
-	case t.g.BlockInterval() == 0 || t.chain.Fork() != "":
+	case t.chain.Fork() != "":
 	case t.g.IsRelay(t.self):
 		t.advancePledge()
 		t.countBuilders()
@@ -194,9 +194,6 @@ func (t *Tally) raise(height uint64) {
 
 // Beat adds to one that is about to go to a peer.
 func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
-	if t.g.BlockInterval() == 0 {
-		return
-	}
 	l := t.link(peer)
 	b.Witnessed, b.Surveying = t.mark(t.witnessed), !t.informed && !t.g.IsRelay(t.self) && !t.g.IsRelay(peer)
 	if !t.g.IsRelay(t.self) && !t.g.IsRelay(peer) {
@@ -244,9 +241,6 @@ func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, date func(genesi
 
 // Heard takes a peer's Beat.
 func (t *Tally) Heard(peer genesis.Node, b *wire.Beat) {
-	if t.g.BlockInterval() == 0 {
-		return
-	}
 	l := t.link(peer)
 	builders := !t.g.IsRelay(t.self) && !t.g.IsRelay(peer)
 	if builders && !slices.Equal(l.feeds, b.Feeds) {

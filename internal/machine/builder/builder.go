@@ -251,7 +251,7 @@ func (b role) Tick() {
 	b.exchange.tick()
 	b.relief.tick(!b.exporter.Tick())
 	b.askRecaps()
-	if b.cfg.Genesis.BlockInterval() == 0 && b.mesh.Ticks()%sealTicks == 0 && len(b.queue) == 0 {
+	if !b.mesh.Chain().Exists() && b.mesh.Ticks()%sealTicks == 0 && len(b.queue) == 0 {
 		b.request(core.Seal{})
 	}
 	b.index.prune()
