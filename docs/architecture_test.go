@@ -121,7 +121,7 @@ func TestTheMempoolAndFinalityMeetOnlyAtTheBoundary(t *testing.T) {
 
 // oversized is the packages whose main structs have yet to be split. Nothing may be added.
 var oversized = []string{
-	"internal/machine/relay", "internal/machine/builder", "internal/mempool/backfill", "internal/mempool/credit",
+	"internal/machine/builder", "internal/mempool/backfill", "internal/mempool/credit",
 	"internal/finality/follower", "internal/finality/witness",
 }
 

@@ -5,6 +5,8 @@
 package boundary
 
 import (
+	"time"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -65,6 +67,7 @@ type Gossip interface {
 
 // Mempool is that side, as finality sees it.
 type Mempool interface {
+	Clock
 	// Emit adds an effect to the current step.
 	Emit(core.Effect)
 	// Committed has the segments dropped that a new notice settles.
@@ -73,6 +76,30 @@ type Mempool interface {
 	Reseat()
 	// Convict ends the link with a peer that has broken the protocol.
 	Convict(peer genesis.Node, offence error)
+	// TryBuilders has a relay try one builder after another, each for so long, and PassOver has it leave one.
+	TryBuilders(each set.Ticks)
+	PassOver(builder genesis.Node)
+	// Live returns the segment that the node carries under a name, or nil.
+	Live(set.Name) *set.Segment
+	// TermIsOver reports whether the node's key has left the roster, and may sign no more.
+	TermIsOver() bool
+}
+
+// Clock is the node's time, as of the current step.
+type Clock interface {
+	// Steady is a clock that is never set, and Ticks counts the node's ticks since it started.
+	Steady() time.Duration
+	Ticks() uint64
+	// Time is what the node's peers must confirm, and TimeAt is what that was at a reading of Steady.
+	Time() item.Time
+	TimeAt(steady time.Duration) item.Time
+	// Kept is how long Time has gone without being set.
+	Kept() time.Duration
+	// ClockTrusted reports whether peers confirm Time. It may be InDoubt all the same, after a leap.
+	ClockTrusted() bool
+	InDoubt() bool
+	// TellsExpiry reports whether Time is sure enough to say that an item is past its expiry.
+	TellsExpiry() bool
 }
 
 // Keys authenticates what a relay and a builder tell each other through nodes that they don't trust.

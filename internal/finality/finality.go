@@ -2,6 +2,7 @@
 //
 //	follower  which batches the builders have committed
 //	witness   which of those no reorg can replace
+//	status    what a relay tells clients of each item, and when that is final
 //
 // It knows the mempool only through package boundary.
 package finality
@@ -23,14 +24,13 @@ import (
 type Client struct {
 	Follower *follower.Follower
 	Tally    *witness.Tally
-
-	mempool boundary.Mempool
+	Mempool  boundary.Mempool
 }
 
 // Join starts a zero Client beside a mempool, and returns what that mempool is to see of it.
 // In a network with no chain that is boundary.NoChain, so the client never hears of anything.
 func (c *Client) Join(cfg core.Config, mempool boundary.Mempool, keys boundary.Keys) boundary.Finality {
-	c.mempool, c.Follower = mempool, follower.New(cfg, mempool.Emit)
+	c.Mempool, c.Follower = mempool, follower.New(cfg, mempool.Emit)
 	c.Tally = witness.New(cfg, c.Follower, keys)
 	c.Follower.Heed(c.Tally)
 	c.Follower.RelyOn(c.Tally.Witnessed)
@@ -44,20 +44,20 @@ func (c *Client) Join(cfg core.Config, mempool boundary.Mempool, keys boundary.K
 // Finalized takes a batch that a builder has from the chain itself.
 func (c *Client) Finalized(e core.Finalized) {
 	c.Follower.Finalized(e)
-	c.mempool.Committed(e.Notice)
-	c.mempool.Reseat()
+	c.Mempool.Committed(e.Notice)
+	c.Mempool.Reseat()
 }
 
 // Checked takes the result of a follower's task, and tells the mempool what concerns it.
 func (c *Client) Checked(e follower.Checked) follower.Outcome {
 	outcome := c.Follower.Checked(e)
 	if outcome.Offence != nil {
-		c.mempool.Convict(outcome.Offender, outcome.Offence)
+		c.Mempool.Convict(outcome.Offender, outcome.Offence)
 	}
 	if outcome.Notice != nil {
-		c.mempool.Committed(outcome.Notice)
+		c.Mempool.Committed(outcome.Notice)
 	}
-	c.mempool.Reseat()
+	c.Mempool.Reseat()
 	return outcome
 }
 

@@ -48,7 +48,7 @@ type legacy struct {
 
 // Estate is what a relay whose term is over has to bequeath: its segments for which too few builders have vouched.
 func (r *Relay) Estate() []bequest.Lot {
-	if !r.outbox.TermIsOver() {
+	if !r.mesh.TermIsOver() {
 		return nil
 	}
 	own := bequest.Lot{Under: r.saved.Column.Input()}
@@ -151,7 +151,7 @@ func (r *Relay) salvageNext(l *legacy, places *int) bool {
 		if position != l.salvaged {
 			return false
 		}
-		story, _ := r.stories.tell(id)
+		story, _ := r.status.Story(id)
 		wanted := r.mesh.Time() < body.Expiry() && body.Expiry() <= horizon && !l.declined[id] &&
 			r.heirlooms[id] == 0 && story.State != core.StateCovered && story.State != core.StateIncluded
 		if wanted && (*places == 0 || !r.takeCreditToSalvage()) {

@@ -43,7 +43,7 @@ func (r *Relay) checkpoint() {
 		return
 	}
 	if r.mesh.Ticks()-r.savedAt < period {
-		if r.owesSalvaging() || r.stories.changed() && r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks()-r.toldAt)) >= storyWait {
+		if r.owesSalvaging() || r.status.Changed() && r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks()-r.toldAt)) >= storyWait {
 			r.beginSave(core.Checkpoint{Column: r.saved.Column, Through: r.saved.Through})
 			r.saveOldColumn()
 		}
@@ -55,7 +55,7 @@ func (r *Relay) checkpoint() {
 		next.Column = proof.Aggregate{}
 	}
 	emptied := len(next.Column.Set.Rows()) < len(r.saved.Column.Set.Rows())
-	if !grown && !emptied && next.Through == r.saved.Through && !r.stories.changed() && !r.owesLapses() && !r.owesSalvaging() {
+	if !grown && !emptied && next.Through == r.saved.Through && !r.status.Changed() && !r.owesLapses() && !r.owesSalvaging() {
 		return
 	}
 	r.beginSave(next)
@@ -79,7 +79,8 @@ func (r *Relay) checkpoint() {
 }
 
 func (r *Relay) beginSave(next core.Checkpoint) {
-	next.Stories, next.Names, next.Now = r.stories.beginSave(), r.outbox.UsedNames(), min(r.forgetsBy(), r.stories.sweptBy)
+	next.Stories, next.Now = r.status.BeginSave()
+	next.Names = r.outbox.UsedNames()
 	next.Salvaging = max(r.saved.Salvaging, r.salvagesUntil)
 	r.saving, r.toldAt = &next, r.mesh.Ticks()
 }
@@ -120,7 +121,7 @@ func (r *Relay) columnProven(e columnProven) {
 }
 
 func (r *Relay) checkpointed(e core.Checkpointed) {
-	r.stories.endSave(r.saving.Stories, e.Err == nil)
+	r.status.EndSave(r.saving.Stories, e.Err == nil)
 	if e.Err == nil {
 		r.saved = core.Checkpoint{Column: r.saving.Column, Through: r.saving.Through, Lapsed: r.saving.Lapsed, Salvaging: r.saving.Salvaging}
 	}

@@ -4,10 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
-	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
-	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -79,13 +76,13 @@ func (r *Relay) keeps(s *set.Segment) bool {
 	}
 	r.loseIfVoid(s) // it stays all the same, since the amendment may be replaced
 	switch n := r.mesh.Chain().Settling(s); {
-	case r.stories.decided(ids):
+	case r.status.Decided(ids):
 		return false
 	case r.mesh.Chain().Firm(n):
-		r.endStories(s) // it may not have been live when its notice came
+		r.status.Dropped(s) // it may not have been live when its notice came
 		return !r.outlasted(s) && r.leftOpen(s)
 	case n != nil && r.mesh.Pool().Current(s.Name().Row()):
-		r.endStories(s)
+		r.status.Dropped(s)
 	case r.outlasted(s) && !r.mesh.Pool().Current(s.Name().Row()):
 		r.outbox.LetGo(s)
 		return false
@@ -132,40 +129,9 @@ func (r *Relay) tendCustody() {
 		r.revived = false
 		for _, cells := range r.mesh.Pool().Column(r.seat) {
 			for _, id := range r.mesh.Pool().Find(cells.RowID).Cell(r.seat.Origin).EachID() {
-				r.stories.resume(id, r.mesh.Time())
+				r.status.Resume(id)
 			}
 		}
 	}
 	r.outbox.TendAside()
-}
-
-// tellsExpiry reports whether the relay's time may take a story past its expiry. Whether that has leapt, only a notice shows.
-func (r *Relay) tellsExpiry() bool {
-	awaitsNotice := r.mesh.Chain().Tip() == nil && r.mesh.Ticks() < mesh.DenialsWait &&
-		slices.ContainsFunc(r.mesh.Peers().Linked(), func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Height > 0 })
-	return r.mesh.Clock().Trusted() && !r.mesh.Leapt() && !awaitsNotice
-}
-
-// decided reports whether the chain has ended the stories of all of some items.
-func (ss *stories) decided(ids []item.ID) bool {
-	return !slices.ContainsFunc(ids, func(id item.ID) bool {
-		s := ss.byID[id]
-		return s != nil && (!s.Final || s.State == core.StateUndecided)
-	})
-}
-
-// giveUp notes that the relay no longer has some items. Only those that a fast clock accepted can still be alive.
-func (ss *stories) giveUp(ids []item.ID, now item.Time) {
-	for _, id := range ids {
-		if s := ss.byID[id]; s != nil && s.pending() && s.Expiry > now {
-			ss.move(s, core.StateLost)
-		}
-	}
-}
-
-// resume notes that an item is in a live segment. Its story goes on, if only a fast clock had it pass its expiry.
-func (ss *stories) resume(id item.ID, now item.Time) {
-	if s := ss.byID[id]; s != nil && !s.Final && s.State == core.StateUndecided && s.Expiry > now {
-		ss.move(s, core.StateCovered)
-	}
 }

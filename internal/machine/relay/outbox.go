@@ -8,30 +8,9 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
-
-// progress is the stories as the outbox sees them.
-type progress struct{ *Relay }
-
-func (r progress) Accepted(id item.ID, expiry item.Time) { r.stories.accept(id, expiry) }
-func (r progress) GiveUp(ids []item.ID)                  { r.stories.giveUp(ids, r.mesh.Time()) }
-func (r progress) Decided(ids []item.ID) bool            { return r.stories.decided(ids) }
-
-func (r progress) Covered(ids []item.ID, name set.Name) {
-	for _, id := range ids {
-		r.stories.cover(id, name)
-		r.stories.resume(id, r.mesh.Time())
-	}
-}
-
-func (r progress) Lost(ids []item.ID) {
-	for _, id := range ids {
-		r.stories.lose(id)
-	}
-}
 
 // sender is the relay as its outbox sees it.
 type sender struct{ *Relay }

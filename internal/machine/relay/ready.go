@@ -34,7 +34,10 @@ func (r role) Wake() {
 	r.outbox.Pursue()
 	r.passOverDeniers()
 	_, behind := r.mesh.Behind()
-	r.remembers = r.remembers || !behind
+	if !behind {
+		r.remembers = true
+		r.status.CaughtUp()
+	}
 	switch now := r.mesh.Steady(); {
 	case !r.mesh.HasPeer():
 		if r.ingress.Gate().Overloaded() { // the others will share its credit out, and it would take theirs

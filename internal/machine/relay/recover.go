@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"slices"
-
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -21,7 +19,8 @@ type recovered struct{ core.Recovered }
 // on them. Stories go meanwhile by what the disk seems to hold.
 func (r *Relay) recover() {
 	disk := *r.recovering
-	r.reconcile(disk)
+	r.damage = disk.Damage
+	r.status.Start(disk)
 	r.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
 		valid, err := verified(disk, system)
 		return recovered{valid}, err
@@ -54,8 +53,10 @@ func verified(disk core.Recovered, system proof.System) (core.Recovered, error) 
 
 func (r *Relay) recovered(e recovered) {
 	if e.Damage > r.recovering.Damage {
-		r.reconcile(e.Recovered)
+		r.damage = max(r.damage, e.Damage)
+		r.status.Reconcile(e.Recovered)
 	}
+	r.status.Recovered()
 	r.recovering = nil
 	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Lapsed: e.Lapsed, Salvaging: e.Salvaging}
 	r.resumeLapses()
@@ -65,10 +66,10 @@ func (r *Relay) recovered(e recovered) {
 		}
 		for _, body := range s.Items() {
 			if body.Expiry() >= r.cfg.Genesis.Tick().Start(s.Name().Tick+1) { // or else it is late for that row, and the log has it for another
-				r.stories.accept(body.ID(), body.Expiry())
+				r.status.Accepted(body.ID(), body.Expiry())
 			}
 		}
-		r.endStories(s) // its notice may have come while the disk was being checked
+		r.status.Dropped(s) // its notice may have come while the disk was being checked
 		if r.mesh.Roster().Void(s) {
 			r.salvage(s, e.Column.Input(), func(_ int, id item.ID, _ item.Body) bool { return r.onlyIn(s, id) })
 		}
@@ -80,77 +81,16 @@ func (r *Relay) recovered(e recovered) {
 	var unsaved []core.Log
 	seen := make(map[item.ID]bool) // a late item may have been logged again
 	for _, logged := range e.Items {
-		if id := logged.Body.ID(); !r.stories.saved(id) && !seen[id] {
+		if id := logged.Body.ID(); !r.status.Standing(id).Saved && !seen[id] {
 			seen[id], unsaved = true, append(unsaved, logged)
 		}
 	}
 	r.outbox.Recover(unsaved)
 }
 
-// restore takes in the stories from disk, of which the last for each item counts.
-func (ss *stories) restore(written []core.Story) {
-	for _, w := range written {
-		s, ok := ss.byID[w.ID]
-		if !ok {
-			s = new(story)
-			ss.byID[w.ID], ss.open = s, append(ss.open, s)
-		}
-		s.Story, s.onDisk, s.decidedAt = w, w.Final, w.Height
-	}
-	for _, s := range ss.open {
-		if s.State == core.StateLost {
-			ss.lost++
-		}
-	}
-	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
-		if s.onShelf() {
-			s.inherited = true
-			ss.putOnShelf(s)
-		}
-		return s.onShelf()
-	})
-}
-
-// reconcile makes the stories agree with the items that the relay holds.
-func (r *Relay) reconcile(disk core.Recovered) {
-	ss, held := &r.stories, make(map[item.ID]bool)
-	r.damage = max(r.damage, disk.Damage)
-	for _, logged := range disk.Items {
-		id := logged.Body.ID()
-		if s := ss.begin(id, logged.Body.Expiry()); s.State == core.StateLost {
-			ss.move(s, core.StateAccepted)
-		}
-		held[id] = true
-	}
-	for s := range disk.Column.Set.Segments() {
-		for _, body := range s.Items() {
-			id := ss.begin(body.ID(), body.Expiry()).ID
-			ss.cover(id, s.Name())
-			held[id] = true
-		}
-	}
-	for _, s := range ss.open {
-		if s.inherited = true; !s.pending() {
-			continue
-		}
-		// A sound disk lets go of an item without an ending only when it has expired.
-		if gone := !held[s.ID] && r.mesh.Live(s.Segment) == nil; gone && s.Expiry > r.mesh.Time() {
-			ss.move(s, core.StateLost)
-		}
-	}
-}
-
-// returned takes up a segment of this relay's column that this life did not
-// make. It is covered, but not durable here until the next checkpoint.
+// returned takes up a segment of this relay's column that this life did not make. The disk should have known its items.
 func (r *Relay) returned(s *set.Segment) {
-	for _, body := range s.Items() {
-		id := body.ID()
-		if _, known := r.stories.tell(id); !known { // it was accepted under this key, and the disk has no trace of it
-			if s.Name().Tick > r.salvagedUntil() {
-				r.damage = max(r.damage, 1)
-			}
-			r.stories.begin(id, body.Expiry()).inherited = true
-		}
-		r.stories.cover(id, s.Name())
+	if forgotten := r.status.Returned(s); forgotten && s.Name().Tick > r.salvagedUntil() {
+		r.damage = max(r.damage, 1)
 	}
 }

@@ -5,7 +5,7 @@
 // relay is busy, closed into a segment, folded (package outbox); answered, once other nodes have synced it; and checkpointed,
 // after which its own proof is no longer needed (checkpoint.go). A start takes
 // back what the disk and the peers still have (recover.go), and asks builders about
-// the rest (recall.go, resend.go). Package mesh takes in what peers have, and the outbox passes it on.
+// the rest (package status). Package mesh takes in what peers have, and the outbox passes it on.
 // What the chain will not take in one segment goes into another (salvage.go).
 //
 // From its logging until it has certainly expired or is in a witnessed batch, an item is on disk
@@ -13,7 +13,6 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -22,6 +21,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/finality"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/finality/status"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/mempool/clock"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
@@ -43,7 +43,7 @@ type Relay struct {
 	seat       genesis.Seat
 	ledger     *credit.Ledger
 	ingress    *ingress.Ingress
-	stories    stories
+	status     *status.Tracker
 	draining   bool
 	displaced  bool
 	unplaced   bool
@@ -60,9 +60,6 @@ type Relay struct {
 	estate
 	checkpoints
 	recovery
-	recall
-	retention
-	hindsight
 	solitude
 
 	vouchers *vouchers
@@ -70,22 +67,21 @@ type Relay struct {
 
 // New returns a relay that carries on from what its disk held.
 func New(cfg core.Config, recovered core.Recovered) *Relay {
-	r := &Relay{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), stories: newStories()}
+	r := &Relay{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self)}
 	g := cfg.Genesis
 	r.ledger = credit.NewLedger(g, r.seat.Shard, false)
 	keys := vouch.NewKeys(cfg, len(g.Relays), g.Nodes())
 	duty := mesh.Duty{Vouching: keys, Finality: r.finality.Join, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: outbox.FoldTime(g)}
 	duty.Ledgers[r.seat.Shard] = r.ledger
 	r.mesh = mesh.New(cfg, duty, role{r})
+	r.status = status.New(cfg, &r.finality, recovered.Stories)
 	r.vouchers = newVouchers(cfg, r.mesh, keys, r)
-	r.outbox = outbox.New(cfg, r.mesh, r.ledger, progress{r}, sender{r}, recovered)
+	r.outbox = outbox.New(cfg, r.mesh, r.ledger, r.status, sender{r}, recovered)
 	r.ingress = ingress.New(cfg, ingress.Relay{
-		Mesh: r.mesh, Ledger: r.ledger, Status: standings{r}, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.clockCorroborated,
+		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.clockCorroborated,
 	})
-	r.recovering, r.absent = &recovered, make(map[item.ID]absence)
-	r.released = make(map[set.Name]bool)
+	r.recovering = &recovered
 	r.heirlooms = make(map[item.ID]item.Time)
-	r.stories.restore(recovered.Stories)
 	return r
 }
 
@@ -122,6 +118,22 @@ func (r *Relay) handle(event core.Event) {
 	}
 }
 
+func (r *Relay) followered(e follower.Checked) {
+	outcome := r.finality.Checked(e)
+	r.status.Heed(outcome)
+	if outcome.Notice != nil {
+		r.salvageOwn(outcome.Notice)
+	} else if outcome.Findings != nil {
+		r.ingress.Resume()
+	}
+}
+
+// vouched is for one of the relay's own segments, once enough builders have synced it.
+func (r *Relay) vouched(s *set.Segment) {
+	r.status.Replicated(s.IDs())
+	r.ingress.Confirm()
+}
+
 func (r *Relay) advance(now core.Now) {
 	if r.started {
 		r.ingress.NoteDelay(now)
@@ -142,15 +154,20 @@ func (r *Relay) Screen(now core.Now, from fair.Source, sent item.Time, body item
 func (r *Relay) Status() core.Status {
 	s := r.mesh.Status(r.notReady())
 	s.Role, s.Index, s.Shard = "relay", r.cfg.Self, new(r.seat.Shard)
-	s.Allowance, s.Damage, s.Lost = r.ingress.Gate().Allowance(), r.damage, r.stories.lost
+	s.Allowance, s.Damage, s.Lost = r.ingress.Gate().Allowance(), r.damage, r.status.LostItems()
 	return s
 }
 
 // Story is what the relay has on an item. Clients get Tell's answer.
-func (r *Relay) Story(id item.ID) (core.Story, bool) { return r.stories.tell(id) }
+func (r *Relay) Story(id item.ID) (core.Story, bool) { return r.status.Story(id) }
+
+// Tell is Story for clients. It returns core.ErrCatchingUp until it can vouch for the answer, and sets about that.
+func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
+	return r.status.Tell(id)
+}
 
 // Public is a Story as a client may hear it.
-func (r *Relay) Public(story core.Story) core.Story { return r.stories.public(story) }
+func (r *Relay) Public(story core.Story) core.Story { return r.status.Public(story) }
 
 // Segment returns a segment that the relay holds under a verified proof, or nil.
 func (r *Relay) Segment(name set.Name) *set.Segment { return r.mesh.Live(name) }
@@ -182,10 +199,7 @@ func (r *Relay) Delivered() bool {
 // HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
 // Nothing less will do: the builders' replicas may be missing, or be the only ones left.
 func (r *Relay) HandedOn() bool {
-	mayBeAlive := func(s *story) bool {
-		return s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && r.mesh.InDoubt()
-	}
-	return r.Drained() && r.recovering == nil && !slices.ContainsFunc(r.stories.open, mayBeAlive)
+	return r.Drained() && r.recovering == nil && !r.status.MayBeAlive()
 }
 
 func (r *Relay) notReady() string {
@@ -206,7 +220,7 @@ func (r *Relay) notReady() string {
 		return "its clock is behind the time of the last batch"
 	case r.outbox.NamesRunOut():
 		return "it may have used the names of the coming ticks"
-	case r.stories.overdue >= maxOverdue:
+	case r.status.Full():
 		return "too many of its items' stories wait for the chain"
 	case r.unplaced:
 		return "it has yet to find out who is at its address in the roster"
@@ -220,16 +234,10 @@ type role struct{ *Relay }
 func (r role) Tick() {
 	r.ingress.Tick(r.mesh.Roster().Builders(), r.outbox.WatchBuilders())
 	r.tendCustody()
-	r.noteClosing()
-	if r.tellsExpiry() {
-		r.stories.sweep(r.mesh.Time(), r.forgetsBy(), r.cfg.Genesis.BlockInterval() == 0)
-	}
-	r.followWitnesses()
-	r.finality.Follower.Inquire(r.witnessedDoubts)
+	r.status.Tick()
 	r.ingress.Resume()
-	r.search()
-	r.finality.Follower.AskFurther(r.unsearched)
-	r.loseUnsignable()
+	r.status.Search()
+	r.status.LoseUnsignable()
 	r.salvageAhead()
 	r.salvageInherited()
 	if r.mesh.MayFold() {
@@ -252,7 +260,7 @@ func (r role) Dropped(segments []*set.Segment) {
 	for _, s := range segments {
 		if s.Name().Origin == r.seat.Origin {
 			r.outbox.Dropped(s)
-			r.endStories(s)
+			r.status.Dropped(s)
 			r.holdDropped(s)
 			r.loseIfVoid(s)
 		}

@@ -40,7 +40,7 @@ func (r *Relay) salvageOwn(n *chain.Notice) {
 		}
 		r.salvage(s, under, func(_ int, id item.ID, _ item.Body) bool {
 			if n.Settlement.Tags(row.RowID, id) { // its client has tried both
-				r.stories.decide(id, n.Height(), n)
+				r.status.Committed(id, n)
 			}
 			return r.onlyIn(s, id)
 		})
@@ -49,7 +49,7 @@ func (r *Relay) salvageOwn(n *chain.Notice) {
 
 // onlyIn reports whether an item is pending, and in no later segment of the relay's than one.
 func (r *Relay) onlyIn(s *set.Segment, id item.ID) bool {
-	story, _ := r.stories.tell(id)
+	story, _ := r.status.Story(id)
 	return story.State == core.StateCovered && story.Segment == s.Name()
 }
 

@@ -67,8 +67,8 @@ func (r *Relay) enoughVouchers(s *set.Segment) bool { return s != nil && r.vouch
 // awaits reports whether a client waits for a segment's vouchers.
 func (r *Relay) awaits(s *set.Segment) bool {
 	return r.ingress.Awaits(func(id item.ID) bool {
-		story := r.stories.byID[id]
-		return story != nil && story.Segment == s.Name()
+		story, known := r.status.Story(id)
+		return known && story.Segment == s.Name()
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/item"
@@ -89,7 +90,7 @@ func (in *Ingress) object(q *request) {
 }
 
 // mayHave reports whether the relay has an item, or may have had it in an earlier life.
-func (in *Ingress) mayHave(q *request, standing Standing) bool {
+func (in *Ingress) mayHave(q *request, standing boundary.Standing) bool {
 	mayInclude, blind := in.status.LookBack(q.id, q.Body)
 	return standing.Known || standing.Blank || blind || mayInclude != nil
 }

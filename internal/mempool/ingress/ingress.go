@@ -8,46 +8,13 @@
 package ingress
 
 import (
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
-	"github.com/tidewater-chain/tidewater/item"
 )
-
-// Status knows what has become of items.
-type Status interface {
-	// Standing says whether an item is new, held, included or unknown.
-	Standing(item.ID) Standing
-	// RulesOut returns the answer for items with an expiry that the chain would not include now, or nil.
-	RulesOut(expiry item.Time) *core.Refusal
-	// LookBack returns a test of whether a batch from before the relay's start may have an item, or nil if there is no such batch.
-	// The test is slow, and is safe in a task. It is blind if the relay lacks what it would need to tell.
-	LookBack(item.ID, item.Body) (mayInclude func() bool, blind bool)
-	// Seek has the builders searched for an item whose standing is unsure.
-	Seek(item.ID)
-	// LeftOpen reports whether the last search could not rule out that a lost batch has an item.
-	LeftOpen(item.Body) bool
-	// Doubt notes that an item was taken blind, so that it is searched for afterwards.
-	Doubt(item.ID)
-	// Date gives the expiry of an item that may be known only by its ID.
-	Date(id item.ID, expiry item.Time)
-	// Receipt is the story for the answer to a submission. With a refusal, a client may not hear the story yet.
-	Receipt(item.ID) (core.Story, *core.Refusal)
-}
-
-// Standing is what a relay knows of an item that is submitted. The zero value is a new item's.
-type Standing struct {
-	Saved    bool // it is held or included, so success is the right answer
-	Known    bool // it has a story
-	Unsure   bool // a search could tell of an inclusion that the relay has forgotten
-	Predates bool // its story began before the relay's start
-	Blank    bool // the relay has yet to learn what it accepted before its start
-
-	// Verdict is the answer to any copy of the item, or nil.
-	Verdict *core.Refusal
-}
 
 // Outbox proves and sends what has been logged.
 type Outbox interface {
@@ -70,7 +37,7 @@ type Backlog struct {
 type Relay struct {
 	Mesh   *mesh.Mesh
 	Ledger *credit.Ledger // of the relay's shard
-	Status Status
+	Status boundary.Standings
 	Outbox Outbox
 	// NotReady says why the relay takes no items, or returns "".
 	NotReady func() string
@@ -82,7 +49,7 @@ type Relay struct {
 type Ingress struct {
 	cfg          core.Config
 	mesh         *mesh.Mesh
-	status       Status
+	status       boundary.Standings
 	outbox       Outbox
 	notReady     func() string
 	corroborated func() bool

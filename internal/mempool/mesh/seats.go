@@ -91,6 +91,11 @@ func (m *Mesh) vacate() {
 // Removed reports whether the node's key has left the roster, or is about to.
 func (m *Mesh) Removed() bool { return m.Roster().Latest(m.cfg.Self).Follows(m.cfg.Term) }
 
+// TermIsOver reports whether the node's key has left the roster, and may sign no more.
+func (m *Mesh) TermIsOver() bool {
+	return m.Removed() && !m.Roster().MaySign(m.cfg.Self, m.cfg.Term, m.Row())
+}
+
 // unseated says why the node has no seat in this tick, or returns "".
 func (m *Mesh) unseated() string {
 	switch holder := m.Roster().Holder(m.cfg.Self, m.seats.Epoch); {

@@ -3,26 +3,9 @@ package mesh
 import (
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/set"
 )
-
-// Chain is what the node has verified of the chain.
-func (m *Mesh) Chain() boundary.Chain { return m.finality }
-
-// side is the mesh as finality sees it.
-type side struct{ *Mesh }
-
-func (m side) Committed(n *chain.Notice) {
-	m.anchor(n.Head)
-	m.settle(n)
-}
-
-func (m side) Reseat() { m.reseat() }
-
-func (m side) Convict(peer genesis.Node, offence error) { m.peers.Convict(peer, offence) }
 
 // settleAgain goes through every notice that is kept.
 func (m *Mesh) settleAgain() {

@@ -31,7 +31,7 @@ type names struct {
 func (o *Outbox) freshName() (set.Name, bool) {
 	row, used := o.mesh.Row(), max(o.lastName, o.startRow()+restartGap)
 	name := set.Name{Tick: max(row, used+1), Shard: o.seat.Shard, Origin: o.seat.Origin}
-	timely := o.mesh.Clock().Confirmed() || o.TermIsOver() // a removed relay has no peer to confirm its clock, and no batch takes its names
+	timely := o.mesh.Clock().Confirmed() || o.mesh.TermIsOver() // a removed relay has no peer to confirm its clock, and no batch takes its names
 	return name, timely && used <= row && !o.spanned(name.Tick) && !o.owner.BehindTheChain()
 }
 
@@ -90,9 +90,4 @@ func joinSpans(lists ...[]core.Span) []core.Span {
 		spans = slices.Delete(spans, nearest+1, nearest+2)
 	}
 	return spans
-}
-
-// TermIsOver reports whether the relay's key has left the roster, and may sign no more.
-func (o *Outbox) TermIsOver() bool {
-	return o.mesh.Removed() && !o.mesh.Roster().MaySign(o.cfg.Self, o.cfg.Term, o.mesh.Row())
 }

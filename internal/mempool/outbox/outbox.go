@@ -12,27 +12,14 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/publish"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
-
-// Status is what keeps the items' statuses.
-type Status interface {
-	Accepted(id item.ID, expiry item.Time)
-	// Covered reports items whose segment is under the relay's own proof.
-	Covered([]item.ID, set.Name)
-	// Lost reports items whose segment no batch will take.
-	Lost([]item.ID)
-	// GiveUp reports items that the relay no longer has.
-	GiveUp([]item.ID)
-	// Decided reports whether the chain has settled the fates of all of some items.
-	Decided([]item.ID) bool
-}
 
 // Owner is the rest of the relay.
 type Owner interface {
@@ -58,7 +45,7 @@ type Outbox struct {
 	mesh      *mesh.Mesh
 	ledger    *credit.Ledger
 	publisher *publish.Publisher
-	status    Status
+	status    boundary.Progress
 	owner     Owner
 	ownItems  int // in live segments of this relay's column
 
@@ -70,7 +57,7 @@ type Outbox struct {
 }
 
 // New returns an outbox that carries on from what the disk held. Recover follows, once the disk's proofs have been checked.
-func New(cfg core.Config, m *mesh.Mesh, ledger *credit.Ledger, status Status, owner Owner, disk core.Recovered) *Outbox {
+func New(cfg core.Config, m *mesh.Mesh, ledger *credit.Ledger, status boundary.Progress, owner Owner, disk core.Recovered) *Outbox {
 	o := &Outbox{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), mesh: m, ledger: ledger, status: status, owner: owner}
 	o.lineup, o.earlier = newLineup(disk), disk.Names
 	o.publisher = publish.New(cfg.Genesis, cfg.Self, m.Pool(), cfg.Random, m.Fetcher().Offered)

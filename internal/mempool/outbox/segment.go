@@ -214,7 +214,7 @@ func (o *Outbox) Fold() {
 // closeSegment makes void segments once the relay's term is over, since only a segment can be bequeathed.
 func (o *Outbox) closeSegment() *proof.Own {
 	name, fresh := o.freshName()
-	if !fresh || !o.mesh.Roster().MaySign(o.cfg.Self, o.cfg.Term, name.Tick) && !o.TermIsOver() {
+	if !fresh || !o.mesh.Roster().MaySign(o.cfg.Self, o.cfg.Term, name.Tick) && !o.mesh.TermIsOver() {
 		return nil
 	}
 	if o.setAsideEarly(name.Tick); len(o.waiting) == 0 {

@@ -1,4 +1,4 @@
-package relay
+package status
 
 import (
 	"slices"
@@ -28,13 +28,13 @@ type closing struct {
 }
 
 // noteClosing is for each tick.
-func (r *Relay) noteClosing() {
-	now := r.mesh.Steady()
-	if n, last := r.finality.Tally.Witnessed(), len(r.closings)-1; n != nil && (last < 0 || r.closings[last].until != n.Head.Cleared()) {
-		r.closings = append(r.closings, closing{now, n.Head.Cleared()})
+func (t *Tracker) noteClosing() {
+	now := t.mempool.Steady()
+	if n, last := t.tally.Witnessed(), len(t.closings)-1; n != nil && (last < 0 || t.closings[last].until != n.Head.Cleared()) {
+		t.closings = append(t.closings, closing{now, n.Head.Cleared()})
 	}
-	for len(r.closings) > 0 && now-r.closings[0].at >= core.StoryRetention {
-		r.outworn, r.closings = r.closings[0].until, r.closings[1:]
+	for len(t.closings) > 0 && now-t.closings[0].at >= core.StoryRetention {
+		t.outworn, t.closings = t.closings[0].until, t.closings[1:]
 	}
 }
 
@@ -45,12 +45,15 @@ func (k *retention) beginAgainAt(expiry item.Time) {
 }
 
 // forgetsBy is the time by which old stories go. It is 0 until the node's time has been kept for as long as any story lasts.
-func (r *Relay) forgetsBy() item.Time {
-	switch {
-	case r.mesh.Kept() < item.MaxLifetime+core.StoryRetention:
+func (t *Tracker) forgetsBy() item.Time {
+	if t.mempool.Kept() < item.MaxLifetime+core.StoryRetention {
 		return 0
-	case r.cfg.Genesis.BlockInterval() == 0:
-		return r.mesh.Time()
 	}
-	return min(r.mesh.Time(), r.outworn.Add(core.StoryRetention))
+	return t.judge.settledUntil()
+}
+
+func (t *Tracker) sweep(atExpiry event) {
+	if t.mempool.TellsExpiry() {
+		t.stories.sweep(t.mempool.Time(), t.forgetsBy(), atExpiry)
+	}
 }

@@ -1,4 +1,4 @@
-package relay
+package status
 
 import (
 	"slices"
@@ -29,26 +29,26 @@ func (h *hindsight) notePeak(height uint64) {
 }
 
 // looksBack reports whether an item that was included before the start may still be alive.
-func (r *Relay) looksBack() bool {
-	return r.cfg.Genesis.BlockInterval() > 0 && r.mesh.Steady()-r.startedAt <= chain.Horizon
+func (t *Tracker) looksBack() bool {
+	return t.mempool.Steady()-t.startedAt <= chain.Horizon
 }
 
 // earlierNotices lists those that the relay has of the batches that could include an item, from before its start or up to the last that it missed.
 // It is blind if they are not all of those, or have only its own shard's tags, or it doesn't know the time.
-func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind bool) {
-	if !r.unsure(body.ID()) {
-		return nil, r.mayBeInLostBatch(body)
+func (t *Tracker) earlierNotices(body item.Body) (notices []*chain.Notice, blind bool) {
+	if !t.judge.unsure(body.ID()) {
+		return nil, t.mayBeInLostBatch(body)
 	}
-	if blind = !r.mesh.Clock().Trusted(); !r.looksBack() {
+	if blind = !t.mempool.ClockTrusted(); !t.looksBack() {
 		return nil, blind
 	}
-	f, expiry, past := r.finality.Follower, body.Expiry(), r.hindsight
+	f, expiry, past := t.follower, body.Expiry(), t.hindsight
 	kept := f.AllKept()
-	if i := slices.IndexFunc(kept, r.sealedSinceStart); i >= 0 {
+	if i := slices.IndexFunc(kept, t.sealedSinceStart); i >= 0 {
 		past.notePeak(kept[i].Height() - 1)
 	}
 	for _, n := range kept {
-		if past.peakKnown && n.Height() > past.peak && r.missed(n) {
+		if past.peakKnown && n.Height() > past.peak && t.missed(n) {
 			past.peak = n.Height()
 		}
 	}
@@ -66,27 +66,27 @@ func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind b
 }
 
 // mayBeInLostBatch reports whether the builders' last denial of an item left that open.
-func (r *Relay) mayBeInLostBatch(body item.Body) bool {
-	untold := r.absent[body.ID()].untold
+func (t *Tracker) mayBeInLostBatch(body item.Body) bool {
+	untold := t.absent[body.ID()].untold
 	return untold != 0 && body.Expiry() <= untold
 }
 
 // missed reports whether a notice has a segment of the relay's that this life never had. One that starts
 // cut off gets back only what is still live when it links, and a batch may have settled the rest since the start.
-func (r *Relay) missed(n *chain.Notice) bool {
+func (t *Tracker) missed(n *chain.Notice) bool {
 	return slices.ContainsFunc(n.Settlement.Rows(), func(row chain.SettledRow) bool {
-		name := row.Cell(r.seat.Origin)
-		return row.Shard == r.seat.Shard && row.Origins.Has(r.seat.Origin) && !r.released[name] && r.mesh.Live(name) == nil
+		name := row.Cell(t.seat.Origin)
+		return row.Shard == t.seat.Shard && row.Origins.Has(t.seat.Origin) && !t.released[name] && t.mempool.Live(name) == nil
 	})
 }
 
 // seeksPeak reports whether only the builders can tell how high the chain was at the start.
-func (r *Relay) seeksPeak() bool {
-	return r.looksBack() && !r.peakKnown && !r.sealedSinceStart(r.finality.Follower.Tip())
+func (t *Tracker) seeksPeak() bool {
+	return t.looksBack() && !t.peakKnown && !t.sealedSinceStart(t.follower.Tip())
 }
 
-func (r *Relay) sealedSinceStart(n *chain.Notice) bool {
-	return n != nil && n.Head.SealedAfter(r.mesh.Clock().At(r.startedAt).Add(r.cfg.Genesis.Tick().Of(chain.MaxAge)))
+func (t *Tracker) sealedSinceStart(n *chain.Notice) bool {
+	return n != nil && n.Head.SealedAfter(t.mempool.TimeAt(t.startedAt).Add(t.cadence.Of(chain.MaxAge)))
 }
 
 // predates reports whether an earlier life began an item's story. It is then no new item, and can wait for a search.
@@ -103,10 +103,10 @@ func (ss *stories) doubt(id item.ID) {
 }
 
 // noteSighted marks the items that it took blind, and that a commit shows to be no new ones. So those can wait for their endings.
-func (r *Relay) noteSighted(unplaced []chain.Found) {
+func (t *Tracker) noteSighted(unplaced []chain.Found) {
 	for _, found := range unplaced {
 		for _, body := range found.Bodies {
-			if s := r.stories.byID[body.ID()]; s != nil && s.doubted && found.Head.Date() < r.mesh.Clock().At(r.startedAt) {
+			if s := t.stories.byID[body.ID()]; s != nil && s.doubted && found.Head.Date() < t.mempool.TimeAt(t.startedAt) {
 				s.sighted = true
 			}
 		}
@@ -134,16 +134,4 @@ func (s *story) undecided() core.Story {
 // tagged is for a task, since a horizon has 20 MB of tags at rated load.
 func tagged(notices []*chain.Notice, id item.ID) bool {
 	return slices.ContainsFunc(notices, func(n *chain.Notice) bool { return n.Settlement.MayInclude(id) })
-}
-
-// unsure reports whether a search could tell the relay of an inclusion that it has forgotten.
-func (r *Relay) unsure(id item.ID) bool {
-	s, known := r.stories.byID[id]
-	switch {
-	case r.cfg.Genesis.BlockInterval() == 0:
-		return false
-	case !known || s.State == core.StateLost:
-		return !r.lately(id)
-	}
-	return s.inherited && (s.State != core.StateIncluded || !s.Final && !s.doubted)
 }

@@ -1,4 +1,4 @@
-package relay
+package status
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 // stories is what became of each item that the relay accepted. An ending is
@@ -47,56 +46,12 @@ type story struct {
 
 func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
 
-// seemsPending is pending as a client sees it. An earlier life may have told an inclusion as
-// final, so one that a search has found again does not wait for a checkpoint: the next life would search again.
-func (s *story) seemsPending() bool {
-	return s.pending() || s.State == core.StateIncluded && !s.onDisk && !s.foundAgain()
-}
-
 func newStories() stories { return stories{byID: make(map[item.ID]*story)} }
-
-func (ss *stories) tell(id item.ID) (core.Story, bool) {
-	s, ok := ss.byID[id]
-	if !ok {
-		return core.Story{}, false
-	}
-	told := s.Story
-	told.Final, told.Renewed = s.onDisk, 0
-	told.Replicated = s.replicated()
-	if told.State == core.StateExpired && !told.Final {
-		told.State = core.StateUndecided
-	}
-	return told, true
-}
-
-// public takes out of a story an inclusion that is not final, since its batch may yet be replaced.
-func (ss *stories) public(told core.Story) core.Story {
-	if told.State != core.StateIncluded || told.Final {
-		return told
-	}
-	switch told.Height = 0; {
-	case told.Expiry <= ss.sweptAt:
-		told.State = core.StateUndecided
-	case told.Segment == set.Name{}:
-		told.State = core.StateAccepted
-	default:
-		told.State = core.StateCovered
-	}
-	return told
-}
 
 // saved reports whether success is the right answer to a submission of the item.
 func (ss *stories) saved(id item.ID) bool {
 	s, ok := ss.byID[id]
 	return ok && (s.State == core.StateIncluded || s.carried && s.pending())
-}
-
-// accept notes that an item is on disk with a proof that was checked.
-func (ss *stories) accept(id item.ID, expiry item.Time) {
-	s := ss.begin(id, expiry)
-	if s.carried = true; s.State == core.StateLost {
-		ss.move(s, core.StateAccepted)
-	}
 }
 
 func (ss *stories) begin(id item.ID, expiry item.Time) *story {
@@ -109,47 +64,22 @@ func (ss *stories) begin(id item.ID, expiry item.Time) *story {
 	return s
 }
 
-func (ss *stories) cover(id item.ID, segment set.Name) {
-	s, ok := ss.byID[id]
-	if !ok || s.Final || s.Segment == segment {
-		return
-	}
-	s.Segment = segment
-	if s.State == core.StateAccepted || s.State == core.StateLost {
-		ss.move(s, core.StateCovered)
-	}
-	ss.touch(s)
-}
-
-func (ss *stories) move(s *story, to core.State) {
-	if s.State == core.StateLost {
-		ss.lost--
-	}
-	if s.State = to; to == core.StateLost {
-		s.Segment, s.carried = set.Name{}, false
-		ss.lost++
-	}
-	ss.touch(s)
-}
-
 func (ss *stories) touch(s *story) {
 	if !s.dirty {
 		s.dirty, ss.dirty = true, append(ss.dirty, s)
 	}
 }
 
-// sweep notes which items have passed their expiry, and forgets old stories. A batch may have
-// such an item. With no chain, nobody will ever tell the relay, so the story ends undecided.
-func (ss *stories) sweep(now, forgetBy item.Time, expiryEnds bool) {
+// sweep applies an event to the items that have passed their expiry, and forgets old stories.
+func (ss *stories) sweep(now, forgetBy item.Time, atExpiry event) {
 	ss.overdue, ss.sweptAt, ss.sweptBy = 0, now, forgetBy
 	ss.sweepShelf(now)
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
 		if s.Expiry == 0 {
 			s.expiresBy = now.Add(chain.Horizon)
 		}
-		if !s.Final && s.Expiry <= now && s.decidedBy == nil && (expiryEnds || s.State != core.StateUndecided) {
-			s.Final, s.Height = expiryEnds, 0
-			ss.move(s, core.StateUndecided)
+		if !s.Final && s.Expiry <= now && s.decidedBy == nil && ss.apply(s, atExpiry) {
+			s.Height = 0
 		}
 		if s.Final && ss.due(s) { // it has only now been found
 			s.Renewed = now
@@ -180,8 +110,6 @@ func (ss *stories) due(s *story) bool {
 	return max(cmp.Or(s.Expiry, s.expiresBy), s.Renewed).Add(core.StoryRetention) < ss.sweptBy
 }
 
-func (ss *stories) changed() bool { return len(ss.dirty) > 0 }
-
 // beginSave returns the stories that a checkpoint should carry.
 func (ss *stories) beginSave() []core.Story {
 	out := make([]core.Story, len(ss.dirty))
@@ -202,4 +130,37 @@ func (ss *stories) endSave(written []core.Story, ok bool) {
 			ss.touch(s)
 		}
 	}
+}
+
+// replicated reports whether enough builders will keep the item: they have vouched for it, or it is in a witnessed batch.
+// Their votes alone won't do, since they delete a batch that is replaced.
+func (s *story) replicated() bool {
+	if s.State == core.StateIncluded {
+		return s.Final || s.vouched
+	}
+	return s.vouched && s.pending()
+}
+
+// restore takes in the stories from disk, of which the last for each item counts.
+func (ss *stories) restore(written []core.Story) {
+	for _, w := range written {
+		s, ok := ss.byID[w.ID]
+		if !ok {
+			s = new(story)
+			ss.byID[w.ID], ss.open = s, append(ss.open, s)
+		}
+		s.Story, s.onDisk, s.decidedAt = w, w.Final, w.Height
+	}
+	for _, s := range ss.open {
+		if s.State == core.StateLost {
+			ss.lost++
+		}
+	}
+	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
+		if s.onShelf() {
+			s.inherited = true
+			ss.putOnShelf(s)
+		}
+		return s.onShelf()
+	})
 }

@@ -1,0 +1,53 @@
+package boundary
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Standings is what a relay asks of its items' status before it admits one.
+type Standings interface {
+	// Standing says whether an item is new, held, included or unknown.
+	Standing(item.ID) Standing
+	// RulesOut returns the answer for items with an expiry that the chain would not include now, or nil.
+	RulesOut(expiry item.Time) *core.Refusal
+	// LookBack returns a test of whether a batch from before the relay's start may have an item, or nil if there is no such batch.
+	// The test is slow, and is safe in a task. It is blind if the relay lacks what it would need to tell.
+	LookBack(item.ID, item.Body) (mayInclude func() bool, blind bool)
+	// Seek has the builders searched for an item whose standing is unsure.
+	Seek(item.ID)
+	// LeftOpen reports whether the last search could not rule out that a lost batch has an item.
+	LeftOpen(item.Body) bool
+	// Doubt notes that an item was taken blind, so that it is searched for afterwards.
+	Doubt(item.ID)
+	// Date gives the expiry of an item that may be known only by its ID.
+	Date(id item.ID, expiry item.Time)
+	// Receipt is the story for the answer to a submission. With a refusal, a client may not hear the story yet.
+	Receipt(item.ID) (core.Story, *core.Refusal)
+}
+
+// Standing is what a relay knows of an item that is submitted. The zero value is a new item's.
+type Standing struct {
+	Saved    bool // it is held or included, so success is the right answer
+	Known    bool // it has a story
+	Unsure   bool // a search could tell of an inclusion that the relay has forgotten
+	Predates bool // its story began before the relay's start
+	Blank    bool // the relay has yet to learn what it accepted before its start
+
+	// Verdict is the answer to any copy of the item, or nil.
+	Verdict *core.Refusal
+}
+
+// Progress is how a relay tells its items' status how far each has come.
+type Progress interface {
+	Accepted(id item.ID, expiry item.Time)
+	// Covered reports items whose segment is under the relay's own proof.
+	Covered([]item.ID, set.Name)
+	// Lost reports items whose segment no batch will take.
+	Lost([]item.ID)
+	// GiveUp reports items that the relay no longer has.
+	GiveUp([]item.ID)
+	// Decided reports whether the chain has settled the fates of all of some items.
+	Decided([]item.ID) bool
+}

@@ -1,0 +1,112 @@
+package status
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Accepted notes that an item is on disk with a proof that was checked.
+func (t *Tracker) Accepted(id item.ID, expiry item.Time) {
+	s := t.stories.begin(id, expiry)
+	s.carried = true
+	t.stories.apply(s, synced)
+}
+
+// Covered notes that some items' segment is under the relay's own proof.
+func (t *Tracker) Covered(ids []item.ID, segment set.Name) {
+	for _, id := range ids {
+		t.stories.cover(id, segment)
+		t.Resume(id)
+	}
+}
+
+// Resume notes that an item is in a live segment. Its story goes on, if only a fast clock had it pass its expiry.
+func (t *Tracker) Resume(id item.ID) { t.applyIfAlive(id, revived) }
+
+func (t *Tracker) applyIfAlive(id item.ID, e event) {
+	if s := t.stories.byID[id]; s != nil && s.Expiry > t.mempool.Time() {
+		t.stories.apply(s, e)
+	}
+}
+
+// Replicated notes that enough builders have synced some items.
+func (t *Tracker) Replicated(ids []item.ID) {
+	for _, id := range ids {
+		if s := t.stories.byID[id]; s != nil {
+			s.vouched = true
+		}
+	}
+}
+
+// Lost notes that no batch will take some items' segment.
+func (t *Tracker) Lost(ids []item.ID) {
+	for _, id := range ids {
+		t.stories.apply(t.stories.byID[id], missed)
+	}
+}
+
+// LoseUnsignable is for the items that are in no segment when the key's term is over.
+func (t *Tracker) LoseUnsignable() {
+	if !t.mempool.TermIsOver() {
+		return
+	}
+	for _, s := range t.stories.open {
+		if s.State == core.StateAccepted {
+			t.stories.apply(s, missed)
+		}
+	}
+}
+
+// GiveUp notes that the relay no longer has some items. Only those that a fast clock accepted can still be alive.
+func (t *Tracker) GiveUp(ids []item.ID) {
+	for _, id := range ids {
+		t.applyIfAlive(id, missed)
+	}
+}
+
+// Decided reports whether the chain has ended the stories of all of some items.
+func (t *Tracker) Decided(ids []item.ID) bool {
+	return !slices.ContainsFunc(ids, func(id item.ID) bool {
+		s := t.stories.byID[id]
+		return s != nil && (!s.Final || s.State == core.StateUndecided)
+	})
+}
+
+// Reconcile makes the stories agree with the items that the disk holds.
+func (t *Tracker) Reconcile(disk core.Recovered) {
+	ss, held := &t.stories, make(map[item.ID]bool)
+	for _, logged := range disk.Items {
+		s := ss.begin(logged.Body.ID(), logged.Body.Expiry())
+		ss.apply(s, synced)
+		held[s.ID] = true
+	}
+	for s := range disk.Column.Set.Segments() {
+		for _, body := range s.Items() {
+			id := ss.begin(body.ID(), body.Expiry()).ID
+			ss.cover(id, s.Name())
+			held[id] = true
+		}
+	}
+	for _, s := range ss.open {
+		// A sound disk lets go of an item without an ending only when it has expired.
+		if s.inherited = true; s.pending() && !held[s.ID] && t.mempool.Live(s.Segment) == nil {
+			t.applyIfAlive(s.ID, missed)
+		}
+	}
+}
+
+// Returned takes up a segment of this relay's column that this life did not make. It is covered, but not durable
+// here until the next checkpoint. Forgotten says that the disk had no trace of some item in it.
+func (t *Tracker) Returned(s *set.Segment) (forgotten bool) {
+	for _, body := range s.Items() {
+		id := body.ID()
+		if t.stories.byID[id] == nil {
+			t.stories.begin(id, body.Expiry()).inherited, forgotten = true, true
+		}
+		t.stories.cover(id, s.Name())
+	}
+	return forgotten
+}

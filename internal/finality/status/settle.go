@@ -1,0 +1,133 @@
+package status
+
+import (
+	"cmp"
+
+	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// With a chain, a story ends in one of two ways. Nearly always a notice settles
+// the item's segment, and says where the item was included. If instead the item
+// expires first, a verdict says whether it was included through another relay.
+//
+// Either ends it only once its batch is witnessed, since until then another may take its place.
+
+// lostUntil is the expiry up to which the chain bars items for now, since it has lost a batch and lacks its tags.
+func (t *Tracker) lostUntil() item.Time {
+	if tip := t.follower.Tip(); tip != nil {
+		return tip.Head.Barred.Until
+	}
+	return 0
+}
+
+func (t *Tracker) lostHeight() uint64 {
+	if tip := t.follower.Tip(); tip != nil {
+		return tip.Head.Lost.Height
+	}
+	return 0
+}
+
+// Dropped is for one of this relay's segments that may no longer be live. It looks for the notice that settled the segment.
+func (t *Tracker) Dropped(s *set.Segment) {
+	if t.looksBack() {
+		t.released[s.Name()] = true
+	}
+	if n := t.follower.Settling(s); n != nil {
+		for position, body := range s.Items() {
+			if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
+				t.stories.decide(body.ID(), height, n)
+			} else {
+				t.stories.letGo(body.ID())
+			}
+		}
+	}
+}
+
+// Committed notes that a batch includes an item through another segment than the relay's.
+func (t *Tracker) Committed(id item.ID, n *chain.Notice) { t.stories.decide(id, n.Height(), n) }
+
+// noteDeferred tells of the items that a batch includes from segments which the relay must go on carrying.
+func (t *Tracker) noteDeferred(n *chain.Notice) {
+	for _, row := range n.Settlement.Rows() {
+		if !row.Deferred.Has(t.seat.Origin) {
+			continue
+		}
+		if s := t.mempool.Live(row.Cell(t.seat.Origin)); s != nil && n.Settlement.Has(s) {
+			for position, body := range s.Items() {
+				if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
+					t.stories.decide(body.ID(), height, n)
+				}
+			}
+		}
+	}
+}
+
+// followWitnesses is for each tick. It ends the stories whose notices lead, hash by hash, to a witnessed one.
+// Where the relay can't tell that, as after a restart, the story waits for a verdict. None
+// can speak for a lost batch, so there the item's tag leads back to the notice.
+func (t *Tracker) followWitnesses() {
+	tally, witnessed := t.tally, t.tally.Witnessed()
+	for _, s := range t.stories.open {
+		switch n := s.decidedBy; {
+		case n == nil && s.decidedAt != 0 && !s.Final:
+			if n = t.follower.Kept(s.decidedAt); n != nil && n.Head.Height <= t.lostHeight() && n.Settlement.Tags(s.Segment.Row(), s.ID) {
+				t.stories.decide(s.ID, s.decidedAt, n)
+			}
+		case n == nil:
+		case t.follower.Kept(n.Height()) != n:
+			s.decidedBy = nil
+		case n.Height() <= witnessed.Height() && tally.Links(n.Height(), witnessed):
+			t.stories.end(s.ID, s.Height)
+		}
+	}
+	if tally.Withheld() {
+		t.mempool.TryBuilders(witness.AheadTicks)
+	}
+	for _, builder := range t.follower.Headless() {
+		t.mempool.PassOver(builder)
+	}
+}
+
+// witnessedDoubts leaves out those on which no verdict would be final yet.
+func (t *Tracker) witnessedDoubts(tip chain.Head) []follower.Doubt {
+	n := t.tally.Witnessed()
+	if n == nil {
+		return nil
+	}
+	if doubts := t.stories.doubts(func(expiry item.Time) bool { return tip.Closed(expiry) && n.Head.Closed(expiry) }); len(doubts) > 0 {
+		return doubts
+	}
+	return t.stories.wantedDoubts()
+}
+
+// doubts lists the items with no ending whose expiries are closed.
+func (ss *stories) doubts(closed func(item.Time) bool) (doubts []follower.Doubt) {
+	for _, s := range ss.open {
+		if !s.Final && closed(s.Expiry) {
+			doubts = append(doubts, follower.Doubt{ID: s.ID, Expiry: s.Expiry})
+		}
+	}
+	return doubts
+}
+
+func (t *Tracker) heedVerdict(v *chain.Verdict) {
+	var earliest item.Time
+	for _, s := range t.stories.open {
+		if height, known := v.Fate(s.ID, s.Expiry); known && !s.Final {
+			t.stories.end(s.ID, height)
+			earliest = min(cmp.Or(earliest, s.Expiry), s.Expiry)
+		}
+	}
+	if earliest != 0 {
+		t.beginAgainAt(earliest)
+	}
+	for _, s := range t.stories.shelved {
+		if height, known := v.Fate(s.ID, s.Expiry); known {
+			t.stories.end(s.ID, height)
+		}
+	}
+}

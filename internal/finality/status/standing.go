@@ -1,0 +1,60 @@
+package status
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/boundary"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+func (t *Tracker) Standing(id item.ID) boundary.Standing {
+	story, known := t.stories.tell(id)
+	s := boundary.Standing{Saved: t.stories.saved(id), Known: known, Unsure: t.judge.unsure(id), Predates: t.stories.predates(id), Blank: !t.remembers}
+	if s.Saved && t.cannotEnd(id) {
+		s.Verdict = errRemoved
+	} else if story.State == core.StateExpired {
+		s.Verdict = core.Reject(core.CodeExpired, "the item expired at %d, and was never included; it is safe to sign another in its place", story.Expiry)
+	}
+	return s
+}
+
+func (t *Tracker) RulesOut(expiry item.Time) *core.Refusal {
+	if tip := t.follower.Tip(); tip != nil && tip.Head.RulesOut(expiry, t.mempool.Time()) {
+		return core.Reject(core.CodeExpiresSoon, "wrong clocks once took the chain past this item's expiry, %d, so no batch can include it; others may still do. %s", expiry, core.MayBeIncluded)
+	}
+	if until := t.lostUntil(); expiry <= until {
+		return core.Refuse(core.CodeNotReady, "the chain has lost a batch and its notice, which may have had this item, and until that notice turns up it includes none that expires by %d; this one expires at %d", until, expiry)
+	}
+	return nil
+}
+
+func (t *Tracker) LookBack(id item.ID, body item.Body) (func() bool, bool) {
+	notices, blind := t.earlierNotices(body)
+	if len(notices) == 0 {
+		return nil, blind
+	}
+	return func() bool { return tagged(notices, id) }, blind
+}
+
+// Seek puts an item first for the next search.
+func (t *Tracker) Seek(id item.ID) {
+	if !slices.Contains(t.sought, id) {
+		t.sought = slices.Insert(t.sought[:min(len(t.sought), maxSought-1)], 0, id)
+	}
+}
+
+func (t *Tracker) LeftOpen(body item.Body) bool      { return t.mayBeInLostBatch(body) }
+func (t *Tracker) Doubt(id item.ID)                  { t.stories.doubt(id) }
+func (t *Tracker) Date(id item.ID, expiry item.Time) { t.stories.date(id, expiry) }
+
+func (t *Tracker) Receipt(id item.ID) (core.Story, *core.Refusal) {
+	switch story := t.stories.receipt(id); {
+	case t.stories.awaitsPlacing(id):
+		return story, core.ErrCatchingUp
+	case t.stories.withheld(id):
+		return story, errUntold
+	default:
+		return story, nil
+	}
+}

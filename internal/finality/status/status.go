@@ -1,0 +1,108 @@
+// Package status keeps what has become of each item that a relay accepted: the item's story.
+//
+// The mempool reports an item as accepted, covered, replicated or lost (progress.go). The chain's notices and verdicts say that it
+// is included or has expired (settle.go). Every change of state is a row of one table (transition.go), and tell.go alone decides
+// what a client hears, and whether that is final. A restart may have cost the relay stories, so it has builders search for
+// those (recall.go), before it takes an item for new (standing.go).
+package status
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/boundary"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/finality"
+	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Tracker is one relay's stories. It is a part of a core.Machine, and as pure.
+type Tracker struct {
+	cadence  set.Cadence
+	seat     genesis.Seat
+	mempool  boundary.Mempool
+	follower *follower.Follower
+	tally    *witness.Tally
+	judge    judge
+	stories  stories
+
+	startedAt  time.Duration
+	recovering bool // the disk's proofs have yet to be checked
+	remembers  bool // the relay has caught up once, so it knows its own column
+
+	recall
+	retention
+	hindsight
+}
+
+// New returns a tracker with the stories that the disk held. Start follows.
+func New(cfg core.Config, client *finality.Client, written []core.Story) *Tracker {
+	t := &Tracker{
+		cadence: cfg.Genesis.Tick(), seat: cfg.Genesis.Seat(cfg.Self), mempool: client.Mempool, follower: client.Follower, tally: client.Tally,
+		stories: newStories(), recovering: true,
+	}
+	t.absent, t.released = make(map[item.ID]absence), make(map[set.Name]bool)
+	if t.judge = (byChain{t}); cfg.Genesis.BlockInterval() == 0 {
+		t.judge = byClock{t}
+	}
+	t.stories.restore(written)
+	return t
+}
+
+// Start is for the relay's first step. Until Recovered, stories go by what the disk seems to hold.
+func (t *Tracker) Start(disk core.Recovered) {
+	t.startedAt = t.mempool.Steady()
+	t.Reconcile(disk)
+}
+
+// Recovered reports that the disk's proofs have been checked.
+func (t *Tracker) Recovered() { t.recovering = false }
+
+// CaughtUp reports that peers have brought back all that they have of the relay's own segments.
+func (t *Tracker) CaughtUp() { t.remembers = true }
+
+// Tick ends the stories that it can, and forgets old ones.
+func (t *Tracker) Tick() { t.judge.tick() }
+
+// Search comes once in each tick, after any Seek. It asks the builders what the relay can't find out by itself.
+func (t *Tracker) Search() { t.judge.ask() }
+
+// Heed takes what the follower has found.
+func (t *Tracker) Heed(outcome follower.Outcome) {
+	switch {
+	case outcome.Verdict != nil:
+		t.heedVerdict(outcome.Verdict)
+	case outcome.Notice != nil:
+		t.noteDeferred(outcome.Notice)
+	case outcome.Findings != nil:
+		t.recalled(outcome.Findings)
+	}
+}
+
+// LostItems counts the stories in core.StateLost.
+func (t *Tracker) LostItems() int { return t.stories.lost }
+
+// Full reports whether so many stories wait for the chain that the relay should take no more items.
+func (t *Tracker) Full() bool { return t.stories.overdue >= maxOverdue }
+
+// MayBeAlive reports whether some item is neither in a witnessed batch nor surely past its expiry.
+func (t *Tracker) MayBeAlive() bool {
+	return slices.ContainsFunc(t.stories.open, func(s *story) bool {
+		return s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && t.mempool.InDoubt()
+	})
+}
+
+// Changed reports whether BeginSave would return any story.
+func (t *Tracker) Changed() bool { return len(t.stories.dirty) > 0 }
+
+// BeginSave returns the stories that a checkpoint should carry, and the time by which the disk may forget old ones.
+func (t *Tracker) BeginSave() (changed []core.Story, forgetBy item.Time) {
+	return t.stories.beginSave(), min(t.forgetsBy(), t.stories.sweptBy)
+}
+
+// EndSave reports whether what BeginSave returned has been synced.
+func (t *Tracker) EndSave(written []core.Story, synced bool) { t.stories.endSave(written, synced) }

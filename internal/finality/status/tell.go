@@ -1,0 +1,100 @@
+package status
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// final is the one test of whether a client hears that a story will never change. The story must have ended, which
+// takes a witnessed batch, so that no reorg can take it back. And it must be on the disk, so that no restart can.
+func (s *story) final() bool { return s.onDisk || s.foundAgain() }
+
+// foundAgain is for an inclusion that an earlier life may have told as final. It need not wait for the disk: the next life would search again.
+func (s *story) foundAgain() bool { return s.inherited && s.Final && s.State == core.StateIncluded }
+
+// seemsPending is pending as a client sees it.
+func (s *story) seemsPending() bool {
+	return s.pending() || s.State == core.StateIncluded && !s.final()
+}
+
+// Tell is a story as a client hears it. It returns core.ErrCatchingUp until it can vouch for the answer, and sets about that.
+func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refusal) {
+	t.stories.want(id)
+	switch s := t.stories.byID[id]; {
+	case s == nil && (!t.remembers || t.recovering): // peers may yet bring it back
+		refusal = core.ErrCatchingUp
+	case s == nil:
+		refusal = t.judge.confirm(id)
+	case t.cannotEnd(id):
+		refusal = errRemoved
+	case s.pending() && s.Expiry <= t.mempool.Time() && !t.mempool.TellsExpiry(): // it has expired, or the clock is wrong
+		s.asked, refusal = true, core.ErrCatchingUp
+	case t.stories.withheld(id):
+		refusal = errUntold
+	case !s.inherited || s.Final:
+	case s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided):
+		return s.undecided(), true, nil
+	default:
+		refusal = t.judge.confirm(id)
+	}
+	if refusal != nil {
+		return core.Story{}, false, refusal
+	}
+	story, known := t.stories.retell(id)
+	return story, known, nil
+}
+
+// Story is what the relay has on an item, for its own use. Final there means that the ending is on the disk.
+func (t *Tracker) Story(id item.ID) (core.Story, bool) { return t.stories.tell(id) }
+
+// Public is a Story as a client may hear it.
+func (t *Tracker) Public(story core.Story) core.Story { return t.stories.public(story) }
+
+func (ss *stories) tell(id item.ID) (core.Story, bool) {
+	s, ok := ss.byID[id]
+	if !ok {
+		return core.Story{}, false
+	}
+	told := s.Story
+	told.Final, told.Renewed = s.onDisk, 0
+	told.Replicated = s.replicated()
+	if told.State == core.StateExpired && !told.Final {
+		told.State = core.StateUndecided
+	}
+	return told, true
+}
+
+// retell is tell for clients.
+func (ss *stories) retell(id item.ID) (core.Story, bool) {
+	story, known := ss.tell(id)
+	s := ss.byID[id]
+	if known && s.untold && s.seemsPending() {
+		return s.undecided(), true
+	}
+	story.Final = known && s.final()
+	return ss.public(story), known
+}
+
+// public takes out of a story an inclusion that is not final, since its batch may yet be replaced.
+func (ss *stories) public(told core.Story) core.Story {
+	if told.State != core.StateIncluded || told.Final {
+		return told
+	}
+	switch told.Height = 0; {
+	case told.Expiry <= ss.sweptAt:
+		told.State = core.StateUndecided
+	case told.Segment == set.Name{}:
+		told.State = core.StateAccepted
+	default:
+		told.State = core.StateCovered
+	}
+	return told
+}
+
+var errRemoved = core.Refuse(core.CodeRemoved, "this relay's key has left the roster, so it can't tell whether the item is carried or included; send the same bytes to another relay, or ask a builder, and sign no other in its place")
+
+// cannotEnd is for an item that has a story. A relay whose term is over hears no more of the chain.
+func (t *Tracker) cannotEnd(id item.ID) bool {
+	return !t.stories.byID[id].Final && t.mempool.TermIsOver()
+}
