@@ -184,7 +184,7 @@ class Offend(Inventor):
             return [self.describe(tick * TICK, self.forgeries(tick)), FALSE_PROOF]
         if self.ticks != 10:
             return []
-        beat = writing.Beat(int(now()), 0, 0, False, 0, 0, True, True, False, 0, b"\0", (), bytes(5)).write()
+        beat = writing.Beat(int(now()), 0, 0, False, 0, 0, True, True, False, 0, b"\0", (), bytes(7)).write()
         offences = {
             "a message of no known kind": [bytes([99])],
             "an answer to no pull": [writing.answer([])],

@@ -72,7 +72,7 @@ class Speaker:
         reader.int()
         for _ in range(reader.uint()):  # feeds
             reader.uint()
-        reader.bitmap()  # routes
+        reader.bitmap(), reader.bitmap(), reader.flag()  # routes, express, awaits
         for _ in range(reader.uint()):  # unvouched
             reader.uint(), reader.int()
         return 0, 0

@@ -116,6 +116,7 @@ var messages = rapid.OneOf(
 		}
 		m.Passed &= codec.MaxTick - 1
 		m.Feeds, m.Routes, m.Unvouched = []int{len(m.Feeds)}, every(1+len(m.Routes), 5), []wire.Unvouched{{Relay: len(m.Unvouched), Row: m.Passed}}
+		m.Express = every(1+len(m.Express), 7)
 		if m.Applied != nil && m.Applied.Height == 0 {
 			m.Applied = new(wire.Mark)
 		}

@@ -61,6 +61,8 @@ func (d *Decoder) vouchers(r *codec.Reader) *Vouchers {
 
 func (m *Beat) encodeRoutes(w *codec.Writer) {
 	w.Bitmap(m.Routes)
+	w.Bitmap(m.Express)
+	w.Bool(m.Awaits)
 	w.Count(len(m.Unvouched))
 	var last set.Tick
 	for _, u := range m.Unvouched {
@@ -70,7 +72,7 @@ func (m *Beat) encodeRoutes(w *codec.Writer) {
 }
 
 func (d *Decoder) routes(r *codec.Reader, m *Beat) {
-	m.Routes = r.Bitmap(d.nodes - d.builders)
+	m.Routes, m.Express, m.Awaits = r.Bitmap(d.nodes-d.builders), r.Bitmap(d.nodes-d.builders), r.Bool()
 	var last set.Tick
 	for range r.Count("unvouched segments", d.unvouched, 2) {
 		m.Unvouched = append(m.Unvouched, Unvouched{r.Index("node", d.nodes), r.Tick(&last)})

@@ -208,6 +208,7 @@ func (a *amplifier) twist(b *wire.Beat) {
 		for relay := range g.Relays {
 			b.Routes.Add(relay)
 		}
+		b.Express = b.Routes
 	}
 }
 

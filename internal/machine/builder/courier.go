@@ -1,9 +1,9 @@
 package builder
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -16,15 +16,12 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-const (
-	// heldFor is how long a voucher waits for others of its segment. Most come within a round trip.
-	heldFor set.Ticks = 0.5
-	// readTicks is how many ticks' worth of one builder's vouchers are read in a tick. More come only after a stall, or from a liar.
-	readTicks = 4
-)
+// readTicks is how many ticks' worth of one builder's vouchers are read in a tick. More come only after a stall, or from a liar.
+const readTicks = 4
 
 // A courier passes every builder's vouchers on to this one's feeds: each feed's own, and those of the feed's peers.
-// It can't check a tag. So it passes a segment's on as soon as they may be enough, and again as soon as they must be.
+// A message costs as much as hundreds of vouchers. So a feed is sent one as soon as its own may be enough, and the rest
+// ride with that message or with a beat. Only an express route's go sooner. The courier can't check a tag.
 //
 // Invariant: its routes follow from the links alone, and are used whether or not anything is late. It takes one voucher
 // from each builder for each fresh cell, and for each of a fixed number of others that are asked about in a tick.
@@ -33,153 +30,206 @@ type courier struct {
 	mesh *mesh.Mesh
 
 	// These are as of this tick.
-	routes    set.Bitmap                     // the feeds, and their peers
-	via       map[genesis.Node][]*peers.Peer // for each of those: the relay itself if it is a feed, and otherwise the feeds that link to it
-	unvouched []wire.Unvouched
+	feeds, routes set.Bitmap  // the routes are the feeds, and their peers
+	express       set.Bitmap  // those of the routes that the usual message has failed
+	via           [][]*parcel // by relay: its own if it is a feed, and otherwise those of the feeds that link to it
+	unvouched     []wire.Unvouched
 
-	read    map[genesis.Node]int // in this tick, by their makers
-	bundles map[wire.Unvouched]*bundle
-	holding []*bundle // those with vouchers held, and some that have since been released
-	outbox  map[*peers.Peer][]wire.Voucher
+	parcels []*parcel // one for each feed
+	ready   []*parcel // those that go once the present batch has been read
+	read    []int     // in this tick, by builder
+	fresh   map[set.Tick]*rowCount
+	asked   map[wire.Unvouched]*askedCount
+	askers  set.Bitmap // the relays of those
 }
 
-// A bundle is one segment's vouchers.
-type bundle struct {
-	relay     genesis.Node
-	makers    set.Bitmap // by builder
-	held      []wire.Voucher
-	heldSince time.Duration
-	listed    bool   // in holding
-	until     uint64 // the tick after which it is forgotten
+// A parcel is the next message to a feed.
+type parcel struct {
+	feed *peers.Peer
+	list []wire.Voucher
+	due  bool // at the next wake
+}
+
+// A rowCount is the vouchers that have been taken for all the segments of one tick. A batch is one builder's, and so touches little of it.
+type rowCount struct {
+	vouched []set.Bitmap // relays, by builder
+	counts  []int32      // by relay
+}
+
+// An askedCount is those taken for one segment since it was last asked about.
+type askedCount struct {
+	makers set.Bitmap
+	until  uint64 // the tick after which it is forgotten
 }
 
 func newCourier(cfg core.Config, m *mesh.Mesh) *courier {
 	return &courier{
-		cfg: cfg, mesh: m, via: map[genesis.Node][]*peers.Peer{},
-		read: map[genesis.Node]int{}, bundles: map[wire.Unvouched]*bundle{}, outbox: map[*peers.Peer][]wire.Voucher{},
+		cfg: cfg, mesh: m, via: make([][]*parcel, len(cfg.Genesis.Relays)), read: make([]int, len(cfg.Genesis.Builders)),
+		fresh: map[set.Tick]*rowCount{}, asked: map[wire.Unvouched]*askedCount{},
 	}
 }
 
-// tick reads the feeds' last beats, before the builder sends its own.
+// tick comes before the builder's beats, which list the routes.
 func (c *courier) tick() {
-	maps.DeleteFunc(c.bundles, func(_ wire.Unvouched, b *bundle) bool { return b.until < c.mesh.Ticks() })
-	feeds := slices.DeleteFunc(slices.Clone(c.mesh.Peers().Linked()), func(p *peers.Peer) bool { return !p.IsRelay() })
-	c.routes = nil
-	clear(c.via)
+	first, last := c.mesh.Pool().Young()
+	maps.DeleteFunc(c.fresh, func(row set.Tick, _ *rowCount) bool { return row < first || row > last })
+	maps.DeleteFunc(c.asked, func(_ wire.Unvouched, a *askedCount) bool { return a.until < c.mesh.Ticks() })
 	clear(c.read)
-	for _, p := range feeds {
-		c.routes.Add(p.Node)
-		c.via[p.Node] = []*peers.Peer{p}
+	c.chooseUnvouched(c.reroute())
+	c.askers = c.askers[:0]
+	for u := range c.asked {
+		c.askers.Add(u.Relay)
 	}
-	feeds = slices.DeleteFunc(feeds, func(p *peers.Peer) bool { return !p.Heard() })
-	for _, p := range feeds {
-		for relay := range p.Beat.Routes.First(overlay.MaxRelayLinks).All() {
-			if via := c.via[relay]; via == nil || via[0].Node != relay {
-				c.routes.Add(relay)
-				c.via[relay] = append(via, p)
+}
+
+// reroute reads the feeds' last beats, and returns the parcels of the feeds that are heard.
+func (c *courier) reroute() (heard []*parcel) {
+	for relay := range c.routes.All() {
+		c.via[relay] = nil
+	}
+	var parcels []*parcel
+	c.feeds, c.express = nil, nil
+	for _, p := range c.mesh.Peers().Linked() {
+		if p.IsRelay() {
+			own := cmp.Or(c.parcelFor(p), &parcel{feed: p})
+			c.feeds.Add(p.Node)
+			if parcels, c.via[p.Node] = append(parcels, own), []*parcel{own}; p.Heard() {
+				heard = append(heard, own)
 			}
 		}
 	}
-	c.chooseUnvouched(feeds)
+	c.parcels, c.routes = parcels, slices.Clone(c.feeds)
+	for _, p := range heard {
+		beat := p.feed.Beat
+		if beat.Express.Has(p.feed.Node) {
+			c.express.Add(p.feed.Node)
+		}
+		for relay := range beat.Routes.First(overlay.MaxRelayLinks).Minus(c.feeds).All() {
+			c.routes.Add(relay)
+			if c.via[relay] = append(c.via[relay], p); beat.Express.Has(relay) {
+				c.express.Add(relay)
+			}
+		}
+	}
+	return heard
+}
+
+// parcelFor returns nil for a peer that was no feed at the last tick.
+func (c *courier) parcelFor(feed *peers.Peer) *parcel {
+	i, found := slices.BinarySearchFunc(c.parcels, feed.Node, func(p *parcel, n genesis.Node) int { return p.feed.Node - n })
+	if !found || c.parcels[i].feed != feed {
+		return nil
+	}
+	return c.parcels[i]
 }
 
 // chooseUnvouched lets the feeds choose in turn, from a place that moves on with each tick.
-func (c *courier) chooseUnvouched(feeds []*peers.Peer) {
+func (c *courier) chooseUnvouched(heard []*parcel) {
 	c.unvouched = nil
 	chosen, most := map[wire.Unvouched]bool{}, wire.MaxUnvouched(c.cfg.Genesis)
 	longest := 0
-	for _, p := range feeds {
-		longest = max(longest, len(p.Beat.Unvouched))
+	for _, p := range heard {
+		longest = max(longest, len(p.feed.Beat.Unvouched))
 	}
 	for turn := 0; turn < longest && len(c.unvouched) < most; turn++ {
-		for i := range feeds {
-			p := feeds[(i+int(c.mesh.Ticks()))%len(feeds)]
-			if turn >= len(p.Beat.Unvouched) || len(c.unvouched) == most {
+		for i := range heard {
+			p := heard[(i+int(c.mesh.Ticks()))%len(heard)]
+			if turn >= len(p.feed.Beat.Unvouched) || len(c.unvouched) == most {
 				continue
 			}
-			if u := p.Beat.Unvouched[turn]; !chosen[u] && slices.Contains(c.via[u.Relay], p) {
-				if old := c.bundles[u]; old != nil {
-					c.release(old)
-				}
+			if u := p.feed.Beat.Unvouched[turn]; !chosen[u] && c.routes.Has(u.Relay) && slices.Contains(c.via[u.Relay], p) {
 				chosen[u], c.unvouched = true, append(c.unvouched, u)
-				c.open(u)
+				c.asked[u] = &askedCount{until: c.mesh.Ticks() + pool.FreshTicks + 2} // it outlasts its row's freshness
 			}
 		}
 	}
 }
 
-// open begins a bundle. It outlasts its row's freshness, or a builder could fill one after another.
-func (c *courier) open(u wire.Unvouched) *bundle {
-	c.bundles[u] = &bundle{relay: u.Relay, until: c.mesh.Ticks() + pool.FreshTicks + 2}
-	return c.bundles[u]
-}
-
-// take holds the vouchers that a builder has made. A feed whose client may be waiting gets its own at once.
+// take passes on the vouchers that a builder has made.
 func (c *courier) take(maker genesis.Node, list []wire.Voucher) {
 	builders, index := c.mesh.Roster().Builders(), maker-len(c.cfg.Genesis.Relays)
-	first, last := c.mesh.Pool().Young()
-	list = list[:min(len(list), readTicks*(len(c.via)+wire.MaxUnvouched(c.cfg.Genesis))-c.read[maker])]
-	c.read[maker] += len(list)
-	for _, v := range list {
-		u, fresh := wire.Unvouched{Relay: v.Relay, Row: v.Row}, first <= v.Row && v.Row <= last
-		b := c.bundles[u]
-		if b == nil && fresh && c.routes.Has(v.Relay) {
-			b = c.open(u)
+	enough, surely := vouch.Enough(builders), vouch.SurelyEnough(builders)
+	list = list[:min(len(list), readTicks*(c.routes.Len()+wire.MaxUnvouched(c.cfg.Genesis))-c.read[index])]
+	c.read[index] += len(list)
+	var row *rowCount
+	for i, v := range list {
+		if i == 0 || v.Row != list[i-1].Row {
+			row = c.freshRow(v.Row)
 		}
-		if b == nil || v.Builder != maker || b.makers.Has(index) {
+		if v.Builder != maker || !c.routes.Has(v.Relay) {
 			continue
 		}
-		b.makers.Add(index)
-		count, via := b.makers.Len(), c.via[v.Relay]
-		own := len(via) > 0 && via[0].Node == v.Relay
-		if count > vouch.SurelyEnough(builders) && !own {
+		count, asked := c.count(index, v, row)
+		own, express := c.feeds.Has(v.Relay), asked || c.express.Has(v.Relay)
+		if count == 0 || count > surely && !own {
 			continue
 		}
-		c.hold(b, v)
-		if count == vouch.Enough(builders) || count == vouch.SurelyEnough(builders) {
-			if c.release(b); own && fresh {
-				c.send(via[0])
+		telling := count == enough || express && count == surely
+		for _, p := range c.via[v.Relay] {
+			p.list, p.due = append(p.list, v), p.due || express && telling
+			if own && row != nil && telling { // a client may be waiting
+				c.ready = append(c.ready, p)
 			}
 		}
 	}
+	for _, p := range c.ready {
+		p.send()
+	}
+	c.ready = c.ready[:0]
 }
 
-func (c *courier) hold(b *bundle, v wire.Voucher) {
-	if len(b.held) == 0 {
-		b.heldSince = c.mesh.Steady()
+// freshRow returns nil for a tick that is not fresh.
+func (c *courier) freshRow(tick set.Tick) *rowCount {
+	if first, last := c.mesh.Pool().Young(); tick < first || tick > last {
+		return nil
 	}
-	if b.held = append(b.held, v); !b.listed {
-		b.listed, c.holding = true, append(c.holding, b)
+	if g := c.cfg.Genesis; c.fresh[tick] == nil {
+		c.fresh[tick] = &rowCount{make([]set.Bitmap, len(g.Builders)), make([]int32, len(g.Relays))}
 	}
+	return c.fresh[tick]
 }
 
-func (c *courier) release(b *bundle) {
-	for _, p := range c.via[b.relay] {
-		c.outbox[p] = append(c.outbox[p], b.held...)
+// count returns how many vouchers a segment has with this one, or 0 if it is a repeat or is not expected.
+func (c *courier) count(builder int, v wire.Voucher, row *rowCount) (count int, asked bool) {
+	if c.askers.Has(v.Relay) {
+		if a := c.asked[wire.Unvouched{Relay: v.Relay, Row: v.Row}]; a != nil {
+			if a.makers.Has(builder) {
+				return 0, true
+			}
+			a.makers.Add(builder)
+			return a.makers.Len(), true
+		}
 	}
-	b.held = b.held[:0]
+	if row == nil || row.vouched[builder].Has(v.Relay) {
+		return 0, false
+	}
+	row.vouched[builder].Add(v.Relay)
+	row.counts[v.Relay]++
+	return int(row.counts[v.Relay]), false
 }
 
-func (c *courier) send(feed *peers.Peer) {
-	if feed.Link != nil {
-		sendVouchers(feed, c.outbox[feed])
+func (p *parcel) send() {
+	if p.due = false; len(p.list) == 0 {
+		return
 	}
-	delete(c.outbox, feed)
+	if p.feed.Link != nil {
+		vouch.Send(p.feed, p.list)
+	}
+	p.list = p.list[:0]
 }
 
-// wake sends each feed one batch.
+// wake sends the express routes' vouchers.
 func (c *courier) wake() {
-	c.holding = slices.DeleteFunc(c.holding, func(b *bundle) bool {
-		if c.mesh.Steady()-b.heldSince >= c.cfg.Genesis.Tick().Of(heldFor) {
-			c.release(b)
+	for _, p := range c.parcels {
+		if p.due {
+			p.send()
 		}
-		if b.listed = len(b.held) > 0; !b.listed {
-			b.held = nil
-		}
-		return !b.listed
-	})
-	for _, p := range c.mesh.Peers().Linked() {
-		c.send(p)
 	}
-	clear(c.outbox)
+}
+
+// beating is for just before a beat to a feed, so that one write takes both.
+func (c *courier) beating(feed *peers.Peer) {
+	if p := c.parcelFor(feed); p != nil {
+		p.send()
+	}
 }

@@ -2,21 +2,19 @@ package builder
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
-	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
-	// batchEvery is the least time between a builder's batches of vouchers.
-	batchEvery set.Ticks = 0.125
+	// A builder sends all the others together up to batchesInTick that go by themselves, and one of them up to linkBatches.
+	batchesInTick, linkBatches = 80, 8
 	// A batch goes early once it has vouchers for one in earlyPart of its recipient's feeds, since that builder's export has then been synced. At most earlyInTick do.
 	earlyPart, earlyInTick = 8, 4
 	// answersInTick is how many of another builder's beats have their requests answered: its tick's, and one that was held up.
@@ -24,6 +22,7 @@ const (
 )
 
 // An issuer makes a builder's vouchers, and sends each to every builder that has a route to its relay.
+// A batch goes by itself only for a feed of its recipient, an express route or a question. Other vouchers ride with the next batch or beat.
 //
 // Invariant: it vouches only for a live segment that the builder has synced. It does so once
 // unasked, and otherwise for at most so many segments in a tick as each builder may ask about.
@@ -35,17 +34,16 @@ type issuer struct {
 
 	synced     map[set.RowID]set.Bitmap // of the rows that have live cells
 	recipients []recipient              // by builder, this one among them
-	waiting    bool                     // some have unsent vouchers
-	early      []int                    // those whose batches go at the end of this step
-	dueAt      time.Duration            // the next batch for all, at the soonest
+	pressing   set.Bitmap               // those of them whose batches may not wait for a beat
 }
 
 // A recipient is a builder that passes vouchers on.
 type recipient struct {
-	routes, feeds   set.Bitmap
-	unsent          []wire.Voucher
-	fed, own        int // how many feeds it has, and how many of the unsent are theirs
-	early, answered int // batches and beats, in this tick
+	routes, feeds, express set.Bitmap
+	unsent                 []wire.Voucher
+	fed, own               int           // how many feeds it has, and how many of the unsent are theirs
+	early, answered        int           // batches and beats, in this tick
+	dueAt                  time.Duration // its next batch, at the soonest, unless that goes early
 }
 
 func newIssuer(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c *courier) *issuer {
@@ -76,12 +74,11 @@ func (is *issuer) add(s *set.Segment) {
 		if !ok || !to.routes.Has(v.Relay) {
 			continue
 		}
-		to.unsent, is.waiting = append(to.unsent, v), true
-		if !to.feeds.Has(v.Relay) {
-			continue
+		if to.unsent = append(to.unsent, v); to.feeds.Has(v.Relay) {
+			to.own++
 		}
-		if to.own++; to.own == max(1, to.fed/earlyPart) && to.early < earlyInTick {
-			to.early, is.early = to.early+1, append(is.early, i)
+		if to.own > 0 || to.express.Has(v.Relay) {
+			is.pressing.Add(i)
 		}
 	}
 }
@@ -102,8 +99,9 @@ func (is *issuer) voucher(s *set.Segment) (v wire.Voucher, ok bool) {
 
 // heard takes a builder's beat, which may be this one's. It vouches again, in the next batch, for those that it has of the segments that the beat asks about.
 func (is *issuer) heard(from genesis.Node, beat *wire.Beat) {
-	to := &is.recipients[from-len(is.cfg.Genesis.Relays)]
-	to.routes, to.feeds, to.fed = beat.Routes, to.feeds[:0], len(beat.Feeds)
+	index := from - len(is.cfg.Genesis.Relays)
+	to := &is.recipients[index]
+	to.routes, to.express, to.feeds, to.fed = beat.Routes, beat.Express, to.feeds[:0], len(beat.Feeds)
 	for _, feed := range beat.Feeds {
 		to.feeds.Add(feed)
 	}
@@ -114,7 +112,8 @@ func (is *issuer) heard(from genesis.Node, beat *wire.Beat) {
 	for _, u := range beat.Unvouched {
 		if s := is.find(u); s != nil {
 			if v, ok := is.voucher(s); ok {
-				to.unsent, is.waiting = append(to.unsent, v), true
+				to.unsent = append(to.unsent, v)
+				is.pressing.Add(index)
 			}
 		}
 	}
@@ -138,38 +137,35 @@ func (is *issuer) tick(feeds []genesis.Node) {
 		is.recipients[i].early, is.recipients[i].answered = 0, 0
 	}
 	maps.DeleteFunc(is.synced, func(id set.RowID, _ set.Bitmap) bool { return is.mesh.Pool().Find(id).Live.Empty() })
-	is.heard(is.cfg.Self, &wire.Beat{Feeds: feeds, Routes: is.courier.routes, Unvouched: is.courier.unvouched})
+	is.heard(is.cfg.Self, &wire.Beat{Feeds: feeds, Routes: is.courier.routes, Express: is.courier.express, Unvouched: is.courier.unvouched})
+	is.send(is.cfg.Self)
 }
 
-// sendBatches is for the end of each step.
+// sendBatches is for the end of each step. It asks for no wake: a busy builder steps all the time, and an idle one's batches are seldom held.
 func (is *issuer) sendBatches() {
-	for _, i := range is.early {
-		is.send(i)
-	}
-	switch is.early = is.early[:0]; {
-	case !is.waiting:
-	case is.mesh.Steady() < is.dueAt:
-		is.mesh.WakeBy(is.dueAt)
-	default:
-		is.waiting, is.dueAt = false, is.mesh.Steady()+is.cfg.Genesis.Tick().Of(batchEvery)
-		for i := range is.recipients {
-			is.send(i)
+	for i := range is.pressing.All() {
+		to := &is.recipients[i]
+		switch {
+		case is.mesh.Steady() >= to.dueAt:
+			to.dueAt = is.mesh.Steady() + is.cfg.Genesis.Tick().Of(max(set.Ticks(len(is.recipients))/batchesInTick, 1.0/linkBatches))
+		case to.own >= max(1, to.fed/earlyPart) && to.early < earlyInTick:
+			to.early++
+		default:
+			continue
 		}
+		is.send(len(is.cfg.Genesis.Relays) + i)
 	}
 }
 
-func (is *issuer) send(index int) {
-	to, n := &is.recipients[index], len(is.cfg.Genesis.Relays)+index
-	if p := is.mesh.Peers().Find(n); n == is.cfg.Self {
-		is.courier.take(n, to.unsent)
+// send sends a builder all that is waiting for it.
+func (is *issuer) send(builder genesis.Node) {
+	index := builder - len(is.cfg.Genesis.Relays)
+	to := &is.recipients[index]
+	if p := is.mesh.Peers().Find(builder); builder == is.cfg.Self {
+		is.courier.take(builder, to.unsent)
 	} else if p != nil && p.Heard() {
-		sendVouchers(p, to.unsent)
+		vouch.Send(p, to.unsent)
 	}
-	to.unsent, to.own = nil, 0
-}
-
-func sendVouchers(to *peers.Peer, list []wire.Voucher) {
-	for part := range slices.Chunk(list, wire.MaxVouchers) {
-		to.Send(&wire.Vouchers{List: part})
-	}
+	to.unsent, to.own = to.unsent[:0], 0
+	is.pressing.Remove(index)
 }

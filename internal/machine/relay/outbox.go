@@ -30,6 +30,7 @@ func (r role) Heard(p *peers.Peer) {
 		r.ingress.HeedBuilders()
 	}
 	r.outbox.Heard(p)
+	r.vouchers.passOn(p)
 }
 
 func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {

@@ -17,16 +17,21 @@ import (
 )
 
 const (
+	// awaitAfter is the age in ticks by which a segment's vouchers have usually come from the relay's own builder. It then wants those that its peers hold.
+	awaitAfter = 2
+	// heldTicks is how long a relay holds a peer's vouchers, at least.
+	heldTicks = awaitAfter
 	// askAfter is the age in ticks by which a segment's vouchers have come unasked, if they ever will.
 	askAfter = 3
 	// A relay asks about mostAsked segments in a tick. Its builder has room for firstAsked of each feed's, and for more while other feeds ask about less.
 	firstAsked, mostAsked = 2, 64
 	// passedInTick bounds what one builder has the relay send one peer, in messages, and in vouchers from every builder.
-	// An honest builder sends four batches in a tick, with one segment's vouchers between them and those that were asked for.
+	// An honest builder sends up to six batches in a tick, with one segment's vouchers between them and those that were asked for.
 	passedInTick = 8
 )
 
-// vouchers counts the builders that have vouched for the relay's live segments, and passes on its peers' vouchers.
+// vouchers counts the builders that have vouched for the relay's live segments. It holds its peers' vouchers,
+// and passes them on to a peer that awaits them. One whose own builder serves it seldom does.
 //
 // Invariant: a builder counts for a segment only if it has a seat, and its tag is right for that segment's digest.
 // The relay asks again about at most mostAsked segments in each tick, however many lack vouchers.
@@ -40,6 +45,20 @@ type vouchers struct {
 	roster    *roster.Roster          // by which the builders in the tallies have seats
 	unvouched []wire.Unvouched        // to be asked about in this tick, the most urgent first
 	passed    map[[2]genesis.Node]int // in this tick, by builder and peer
+	held      []held                  // for peers, oldest first
+
+	// Of the last segment to get enough vouchers.
+	bringer *peers.Peer // of the voucher that made them enough
+	spoilt  bool        // see tally
+
+	late bool // some segment has lacked them for awaitAfter
+}
+
+// held is a peer's vouchers, from one message of a builder's.
+type held struct {
+	peer genesis.Node
+	list []wire.Voucher
+	tick uint64
 }
 
 // clients are those that wait for vouchers.
@@ -52,6 +71,7 @@ type tally struct {
 	builders set.Bitmap
 	askedAt  uint64 // in ticks
 	told     bool   // the clients, that there are enough
+	spoilt   bool   // a builder has sent a voucher that did not count
 }
 
 func newVouchers(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c clients) *vouchers {
@@ -108,7 +128,7 @@ func (vs *vouchers) own(tick set.Tick) *set.Segment {
 // take counts the relay's own vouchers, and passes on those that a builder has sent for its peers.
 func (vs *vouchers) take(from *peers.Peer, list []wire.Voucher) {
 	if !from.IsRelay() {
-		vs.passOn(from, list)
+		vs.hold(from, list)
 	}
 	for _, v := range list {
 		if v.Relay != vs.cfg.Self || vs.cfg.Genesis.IsRelay(v.Builder) {
@@ -119,10 +139,13 @@ func (vs *vouchers) take(from *peers.Peer, list []wire.Voucher) {
 			continue
 		}
 		if tag, ok := vs.keys.VoucherTag(v.Builder, s.Digest()); !ok || tag != v.Tag || vs.keys.MemberKey(v.Builder) != vs.roster.Latest(v.Builder).MemberKey {
+			vs.tally(s).spoilt = vs.tally(s).spoilt || !from.IsRelay()
 			continue
 		}
-		vs.tally(s).builders.Add(index)
-		vs.tell(s)
+		t := vs.tally(s)
+		if t.builders.Add(index); !t.told && vs.tell(s) {
+			vs.bringer, vs.spoilt = from, t.spoilt
+		}
 	}
 }
 
@@ -136,7 +159,8 @@ func (vs *vouchers) tell(s *set.Segment) bool {
 	return enough
 }
 
-func (vs *vouchers) passOn(builder *peers.Peer, list []wire.Voucher) {
+// hold takes from a builder's message the vouchers of the relay's peers.
+func (vs *vouchers) hold(builder *peers.Peer, list []wire.Voucher) {
 	builders := len(vs.cfg.Genesis.Builders)
 	for _, p := range vs.mesh.Peers().Linked() {
 		if !p.IsRelay() {
@@ -152,20 +176,39 @@ func (vs *vouchers) passOn(builder *peers.Peer, list []wire.Voucher) {
 		}
 		if theirs != nil {
 			vs.passed[route] += max(len(theirs), builders)
-			p.Send(&wire.Vouchers{List: theirs})
+			vs.held = append(vs.held, held{p.Node, theirs, vs.mesh.Ticks()})
+			vs.passOn(p)
 		}
 	}
+}
+
+// passOn sends a peer the vouchers that are held for it, if its last beat awaits them.
+func (vs *vouchers) passOn(p *peers.Peer) {
+	if p.Beat == nil || !p.Beat.Awaits {
+		return
+	}
+	var list []wire.Voucher
+	vs.held = slices.DeleteFunc(vs.held, func(h held) bool {
+		if h.peer == p.Node {
+			list = append(list, h.list...)
+		}
+		return h.peer == p.Node
+	})
+	vouch.Send(p, list)
 }
 
 // tick chooses what to ask about, before the beats: what clients wait for, and then the rest in turn, from the youngest.
 func (vs *vouchers) tick() {
 	clear(vs.passed)
+	vs.held, vs.late = slices.DeleteFunc(vs.held, func(h held) bool { return h.tick+heldTicks < vs.mesh.Ticks() }), false
 	maps.DeleteFunc(vs.tallies, func(v wire.Version, _ *tally) bool { return vs.own(v.Tick) == nil })
 	var urgent, others []*set.Segment
 	for _, cells := range slices.Backward(vs.mesh.Pool().Column(vs.cfg.Genesis.Seat(vs.cfg.Self))) {
 		switch s := vs.own(cells.Tick); {
 		case vs.tell(s): // fewer will do once builders have left
-		case s.Term() != vs.cfg.Term || vs.mesh.Row()-cells.Tick < askAfter:
+		case s.Term() != vs.cfg.Term:
+		case vs.mesh.Row()-cells.Tick < askAfter:
+			vs.late = vs.late || vs.mesh.Row()-cells.Tick >= awaitAfter
 		case vs.clients.awaits(s):
 			urgent = append(urgent, s)
 		default:
@@ -183,11 +226,24 @@ func (vs *vouchers) tick() {
 	}
 }
 
+// express reports whether the relay's vouchers should come by way of a peer with no wait for a ride.
+// One route that works is enough, and none is needed while the first message of its own builder is.
+func (vs *vouchers) express(by *peers.Peer) bool {
+	if vs.bringer == nil || !vs.bringer.Live() || vs.bringer.Quiet() {
+		return true
+	}
+	return by == vs.bringer && by.IsRelay() || vs.spoilt && !by.IsRelay()
+}
+
 // beat asks each peer about one segment. It tells a builder of each peer, and puts what those ask about after the first of the relay's own.
 func (vs *vouchers) beat(to *peers.Peer, beat *wire.Beat) {
 	first := min(len(vs.unvouched), firstAsked)
+	express := vs.express(to)
+	if express {
+		beat.Express.Add(vs.cfg.Self)
+	}
 	if to.IsRelay() {
-		if first > 0 {
+		if beat.Awaits = express || vs.late || first > 0; first > 0 {
 			turn := slices.Index(vs.mesh.Peers().Linked(), to) + int(vs.mesh.Ticks())
 			beat.Unvouched = []wire.Unvouched{vs.unvouched[turn%first]}
 		}
@@ -196,6 +252,9 @@ func (vs *vouchers) beat(to *peers.Peer, beat *wire.Beat) {
 	beat.Unvouched = slices.Clone(vs.unvouched[:first])
 	for _, p := range vs.mesh.Peers().Linked() {
 		if p.IsRelay() && p.Heard() {
+			if p.Beat.Express.Has(p.Node) {
+				beat.Express.Add(p.Node)
+			}
 			if beat.Routes.Add(p.Node); len(p.Beat.Unvouched) > 0 {
 				beat.Unvouched = append(beat.Unvouched, wire.Unvouched{Relay: p.Node, Row: p.Beat.Unvouched[0].Row})
 			}

@@ -265,6 +265,38 @@ func TestARelaysOwnBuildersCannotStopOrSlowItsAnswers(t *testing.T) {
 	}
 }
 
+func TestARelayThatItsBuildersServeIsSentNoVouchersByItsPeers(t *testing.T) {
+	j := newJury()
+	for nonce := range 3 {
+		confirm(t, j.Stage, 0, j.Body(nonce))
+	}
+	j.Ticks(3)
+	rewrite(j.Stage, func(from, to genesis.Node, m *wire.Vouchers) wire.Message {
+		if j.Genesis.IsRelay(from) {
+			t.Errorf("relay %d sends relay %d %d vouchers", from, to, len(m.List))
+		}
+		return m
+	})
+	for nonce := 3; nonce < 12; nonce++ {
+		confirm(t, j.Stage, 0, j.Body(nonce))
+	}
+}
+
+func TestBuildersThatWithholdNowAndThenStopNoAnswer(t *testing.T) {
+	j, withholding := newJury(), false
+	rewrite(j.Stage, func(from, _ genesis.Node, m *wire.Vouchers) wire.Message {
+		if withholding && slices.Contains(j.own, from) {
+			return nil
+		}
+		return m
+	})
+	for nonce := range 16 {
+		withholding = nonce%4 == 3
+		confirm(t, j.Stage, 0, j.Body(nonce))
+		j.Ticks(nonce % 3)
+	}
+}
+
 func TestARelayThatMissedItsVouchersGetsThemAgainByEitherRoute(t *testing.T) {
 	for _, byPeers := range []bool{false, true} {
 		j, open := newJury(), false

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -27,6 +28,13 @@ func Enough(builders int) int { return builders/3 + 1 }
 
 // SurelyEnough is how many builders' vouchers include Enough true ones, whatever the hostile builders send.
 func SurelyEnough(builders int) int { return Enough(builders) + (builders-1)/3 }
+
+// Send sends a peer a copy of some vouchers, if there are any.
+func Send(to *peers.Peer, list []wire.Voucher) {
+	for part := range slices.Chunk(list, wire.MaxVouchers) {
+		to.Send(&wire.Vouchers{List: slices.Clone(part)})
+	}
+}
 
 // Keys is the secrets that a node shares with a run of others: a relay's with the builders, or a builder's with the relays.
 type Keys struct {
