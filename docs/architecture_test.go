@@ -122,7 +122,7 @@ func TestTheMempoolAndFinalityMeetOnlyAtTheBoundary(t *testing.T) {
 // oversized is the packages whose main structs have yet to be split. Nothing may be added.
 var oversized = []string{
 	"internal/machine/builder", "internal/mempool/backfill", "internal/mempool/credit",
-	"internal/finality/follower", "internal/finality/witness",
+	"internal/finality/witness",
 }
 
 // An embedded struct's fields count, since any method can change them. A part that owns its fields counts as one.

@@ -3,9 +3,7 @@ package follower
 import (
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -16,27 +14,26 @@ import (
 type backlog struct {
 	further                      []Doubt // what this tick's inquiry had no room for, in order
 	verdictsUntil, findingsUntil uint64  // in ticks: some have lately been of use
-	inUseUntil                   uint64  // the relay has lately sent an inquiry that was not extra
 }
 
 // MaxFurther is as many items as extra searches take in a tick.
 const MaxFurther = 8 * chain.MaxInquiry
 
 // AskFurther is for each tick, after Inquire and Search. It takes the items that wait for a search.
-func (h *Follower) AskFurther(unsearched func() []Doubt) {
-	doubts := h.further
-	if h.further = nil; h.ticks < h.findingsUntil {
-		h.spread(unsearched(), true)
+func (a *Asker) AskFurther(unsearched func() []Doubt) {
+	doubts := a.further
+	if a.further = nil; a.follower.ticks < a.findingsUntil {
+		a.spread(unsearched(), true)
 	}
-	if h.ticks < h.verdictsUntil {
-		h.spread(doubts, false)
+	if a.follower.ticks < a.verdictsUntil {
+		a.spread(doubts, false)
 	}
 }
 
 // spread gives each idle peer, builders first, the next few items that no peer has been given.
-func (h *Follower) spread(doubts []Doubt, search bool) {
+func (a *Asker) spread(doubts []Doubt, search bool) {
 	out := make(map[item.ID]bool)
-	for _, p := range h.peers {
+	for _, p := range a.follower.peers {
 		if q := p.inquiry; q != nil && (q.search != nil) == search {
 			for _, d := range q.doubts {
 				out[d.ID] = true
@@ -49,28 +46,28 @@ func (h *Follower) spread(doubts []Doubt, search bool) {
 		}
 	}
 	doubts = slices.DeleteFunc(doubts, func(d Doubt) bool { return out[d.ID] })
-	for _, p := range slices.Backward(h.peers) {
-		if len(doubts) == 0 || p.inquiry != nil || h.ticks < p.sparedUntil {
+	for _, p := range slices.Backward(a.follower.peers) {
+		if len(doubts) == 0 || p.inquiry != nil || a.follower.ticks < p.sparedUntil {
 			continue
 		}
 		n := min(len(doubts), chain.MaxInquiry)
 		if !search {
-			n = h.likelyInOneCensus(doubts[:n])
+			n = a.likelyInOneCensus(doubts[:n])
 		}
-		m := h.inquiryAbout(doubts[:n])
+		m := a.inquiryAbout(doubts[:n])
 		if m.Extra = true; search {
-			h.sendSearch(p, m)
+			a.sendSearch(p, m)
 		} else {
 			p.inquiry = &inquiry{doubts: slices.Clone(doubts[:n]), by: p}
-			h.send(p, m)
+			a.follower.send(p, m)
 		}
 		p.inquiry.extra, doubts = true, doubts[n:]
 	}
 }
 
 // likelyInOneCensus counts the first doubts that expire within a block's interval.
-func (h *Follower) likelyInOneCensus(doubts []Doubt) int {
-	until := doubts[0].Expiry.Add(h.genesis.BlockInterval())
+func (a *Asker) likelyInOneCensus(doubts []Doubt) int {
+	until := doubts[0].Expiry.Add(a.follower.genesis.BlockInterval())
 	if n := slices.IndexFunc(doubts, func(d Doubt) bool { return d.Expiry >= until }); n > 0 {
 		return n
 	}
@@ -78,24 +75,13 @@ func (h *Follower) likelyInOneCensus(doubts []Doubt) int {
 }
 
 // noteUse takes whether the answer to an inquiry of the relay's own has told anything.
-func (h *Follower) noteUse(q *inquiry, told bool) {
+func (a *Asker) noteUse(q *inquiry, told bool) {
 	switch {
 	case told && q.search != nil:
-		h.findingsUntil = h.ticks + 2*lateTicks
+		a.findingsUntil = a.follower.ticks + 2*lateTicks
 	case told:
-		h.verdictsUntil = h.ticks + 2*lateTicks
+		a.verdictsUntil = a.follower.ticks + 2*lateTicks
 	case q.extra:
-		q.by.sparedUntil = h.ticks + restTicks
-	}
-}
-
-// hasRoomFor reports whether the node may take up a peer's inquiry.
-func (h *Follower) hasRoomFor(m *wire.Inquiry, from genesis.Node) bool {
-	return !m.Extra || h.ticks >= h.inUseUntil && h.ahead[from] < h.most/2
-}
-
-func (h *Follower) noteSent(m *wire.Inquiry) {
-	if h.relay && !m.Extra {
-		h.inUseUntil = h.ticks + lateTicks
+		q.by.sparedUntil = a.follower.ticks + restTicks
 	}
 }

@@ -40,12 +40,6 @@ func (s *seconding) take(c *consultation, tick uint64) bool {
 	return true
 }
 
-// denials is a follower's part in them.
-type denials struct {
-	keys       boundary.Keys
-	canvassing []*consultation // a builder's, oldest first: one for each relay at most
-}
-
 // canvass is where a builder has got to in gathering the others' denials.
 type canvass struct {
 	began   uint64 // in ticks
@@ -59,39 +53,39 @@ func (h *Follower) TagWith(keys boundary.Keys) { h.keys = keys }
 func (h *Follower) oneIsHonest() int { return (h.Roster().Builders()-1)/3 + 1 }
 
 // deny adds this builder's denial to a reply, if it has one. It reports whether the asker needs others too.
-func (h *Follower) deny(c *consultation) bool {
+func (d *desk) deny(c *consultation) bool {
 	found := c.lookup
 	if found.Absence == nil {
 		return false
 	}
-	d := wire.Denial{Builder: h.self, Through: found.Absence.Through, Absent: bitsOf(found.Absence.Absent, c.asked)}
-	if n := h.witnessed(); n != nil {
-		d.Witnessed = markOf(n.Head)
+	denial := wire.Denial{Builder: d.follower.self, Through: found.Absence.Through, Absent: bitsOf(found.Absence.Absent, c.asked)}
+	if n := d.follower.asker.witnessed(); n != nil {
+		denial.Witnessed = markOf(n.Head)
 	}
-	h.addTraced(&d, found.Traced, c.asked)
-	tag, ok := h.keys.DenialTag(c.asked.Asker, c.asked, d)
-	if d.Tag = tag; ok {
-		c.reply.Denials = []wire.Denial{d}
+	d.addTraced(&denial, found.Traced, c.asked)
+	tag, ok := d.follower.keys.DenialTag(c.asked.Asker, c.asked, denial)
+	if denial.Tag = tag; ok {
+		c.reply.Denials = []wire.Denial{denial}
 	}
-	return h.genesis.IsRelay(c.from.node) && h.oneIsHonest() > 1 && (d.Absent|d.Never != 0 || d.Heights != nil || len(c.asked.IDs) == 0)
+	return d.follower.genesis.IsRelay(c.from.node) && d.follower.oneIsHonest() > 1 && (denial.Absent|denial.Never != 0 || denial.Heights != nil || len(c.asked.IDs) == 0)
 }
 
 // addTraced speaks only as far as the chain is witnessed, since that ends stories. But it always says how far the tags reach.
-func (h *Follower) addTraced(d *wire.Denial, t chain.Traced, asked *wire.Inquiry) {
-	if d.After = t.After; len(t.Untagged)+len(t.Tagged) == 0 || h.jury == nil {
+func (d *desk) addTraced(denial *wire.Denial, t chain.Traced, asked *wire.Inquiry) {
+	if denial.After = t.After; len(t.Untagged)+len(t.Tagged) == 0 || d.follower.jury == nil {
 		return
 	}
-	firm := h.jury.Witnessed()
-	if firm == nil || firm.Height() > d.Through {
+	firm := d.follower.jury.Witnessed()
+	if firm == nil || firm.Height() > denial.Through {
 		return
 	}
-	d.Never, d.Until = bitsOf(t.Untagged, asked), firm.Head.Cleared()
+	denial.Never, denial.Until = bitsOf(t.Untagged, asked), firm.Head.Cleared()
 	for i, id := range asked.IDs {
 		if height := t.Tagged[id]; 0 < height && height <= firm.Height() {
-			if d.Heights == nil {
-				d.Heights = make([]uint64, len(asked.IDs))
+			if denial.Heights == nil {
+				denial.Heights = make([]uint64, len(asked.IDs))
 			}
-			d.Heights[i] = height
+			denial.Heights[i] = height
 		}
 	}
 }
@@ -107,18 +101,18 @@ func bitsOf(some []item.ID, asked *wire.Inquiry) (bits uint64) {
 
 // poll gives each builder the oldest searches that it has not had and has room for, and answers those that need wait no more.
 // This builder can't check a tag, so it waits for a quorum, of which enough are honest.
-func (h *Follower) poll() {
-	relays, _ := h.find(len(h.genesis.Relays))
-	h.canvassing = slices.DeleteFunc(h.canvassing, func(c *consultation) bool {
-		left := slices.DeleteFunc(slices.Clone(h.peers[relays:]), func(p *peer) bool { return c.polled[p] })
-		if len(c.reply.Denials) >= chain.Quorum(h.Roster().Builders()) || len(left)+c.awaited == 0 || h.ticks-c.began >= canvassTicks || !h.linked(c.from) {
-			h.reply(c)
+func (d *desk) poll() {
+	relays, _ := d.follower.find(len(d.follower.genesis.Relays))
+	d.canvassing = slices.DeleteFunc(d.canvassing, func(c *consultation) bool {
+		left := slices.DeleteFunc(slices.Clone(d.follower.peers[relays:]), func(p *peer) bool { return c.polled[p] })
+		if len(c.reply.Denials) >= chain.Quorum(d.follower.Roster().Builders()) || len(left)+c.awaited == 0 || d.follower.ticks-c.began >= canvassTicks || !d.follower.linked(c.from) {
+			d.reply(c)
 			return true
 		}
 		for _, p := range left {
-			if p.take(c, h.ticks) {
+			if p.take(c, d.follower.ticks) {
 				c.polled[p], c.awaited = true, c.awaited+1
-				h.send(p, c.asked)
+				d.follower.send(p, c.asked)
 			}
 		}
 		return false
@@ -126,10 +120,10 @@ func (h *Follower) poll() {
 }
 
 // seconded takes another builder's answer, which is empty if its link has ended.
-func (h *Follower) seconded(from *peer, m *wire.Verdict) {
+func (d *desk) seconded(from *peer, m *wire.Verdict) {
 	c, by := from.seconds[0], from.node
 	from.seconds = slices.Delete(from.seconds, 0, 1)
-	again := slices.ContainsFunc(c.reply.Denials, func(d wire.Denial) bool { return d.Builder == by })
+	again := slices.ContainsFunc(c.reply.Denials, func(denial wire.Denial) bool { return denial.Builder == by })
 	if c.awaited--; len(m.Denials) == 1 && m.Denials[0].Builder == by && !again {
 		c.reply.Denials = append(slices.Clip(c.reply.Denials), m.Denials[0])
 	}

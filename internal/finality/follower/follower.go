@@ -21,6 +21,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
@@ -53,6 +54,7 @@ type Follower struct {
 	relay   bool // a builder settles by the chain itself, and not by what it pulls
 	arrived bool // see Arrive
 	emit    func(core.Effect)
+	keys    boundary.Keys
 
 	ticks uint64
 	now   item.Time
@@ -69,14 +71,10 @@ type Follower struct {
 
 	witness
 	rivalry
-	archive
-	inquiries
-	searches
-	backlog
-	denials
-	lineage
-	desk
-	allowances
+
+	asker      Asker
+	desk       desk
+	allowances allowances
 }
 
 type peer struct {
@@ -131,8 +129,9 @@ type Checked struct {
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
 	h.allowances, h.inherited = newAllowances(cfg.Genesis.IsRelay(cfg.Self)), make(map[uint64]heirloom)
-	h.records, h.random = cfg.Records, cfg.Random
-	h.lineage = lineage{func() *chain.Notice { return nil }, make(map[uint64]item.Hash)}
+	h.desk = desk{follower: h, records: cfg.Records}
+	h.asker = Asker{follower: h, searches: searches{random: cfg.Random}}
+	h.asker.lineage = lineage{func() *chain.Notice { return nil }, make(map[uint64]item.Hash)}
 	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
@@ -210,10 +209,10 @@ func (h *Follower) Forget(node genesis.Node) {
 	if i, found := h.find(node); found {
 		gone := h.peers[i]
 		h.peers = slices.Delete(h.peers, i, i+1)
-		h.passOver(gone.inquiry)
-		h.passOn(gone, new(wire.Verdict))
+		h.asker.passOver(gone.inquiry)
+		h.desk.passOn(gone, new(wire.Verdict))
 		for len(gone.seconds) > 0 {
-			h.seconded(gone, new(wire.Verdict))
+			h.desk.seconded(gone, new(wire.Verdict))
 		}
 		h.desk.forget(gone)
 	}
@@ -223,13 +222,13 @@ func (h *Follower) Forget(node genesis.Node) {
 // Beat, so that a builder's hundred feeds do not all ask it at once.
 func (h *Follower) Tick(now item.Time) {
 	h.ticks, h.now = h.ticks+1, now
-	if h.refill(); !h.relay {
+	if h.allowances.refill(); !h.relay {
 		h.survey()
-		h.poll()
+		h.desk.poll()
 	} else {
-		h.noteWitnessed()
+		h.asker.noteWitnessed()
 		h.noteAnchors()
-		h.giveUp()
+		h.desk.giveUp()
 	}
 	h.weigh()
 	h.runErrands()
@@ -254,7 +253,7 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 	case *wire.Amendment:
 		return h.receiveAmendment(p, m.Certificate)
 	case *wire.Inquiry:
-		h.answer(p, m)
+		h.desk.answer(p, m)
 	case *wire.Verdict:
 		return h.receiveVerdict(p, m)
 	}
@@ -263,7 +262,7 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 
 func (h *Follower) send(to *peer, m wire.Message) {
 	if asked, ok := m.(*wire.Inquiry); ok {
-		h.noteSent(asked)
+		h.desk.noteSent(asked)
 	}
 	h.emit(core.Send{Peer: to.node, Message: m})
 }
@@ -272,8 +271,8 @@ func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)
 	if n := h.held(height); n != nil && (!to.served[height] || h.supplies(to.node)) {
 		part := func() []byte { return n.Part(h.shardFor(to.node)) }
-		if h.isNew(height) && height > h.newest[to.node] {
-			h.newest[to.node], reply.Encoded = height, part()
+		if h.isNew(height) && height > h.allowances.newest[to.node] {
+			h.allowances.newest[to.node], reply.Encoded = height, part()
 		} else {
 			reply.Encoded = h.afford(to, part)
 		}
@@ -416,7 +415,7 @@ type Outcome struct {
 // Checked takes a task's result.
 func (h *Follower) Checked(c Checked) Outcome {
 	if c.consulted != nil {
-		h.consulted(c.consulted)
+		h.desk.consulted(c.consulted)
 		return Outcome{}
 	}
 	if c.read != nil {
@@ -424,14 +423,7 @@ func (h *Follower) Checked(c Checked) Outcome {
 		return Outcome{}
 	}
 	if c.inquiry != nil {
-		if h.trace(c.trail...); c.inquiry.search != nil {
-			return Outcome{Findings: h.searched(c.inquiry, c.findings, c.denials)}
-		}
-		if c.verdict != nil && !h.inLineage(c.verdict.Head()) {
-			c.verdict = nil
-		}
-		h.conclude(c.inquiry, c.verdict)
-		return Outcome{Verdict: c.verdict}
+		return h.asker.checked(c)
 	}
 	if c.amendment {
 		return h.amendmentChecked(c)
@@ -475,7 +467,7 @@ func (h *Follower) Finalized(f core.Finalized) {
 	}
 	h.keep(f.Notice)
 	if f.Census != nil {
-		h.archive.add(f)
+		h.desk.archive.add(f)
 	}
 }
 

@@ -120,10 +120,10 @@ func (t *town) tick(times int) {
 		}
 		for _, n := range t.nodes {
 			n.Tick(max(t.now, t.ledger.Tip().Time))
-			n.Inquire(func(tip chain.Head) []follower.Doubt {
+			n.Asker().Inquire(func(tip chain.Head) []follower.Doubt {
 				return slices.DeleteFunc(slices.Clone(n.doubts), func(d follower.Doubt) bool { return !tip.Closed(d.Expiry) })
 			})
-			n.AskFurther(func() []follower.Doubt { return nil })
+			n.Asker().AskFurther(func() []follower.Doubt { return nil })
 		}
 		for ; len(t.queue) > 0; t.queue = t.queue[1:] {
 			t.queue[0]()
@@ -420,7 +420,7 @@ func TestAPeerThatLinksAgainAndNeverAnswersIsNotTheOnlyOneAsked(t *testing.T) {
 		}
 		for range 20 {
 			if town.tick(1); search {
-				asker.Search(nil, 0, false)
+				asker.Asker().Search(nil, 0, false)
 			}
 			town.tick(1)
 			asker.Forget(builder)

@@ -20,7 +20,7 @@ type lineage struct {
 }
 
 // RelyOn takes a function that returns the newest witnessed notice, or nil.
-func (h *Follower) RelyOn(witnessed func() *chain.Notice) { h.witnessed = witnessed }
+func (h *Follower) RelyOn(witnessed func() *chain.Notice) { h.asker.witnessed = witnessed }
 
 // noteWitnessed returns its height. It is for each tick too, since a notice that is lost would cut the way back from a later one.
 func (l *lineage) noteWitnessed() uint64 {
@@ -47,16 +47,16 @@ func (l *lineage) descend(head chain.Head) {
 
 // trace takes the lineage as far down as the node's notices go, and then a trail.
 // It returns the lowest height from which all is known, where the next trail must begin.
-func (h *Follower) trace(trail ...chain.Head) (anchor uint64) {
-	anchor = h.noteWitnessed()
-	h.descendFrom(h.witnessed())
-	for _, n := range slices.Backward(h.AllKept()) {
-		h.descendFrom(n)
+func (a *Asker) trace(trail ...chain.Head) (anchor uint64) {
+	anchor = a.noteWitnessed()
+	a.descendFrom(a.witnessed())
+	for _, n := range slices.Backward(a.follower.AllKept()) {
+		a.descendFrom(n)
 	}
 	for _, head := range trail {
-		h.descend(head)
+		a.descend(head)
 	}
-	for anchor > 1 && h.hashes[anchor-1] != (item.Hash{}) {
+	for anchor > 1 && a.hashes[anchor-1] != (item.Hash{}) {
 		anchor--
 	}
 	return anchor

@@ -10,21 +10,8 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
-// desk is where a builder answers inquiries from its disk.
-//
-// Invariant: a peer has one place in the queue at most, and one inquiry is worked on at a time, for
-// half of a core's time. So whatever peers ask costs the builder that, and each other one turn apiece.
-// A recount takes far longer than a search, so a search waits for only one.
-// Another builder may send many searches, and they take its one place in the order that they came.
-type desk struct {
-	records chain.Records      // nil in a relay
-	pending func(item.ID) bool // likewise
-	queue   []*consultation
-	busy    bool
-}
-
 // Consult gives a builder's follower a way to tell whether the pool has an item.
-func (h *Follower) Consult(pending func(item.ID) bool) { h.pending = pending }
+func (h *Follower) Consult(pending func(item.ID) bool) { h.desk.pending = pending }
 
 type consultation struct {
 	from  *peer
@@ -40,32 +27,32 @@ type consultation struct {
 func (c Checked) Wasted() bool { return c.consulted != nil }
 
 // consult queues an inquiry, and reports false if it must have an empty answer.
-func (h *Follower) consult(from *peer, m *wire.Inquiry) bool {
-	if from.consulting && m.Search && !h.genesis.IsRelay(from.node) && len(from.behind) < maxSeconding {
+func (d *desk) consult(from *peer, m *wire.Inquiry) bool {
+	if from.consulting && m.Search && !d.follower.genesis.IsRelay(from.node) && len(from.behind) < maxSeconding {
 		from.behind = append(from.behind, m)
 		return true
 	}
-	if h.records == nil || !h.affords(from) || from.consulting {
+	if d.records == nil || !d.follower.allowances.affords(from) || from.consulting {
 		return false
 	}
-	from.consulting, h.queue = true, append(h.queue, &consultation{from: from, asked: m})
-	h.consultNext()
+	from.consulting, d.queue = true, append(d.queue, &consultation{from: from, asked: m})
+	d.consultNext()
 	return true
 }
 
-func (h *Follower) consultNext() {
-	if h.busy || len(h.queue) == 0 {
+func (d *desk) consultNext() {
+	if d.busy || len(d.queue) == 0 {
 		return
 	}
-	c, records := h.queue[0], h.records
-	forRelay := h.genesis.IsRelay(c.from.node)
-	archived := h.archive.censusFor(c.asked) // it may have been made for another meanwhile
-	h.busy, h.queue = true, slices.Delete(h.queue, 0, 1)
+	c, records := d.queue[0], d.records
+	forRelay := d.follower.genesis.IsRelay(c.from.node)
+	archived := d.archive.censusFor(c.asked) // it may have been made for another meanwhile
+	d.busy, d.queue = true, slices.Delete(d.queue, 0, 1)
 	var pending []item.ID // the asker has no story of these, and would answer 404
-	if c.asked.Undated && h.pending != nil {
-		pending = slices.DeleteFunc(slices.Clone(c.asked.IDs), func(id item.ID) bool { return !h.pending(id) })
+	if c.asked.Undated && d.pending != nil {
+		pending = slices.DeleteFunc(slices.Clone(c.asked.IDs), func(id item.ID) bool { return !d.pending(id) })
 	}
-	h.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
+	d.follower.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
 		if c.read(records, archived, forRelay); c.lookup.Absence != nil {
 			c.lookup.Absence.Absent = slices.DeleteFunc(slices.Clone(c.lookup.Absence.Absent), func(id item.ID) bool { return slices.Contains(pending, id) })
 		}
@@ -101,30 +88,30 @@ func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bo
 	}
 }
 
-func (h *Follower) consulted(c *consultation) {
+func (d *desk) consulted(c *consultation) {
 	if c.recounted.Census != nil && c.recounted.Census.Whole() {
-		h.archive.addOld(c.recounted)
+		d.archive.addOld(c.recounted)
 	}
 	if !c.asked.Search {
-		h.putSearchesFirst()
+		d.putSearchesFirst()
 	}
-	if h.busy = false; h.deny(c) {
-		c.began, c.polled, h.canvassing = h.ticks, make(map[*peer]bool), append(h.canvassing, c)
-		h.poll()
+	if d.busy = false; d.deny(c) {
+		c.began, c.polled, d.canvassing = d.follower.ticks, make(map[*peer]bool), append(d.canvassing, c)
+		d.poll()
 	} else {
-		h.reply(c)
+		d.reply(c)
 	}
 	for p := c.from; !p.consulting && len(p.behind) > 0; {
 		m := p.behind[0]
 		p.behind = slices.Delete(p.behind, 0, 1)
-		h.answer(p, m)
+		d.answer(p, m)
 	}
-	h.consultNext()
+	d.consultNext()
 }
 
-func (h *Follower) reply(c *consultation) {
-	if c.from.consulting = false; h.linked(c.from) {
-		h.sendVerdict(c.from, new(c.reply)) // a copy, since a late denial may yet be added
+func (d *desk) reply(c *consultation) {
+	if c.from.consulting = false; d.follower.linked(c.from) {
+		d.sendVerdict(c.from, new(c.reply)) // a copy, since a late denial may yet be added
 	}
 	c.reply, c.lookup = wire.Verdict{}, chain.Lookup{} // a builder that never answers keeps the rest
 }

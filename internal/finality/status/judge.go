@@ -35,12 +35,12 @@ func (t byChain) tick() {
 	t.noteClosing()
 	t.sweep(lapsed)
 	t.followWitnesses()
-	t.follower.Inquire(t.witnessedDoubts)
+	t.follower.Asker().Inquire(t.witnessedDoubts)
 }
 
 func (t byChain) ask() {
 	t.search()
-	t.follower.AskFurther(t.unsearched)
+	t.follower.Asker().AskFurther(t.unsearched)
 }
 
 func (t byChain) settledUntil() item.Time {

@@ -82,7 +82,7 @@ func (t *Tracker) search() {
 			earliest, undated = min(earliest, t.mempool.Time().Add(-core.StoryRetention)), true
 		}
 	}
-	if len(ids) == 0 && !t.seeksPeak() && !t.tally.Unfed() || !t.follower.Search(ids, earliest, undated) {
+	if len(ids) == 0 && !t.seeksPeak() && !t.tally.Unfed() || !t.follower.Asker().Search(ids, earliest, undated) {
 		return
 	}
 	if t.searched, t.earliest = ids, earliest; t.clientsNext { // a client that is still waiting asks again
