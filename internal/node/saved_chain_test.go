@@ -26,7 +26,7 @@ import (
 type savedNetwork struct {
 	*network
 	final   []client.Story // by relay
-	pending client.Story   // at relay 0
+	pending []client.Story // from relay 0 on
 	apis    []*client.Node
 }
 
@@ -37,9 +37,9 @@ func openSaved(t *testing.T, name string, after time.Duration, disk vfs.FS) *sav
 	w := &savedNetwork{network: networkOf(t, &fixture.Network{
 		Genesis: g, ID: g.Network(), Prover: fixture.Must(proof.NewStandIn(g)).Unmetered(), Sender: item.NewKey([32]byte{2}),
 	})}
-	w.final, w.pending = w.stories(filepath.Join(saved, "final.json")), w.stories(filepath.Join(saved, "pending.json"))[0]
+	w.final, w.pending = w.stories(filepath.Join(saved, "final.json")), w.stories(filepath.Join(saved, "pending.json"))
 	const pendingLife = 115 * time.Second
-	time.Sleep(time.Until(time.UnixMilli(int64(w.pending.Expiry)).Add(after - pendingLife)))
+	time.Sleep(time.Until(time.UnixMilli(int64(w.pending[0].Expiry)).Add(after - pendingLife)))
 	w.booted = time.Now()
 	for n := range g.Nodes() {
 		from, dir := filepath.Join(saved, strings.ReplaceAll(g.Describe(n), " ", "")), filepath.Join(w.dir, fmt.Sprint(n))
@@ -93,12 +93,25 @@ func (w *savedNetwork) wantHistory() {
 	}
 }
 
-func TestANetworkOfFormatOneKeepsItsHistoryAndItsPendingItem(t *testing.T) {
-	w := openSaved(t, "format-1", 10*time.Second, vfs.NewMem())
+func (w *savedNetwork) wantHistoryAndPending() {
 	w.wantHistory()
-	w.awaitFinal(w.apis[len(w.apis)-1], w.pending.ID)
+	for _, story := range w.pending {
+		w.awaitFinal(w.apis[len(w.apis)-1], story.ID)
+	}
+}
+
+func TestANetworkOfFormatOneKeepsItsHistoryAndItsPendingItem(t *testing.T) {
+	openSaved(t, "format-1", 10*time.Second, vfs.NewMem()).wantHistoryAndPending()
 }
 
 func TestANetworkOfFormatOneGoesOnFromBackupsAfterALongStop(t *testing.T) {
 	openSaved(t, "format-1", 5*time.Minute, vfs.Default).wantHistory()
+}
+
+func TestANetworkOfFormatTwoKeepsItsHistoryAndItsPendingItems(t *testing.T) {
+	openSaved(t, "format-2", 10*time.Second, vfs.NewMem()).wantHistoryAndPending()
+}
+
+func TestANetworkOfFormatTwoGoesOnFromBackupsAfterALongStop(t *testing.T) {
+	openSaved(t, "format-2", 5*time.Minute, vfs.Default).wantHistory()
 }
