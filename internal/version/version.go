@@ -6,8 +6,8 @@ import "runtime/debug"
 // The versions of the protocol between peers that this build speaks. Two nodes
 // use the newest that both do. docs/protocol.md says when each must rise.
 const (
-	OldestProtocol = 4 // in version 3 relays kept each other's items, so the two can't share a network
-	Protocol       = 4
+	OldestProtocol = 5 // version 4 has other vouchers, pledges and rules for a batch, so the two can't share a network
+	Protocol       = 5
 )
 
 // stamp is the commit as '.ci/run build' gives it to the linker. The toolchain's own
