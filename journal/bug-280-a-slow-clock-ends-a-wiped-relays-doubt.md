@@ -1,4 +1,4 @@
-# Bug 280: a slow clock ends a wiped relay's doubt too soon (open in part)
+# Bug 280: a slow clock ends a wiped relay's doubt too soon (fixed)
 
 **Found by** [a review](review-of-answers.md) of [the rule for nodes that may have forgotten](forgetting.md).
 
@@ -8,26 +8,46 @@ The fault model allows this: any relays' clocks may be wrong, and no relay is on
 
 **Cause.** "The chain has gone on without it" is judged by the relay's own time, which its peers alone could confirm.
 
-**Fixed in part.** The relay now also needs a linked builder that is sure of its time and does not deny the relay's. `TestASlowClockDoesNotMakeAWipedRelayAWitness` fails without that.
+**It had three more cases.** Each was confirmed by a test that failed before the fix, in virtual time.
 
-**Still open.** That one builder may be as slow, or hostile. `TestNorDoesItIfOneBuilderIsAsSlow` is the expected failure. It takes a wiped witness with a slow clock, such a builder, a third of the builders on old disks that don't show, and every other witness away.
-A wiped builder ends its own doubt by its clock too (`node/chain.go`, `comet/recovery.go`). That was read, and not tried.
-
-**Options, none built.**
-
-| option | why not yet |
+| case | test |
 | --- | --- |
-| Every linked builder must share the clock | One hostile builder would keep all its feeds blank from the launch on. |
-| A third of the builders must | A relay links to two, so every relay would dial a dozen more at a launch. A third may still be slow alike. |
-| The pledge carries the relay's age by its steady clock, and each builder judges by its own time | This looks complete, since a quorum that surveys has a right clock among it. It changes the pledge, and a restart begins the age again. |
+| A wiped builder whose feeds share its slow clock takes an old batch for a new one, and votes without a survey. | `TestASlowClockDoesNotEndAWipedBuildersDoubt` |
+| A relay's slow clock passes the date of an old batch, which "bears it out". It then gives 422 for a valid item. | `TestTheDateOfAnOldBatchMakesNoValidItemExpireTooLate` |
+| A third of the builders share a relay's wrong clock, slow or fast, with the same result. | `TestHalfOfTheBuildersClocksMakeARelayRejectNoValidItem` |
 
-**A design with no clock.** The relay needs a height that none of its lost pledges is above. It can ask for one as it asks for a denial.
+**Invariant.** The fault model makes just one time right: that on which a quorum of the builders agree. So a node compares its start with a batch's date, or blames an item for its expiry, only by that time.
 
-1. A blank relay puts a nonce of this life in an inquiry. A builder answers with its tip, under a tag that covers the nonce.
-2. A builder answers only when it could deny an item: it has surveyed the jury in this life, and has lately heard a quorum of the builders name nothing higher.
-   A fresh word alone is not enough. In the test every builder is on an old disk, and would honestly name an old tip.
-3. The relay takes answers from over a third of the builders, and the highest tip that it can verify. One of them is honest, and a liar can only raise the height as far as a real notice.
-4. It is blank until it has saved a notice two above that tip, since it may have pledged a block that was decided while the answer was made. That height is its `sure_at`, as now.
+**Fix** (`witness/dating.go`). A builder sees the agreement in the Beats that it already gets. A relay puts a nonce and its age in the pledges that it already makes to every builder. Each builder that a quorum agrees with answers in its own pledges, and the relay takes the answers of a quorum.
+`TestNorDoesItIfOneBuilderIsAsSlow` was the expected failure, and passes.
 
-A launch still works, since the first survey counts blank relays once all have answered. What is unproven is the margin of two, where blocks are shorter than the five ticks for which a builder's word is current: the quorum's heights would have to be heard after the nonce.
-It changes the peer protocol, and costs each new relay one inquiry of a third of the builders. A wiped builder could end its own doubt in the same way.
+**Why it holds.** The start that a node takes is never before its true start.
+
+| fault | why it does no harm |
+| --- | --- |
+| Any relays' clocks are wrong | No relay's time is used, unless it makes the start later. |
+| Builders' clocks are wrong, short of a quorum that agrees | A builder answers only while a quorum agrees with it. So all may be slow, each by its own amount, and none answers. |
+| Hostile builders, and former ones short of a quorum | The relay takes the latest start of a quorum's answers, and one of those is honest. |
+| Replayed or altered answers | The tag covers the nonce of this life. |
+| Delays and pauses | A late question makes the start seem later. A late answer changes nothing. |
+| A builder's machine is suspended, and both its clocks stand still | The agreement must be newer than the question. |
+| Old or empty disks | Nothing here is on a disk. |
+
+**Cost.** A pledge has about 13 bytes more on its way to a builder, and 18 on its way back, until the relay's clock is borne out: at most eight ticks in the test, and then nothing (`TestNoPledgeHasADatingOnceARelaysClockIsBorneOut`). There is no new message, dial or signature.
+Until then, and for as long as no quorum of the builders has answered this life, a bad expiry gets 503 in place of 422.
+
+**Options.** Only the first and the last were built.
+
+| option | verdict |
+| --- | --- |
+| One linked builder must share the relay's clock | The first fix. That builder may be as slow, or hostile. |
+| Every linked builder must | Both may be. And one hostile builder would keep all its feeds blank. |
+| A third of the builders must, by dialling them | A dozen dials for each relay at a launch, and a third may be slow alike. |
+| The pledge carries the relay's age, and each builder judges for itself | The relay never learns that its doubt is over, so each restart brings it back. After a power cut every relay would be blank. |
+| No clock: ask builders for a height that no lost pledge is above | Their survey bounds only witnessed batches, and a relay pledges decided ones. The margin above that height was never proven. |
+| A quorum dates the start | Chosen. |
+
+**Wrong guesses.** The answers of a third seemed enough, since an honest builder's answer is right by itself. But a wiped relay knows only the roster that it is shown, and over a third of that may have left. A lower bound on each of a quorum's clocks seemed enough too, with no agreement. But a quorum that is slow by different amounts is inside the fault model.
+
+**What is left.** A relay's machine can be suspended after its clock was borne out, with both clocks standing still. If all its links then lie about the time, it gives `expires_too_late` for a valid item. It has then not taken the item, so only the reason is false.
+Nothing short of a round trip to a quorum for each rejection could tell, and any client could ask for those.

@@ -236,7 +236,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [229](bug-229-an-old-roster-after-a-pause.md) | `tidewater roster` printed an old roster as the latest | closed |
 | [240](bug-240-too-many-unconfirmed.md) | over 1% of requests can end unconfirmed | open, in whole or part |
 | [241](bug-241-old-items-are-told-as-replicated-late.md) | after a restart or a long cut, old items are told as replicated late | open, in whole or part |
-| [280](bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md) | a slow clock ends a wiped relay's doubt too soon | open, in whole or part |
+| [280](bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md) | a slow clock ends a wiped relay's doubt too soon | fixed |
 | [290](bug-290-a-forgery-needed-a-chain.md) | the outside check crashed on a network with no chain | closed |
 | [291](bug-291-the-offenders-beat-was-short.md) | the outside check sent a valid Beat as an offence | closed |
 | [292](bug-292-a-generator-with-no-client.md) | the race against GossipSub panicked | closed |

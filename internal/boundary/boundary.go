@@ -46,6 +46,9 @@ type Chain interface {
 	Witnessed() *chain.Notice
 	// Firm reports whether a recent notice is witnessed, or leads by hashes to a witnessed one.
 	Firm(*chain.Notice) bool
+
+	// BearsOutClock reports whether a quorum of the builders have shown a relay's time to be right.
+	BearsOutClock() bool
 }
 
 // Gossip is finality's traffic, which the mempool's links carry and its tick paces.

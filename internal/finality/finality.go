@@ -31,7 +31,7 @@ type Client struct {
 // In a network with no chain that is boundary.NoChain, so the client never hears of anything.
 func (c *Client) Join(cfg core.Config, mempool boundary.Mempool, keys boundary.Keys) boundary.Finality {
 	c.Mempool, c.Follower = mempool, follower.New(cfg, mempool.Emit)
-	c.Tally = witness.New(cfg, c.Follower, keys)
+	c.Tally = witness.New(cfg, c.Follower, mempool, keys)
 	c.Follower.Heed(c.Tally)
 	c.Follower.RelyOn(c.Tally.Witnessed)
 	c.Follower.TagWith(keys)
@@ -74,6 +74,7 @@ func (c side) Outrivalling(s *set.Segment) *chain.Notice { return c.Follower.Out
 func (c side) Deferring() []*chain.Notice                { return c.Follower.Deferring() }
 func (c side) Witnessed() *chain.Notice                  { return c.Tally.Witnessed() }
 func (c side) Firm(n *chain.Notice) bool                 { return c.Tally.Firm(n) }
+func (c side) BearsOutClock() bool                       { return c.Tally.BearsOutClock() }
 
 func (c side) Missed(ticks uint64)                { c.Tally.Missed(ticks) }
 func (c side) BeforeBeats()                       { c.Tally.Tick() }

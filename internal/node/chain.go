@@ -151,11 +151,11 @@ func (c *chainSeat) follow(f *follower.Follower) {
 		c.saveAnchor(item.Time(c.lead.Load()))
 	}
 	doubtful, tells := c.engine.(interface{ Forgetful() bool })
-	c.outlived = c.outlived || c.builder.ClockTrusted() && c.sealedAfter(f.Tip(), item.Time(c.lead.Load()))
+	c.outlived = c.outlived || c.sealedSinceStart(f.Tip())
 	tally.NoteForgetful(!c.outlived && (c.startedEmpty || tells && doubtful.Forgetful()))
 	tally.NoteUnlinked(c.app.Severed(c.firm.saved.Load().Height))
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
-	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed()})
+	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed(), StartedBy: tally.Latest(0)})
 	tally.NoteDealt(c.app.Dealt())
 	c.curtain.raise(c.feed, c.servable(tally.Witnessed().Height()))
 	at := c.builder.Time(now)

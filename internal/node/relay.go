@@ -96,9 +96,9 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 // follow saves a notice only after the roster, without which it may not verify.
 func (r *relayRole) follow(f *follower.Follower) {
 	r.notices.save(f)
-	tally, clock := r.relay.Tally(), r.relay.Mesh().Clock()
+	tally := r.relay.Tally()
 	if tip := f.Tip(); tip != nil && r.roster.Synced() && tally.MayPledge(tip) {
-		r.tip.save(tip, r.relay.SharesABuildersTime() && r.sealedAfter(tip, clock.At(0)), tally.SureAt(tip))
+		r.tip.save(tip, r.sealedSinceStart(tip), tally.SureAt(tip))
 	} else {
 		r.tip.dispute(tally.DisputedAt())
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -75,7 +74,39 @@ func TestASlowClockDoesNotMakeAWipedRelayAWitness(t *testing.T) {
 }
 
 func TestNorDoesItIfOneBuilderIsAsSlow(t *testing.T) {
-	knownbug.Expect(t, 280, replacedAfterASlowWipe(t, 1, 2, 3), "two batches were served as final at one height")
+	if replacedAfterASlowWipe(t, 1, 2, 3) {
+		t.Error("two batches were served as final at one height")
+	}
+}
+
+// The two relays that confirm its clock are a quorum, and one of them is on an old disk. The relay and the builder that know better are away.
+func TestASlowClockDoesNotEndAWipedBuildersDoubt(t *testing.T) {
+	const wiped = 3
+	w := networkOf(t, fixture.NewChain(3, 2, 2*time.Second))
+	var disks [5]*vfs.MemFS
+	var apis [5]*client.Node
+	var stops [5]func()
+	for n := range disks {
+		disks[n] = vfs.NewCrashableMem()
+		apis[n], stops[n] = w.start(n, disks[n])
+	}
+	w.awaitLaunch(apis[:]...)
+	stops[2]()
+	old := disks[1].CrashClone(vfs.CrashCloneCfg{})
+	w.awaitFile(apis[wiped], w.awaitHeight(apis[wiped], 0)+3)
+	for _, n := range []int{wiped, 4, 0, 1} {
+		stops[n]()
+	}
+
+	disks[1], disks[wiped] = old, vfs.NewCrashableMem()
+	for _, n := range []int{1, 2, wiped} {
+		apis[n], _ = w.start(n, disks[n], clockOffBy(-time.Minute))
+	}
+	time.Sleep(20 * time.Second)
+	status := fixture.Must(apis[wiped].Status(t.Context()))
+	if status.Height == 0 || !strings.Contains(status.Chain.NotVoting, "started on empty disks") {
+		t.Errorf("at height %d, its reason for not voting is %q", status.Height, status.Chain.NotVoting)
+	}
 }
 
 // Batches with true dates come after the one that has the item, so a search that stops at an old date would miss that.

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
-	"github.com/tidewater-chain/tidewater/item"
 )
 
 // tipFile keeps a relay's newest notice on its disk, so that it is still a witness
@@ -184,9 +183,9 @@ func (n *node) passedFirm(witnessed uint64) bool {
 	return n.protocol.Follower().Passed(firm, witnessed)
 }
 
-// sealedAfter reports whether a batch was sealed after a node's start, so that no earlier life can have known of it.
-func (n *node) sealedAfter(tip *chain.Notice, start item.Time) bool {
-	return tip != nil && tip.Head.SealedAfter(start.Add(n.opts.Genesis.Tick().Of(chain.SealSlack)))
+// sealedSinceStart reports whether no earlier life of the node can have known of a batch. It is called on the loop.
+func (n *node) sealedSinceStart(tip *chain.Notice) bool {
+	return tip.SealedSince(n.protocol.Tally().Latest(0), n.opts.Genesis.Tick())
 }
 
 // chainStatus is nil if there is no chain. It is called on the loop.

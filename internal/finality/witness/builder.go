@@ -39,6 +39,8 @@ type counting struct {
 	surveyEnded bool   // once, in this life
 	surveyedTip uint64 // its tip then: no earlier life has served more
 
+	agreed agreement // the latest of a quorum
+
 	layout *overlay.Layout
 	latest jury
 	// oldest is of the first roster whose jury may not know that its term is over.

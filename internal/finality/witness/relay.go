@@ -29,6 +29,7 @@ type saving struct {
 	unfedFor       uint64 // ticks with no link to a builder
 	owed           uint64 // a height that its peers take as witnessed, and it doesn't
 	behindFor      uint64 // ticks for which that has been so
+	asking         bool   // the builders, for the time
 	gap
 	stuck
 

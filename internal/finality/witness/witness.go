@@ -7,7 +7,7 @@
 // Invariant: those two quorums share more than a tenth of the jury. The jury follows from the roster
 // alone, a relay that is away counts against, and every node counts for itself, by pledges that only
 // their makers can tag. So a builder that passes pledges on can hold them back, and can't make them up.
-// Where nodes have lost their disks, or are new, neither quorum counts until there is nobody left to wait for: see unsure.go.
+// Where nodes have lost their disks, or are new, neither quorum counts until there is nobody left to wait for: see unsure.go and dating.go.
 //
 // Pledges go the other way too. A relay takes a batch as witnessed when so many builders do that one is honest,
 // and never on the word of relays. One that has no builder asks through its peers: see Unfed.
@@ -55,6 +55,7 @@ type Tally struct {
 	self  genesis.Node
 	term  set.Term // of its key
 	chain Chain
+	clock boundary.Clock
 	keys  boundary.Keys
 
 	ticks     uint64
@@ -86,14 +87,18 @@ type word struct {
 	recalls    bool   // one of those answers was not blank
 	answeredAt uint64 // when the last of those answers was made, at the earliest: see echo
 	knowingAt  uint64 // the same, of those that leave out nothing which it has pledged
+
+	question question // a relay's
+	bracket  bracket  // a builder's answers
 }
 
 type link struct {
 	chosen  bool
 	named   wire.Mark // witnessed, by its last Beat
 	feeds   []genesis.Node
-	reports []report // a builder's, at another
-	assent  assent   // likewise
+	reports []report  // a builder's, at another
+	assent  assent    // likewise
+	agreed  agreement // likewise
 
 	pledged  wire.Mark // what this node last pledged on it
 	dueAt    uint64
@@ -103,9 +108,9 @@ type link struct {
 }
 
 // New returns a tally that has heard nothing.
-func New(cfg core.Config, c Chain, keys boundary.Keys) *Tally {
+func New(cfg core.Config, c Chain, clock boundary.Clock, keys boundary.Keys) *Tally {
 	t := &Tally{
-		g: cfg.Genesis, self: cfg.Self, term: cfg.Term, chain: c, keys: keys,
+		g: cfg.Genesis, self: cfg.Self, term: cfg.Term, chain: c, clock: clock, keys: keys,
 		links: map[genesis.Node]*link{}, words: map[genesis.Node]word{}, marks: map[*chain.Notice]wire.Mark{}, firm: map[*chain.Notice]bool{},
 	}
 	life := sha256.Sum256(append(cfg.Random[:], "life"...))
@@ -146,11 +151,13 @@ func (t *Tally) Tick() {
 	case t.g.IsRelay(t.self):
 		t.advancePledge()
 		t.countBuilders()
+		t.asking = !t.BearsOutClock()
 	default:
 		t.countRelays()
 		t.noteJury()
 		t.noteTip()
 		t.noteInformed()
+		t.countAgreements()
 	}
 	maps.DeleteFunc(t.firm, func(n *chain.Notice, _ bool) bool { return t.chain.Kept(n.Height()) != n })
 	for n := t.chain.Kept(t.witnessed.Height()); n != nil; n = t.chain.Kept(n.Height() - 1) {
@@ -225,7 +232,7 @@ func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, date func(genesi
 	}
 	l.newFeeds = nil
 	for _, n := range to {
-		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Blank: t.isBlank(), SureAt: t.SureAt(t.pledged)}, false
+		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Blank: t.isBlank(), SureAt: t.SureAt(t.pledged), Dating: t.dating(n)}, false
 		p.Life, p.Clock = date(n)
 		if p.Tag, ok = t.keys.PledgeTag(n, p); ok {
 			pledges = append(pledges, p)
@@ -253,6 +260,7 @@ func (t *Tally) Heard(peer genesis.Node, b *wire.Beat) {
 	if builders {
 		l.noteReport(b)
 		t.noteAssent(&l.assent, b)
+		t.noteAgreement(l, b)
 	}
 	for _, p := range b.Pledges {
 		switch next := t.links[p.To]; {
@@ -272,6 +280,7 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	sure := p.SureAt <= max(t.recalled, t.witnessed.Height())
 	t.told(p.From, p.Mark, sure)
 	w := t.words[p.From]
+	t.takeDating(&w, p)
 	switch {
 	case t.g.IsRelay(t.self): // an old one, replayed, spoils only the link that it came by
 		if by.echoes[p.From].life != p.Life {

@@ -26,6 +26,7 @@ const roundTicks = 8
 // A node is a tally, and the chain as its follower would have it.
 type node struct {
 	*witness.Tally
+	watch
 	roster  *roster.Roster
 	kept    map[uint64]*chain.Notice
 	tip     *chain.Notice
@@ -61,6 +62,8 @@ type court struct {
 	nodes    []*node
 	links    [][]genesis.Node
 	lives    byte
+	elapsed  time.Duration
+	timed    bool // Beats tell the time
 	realKeys bool // simulated secrets don't depend on them
 	relays   []genesis.Node
 	builders []genesis.Node
@@ -105,8 +108,8 @@ func (c *court) start(self genesis.Node, givenUp ...genesis.Node) *node {
 	}
 	derive, _ := keys.Refresh(c.roster, roster.Epoch{Relays: c.roster.Number(), Builders: c.roster.Number()})
 	keys.Derived(derive.Run(nil).(vouch.Derived))
-	n := &node{roster: c.roster, kept: map[uint64]*chain.Notice{}}
-	n.Tally, c.nodes[self] = witness.New(cfg, n, keys), n
+	n := &node{roster: c.roster, kept: map[uint64]*chain.Notice{}, watch: watch{elapsed: &c.elapsed, startedAt: c.elapsed}}
+	n.Tally, c.nodes[self] = witness.New(cfg, n, &n.watch, keys), n
 	for _, peer := range c.links[self] {
 		c.nodes[peer].Forget(self)
 	}
@@ -151,6 +154,7 @@ func (c *court) setDown(down bool, nodes ...genesis.Node) {
 
 func (c *court) tick(times int) {
 	for range times {
+		c.elapsed += c.g.Tick().Length()
 		for self, n := range c.nodes {
 			if n.down {
 				continue
@@ -162,6 +166,9 @@ func (c *court) tick(times int) {
 				b := &wire.Beat{Height: n.tip.Height()}
 				if !c.g.IsRelay(self) && !c.g.IsRelay(peer) {
 					b.Feeds = feeds
+				}
+				if c.timed {
+					b.Time, b.Echo = n.Time(), c.nodes[peer].Time()
 				}
 				if n.Beat(peer, b); n.tamper != nil {
 					n.tamper(peer, b)

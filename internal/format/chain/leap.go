@@ -136,6 +136,11 @@ func (h Head) SealedAfter(t item.Time) bool {
 	return h.Cleared() > t || h.Leap.From != 0 && h.Leap.From <= t && t < h.Date()
 }
 
+// SealedSince reports whether a batch was surely sealed after a true time. It is false of nil, and of a time that is not known, which is 0.
+func (n *Notice) SealedSince(t item.Time, tick set.Cadence) bool {
+	return n != nil && t != 0 && n.Head.SealedAfter(t.Add(tick.Of(SealSlack)))
+}
+
 // runsOn reports whether a date is of the same run of far ones as the head's.
 func (h Head) runsOn(date item.Time) bool {
 	return h.Leap.From != 0 && h.Leap.From <= date && date <= h.Date().Add(Horizon)

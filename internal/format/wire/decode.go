@@ -149,6 +149,14 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 	return m
 }
 
+func readDating(r *codec.Reader) Dating {
+	life, age := r.Uint(), r.Uint()
+	if life == 0 || age > uint64(MaxAge.Milliseconds()) {
+		r.Failf("a pledge dates life %d, of %d ms", life, age)
+	}
+	return Dating{Life: life, Age: time.Duration(age) * time.Millisecond, Time: item.Time(r.Int())}
+}
+
 // minPledgeBytes is five numbers, a flag and a tag.
 const minPledgeBytes = 6 + len(Pledge{}.Tag)
 
@@ -156,11 +164,14 @@ func (d *Decoder) witnessing(r *codec.Reader, m *Beat) {
 	m.Witnessed = readMark(r)
 	for range r.Count("pledges", 2*d.listed, minPledgeBytes) {
 		p := Pledge{From: r.Index("node", d.nodes), To: r.Index("node", d.nodes), Mark: readMark(r), Life: r.Uint(), Clock: r.Uint()}
-		flags := r.Index("pledge's flags", 2*pledgeUnsure)
+		flags := r.Index("pledge's flags", 2*pledgeDating)
 		if p.Blank = flags&pledgeBlank != 0; flags&pledgeUnsure != 0 {
 			if p.SureAt = r.Uint(); p.SureAt == 0 {
 				r.Failf("a pledge is unsure, and names no height")
 			}
+		}
+		if flags&pledgeDating != 0 {
+			p.Dating = readDating(r)
 		}
 		r.Fill(p.Tag[:])
 		m.Pledges = append(m.Pledges, p)

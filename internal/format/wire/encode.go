@@ -198,11 +198,19 @@ func (p *Pledge) encode(w *codec.Writer) {
 	if p.Blank {
 		flags = pledgeBlank
 	}
-	if p.SureAt == 0 {
-		w.Count(flags)
-	} else {
-		w.Count(flags | pledgeUnsure)
+	if p.SureAt != 0 {
+		flags |= pledgeUnsure
+	}
+	if p.Dating.Life != 0 {
+		flags |= pledgeDating
+	}
+	if w.Count(flags); p.SureAt != 0 {
 		w.Uint(p.SureAt)
+	}
+	if p.Dating.Life != 0 {
+		w.Uint(p.Dating.Life)
+		w.Uint(uint64(p.Dating.Age.Milliseconds()))
+		w.Int(int64(p.Dating.Time))
 	}
 	w.Bytes(p.Tag[:])
 }

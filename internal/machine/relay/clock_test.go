@@ -130,3 +130,41 @@ func TestARelayThatOnlyLiarsAnswerRejectsNoValidItem(t *testing.T) {
 		}
 	}
 }
+
+// The chain has halted, so the relay's slow clock passes the date of the last batch. Its peers confirm that clock.
+func TestTheDateOfAnOldBatchMakesNoValidItemExpireTooLate(t *testing.T) {
+	s := newTimed(8, 4)
+	s.seconds(6)
+	if code := answer(t)(s.Submit(0, lasting(s.Stage, 130*time.Second))); code != core.CodeExpiresLate {
+		t.Errorf("with a right clock, it answers %q for an item with 130 s to live", code)
+	}
+	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+		s.Kill(b)
+	}
+	s.Ticks(120)
+	wrong := s.ledger.Tip().Date().Sub(s.Time()) - 3*time.Second
+	tellTime(s.Stage, wrong, s.Genesis.IsRelay)
+	s.restartWrong(wrong)
+	if s.Ticks(20); !s.Relay(0).Status().Ready {
+		t.Fatal("its peers have not confirmed its clock")
+	}
+	if code := answer(t)(s.Submit(0, lasting(s.Stage, 100*time.Second))); code != core.CodeNotReady {
+		t.Errorf("%v behind, it answers %q for an item with 100 s to live", -wrong, code)
+	}
+}
+
+func TestHalfOfTheBuildersClocksMakeARelayRejectNoValidItem(t *testing.T) {
+	for _, wrong := range []time.Duration{-100 * time.Second, 100 * time.Second} {
+		s := newTimed(8, 4)
+		skewAll(s.Stage, wrong)
+		restartAll(s.Stage, func() {})
+		s.Kill(10)
+		s.Kill(11)
+		if s.Ticks(30); !s.Relay(0).Status().Ready {
+			t.Fatal("nobody has confirmed its clock")
+		}
+		if code := answer(t)(s.Submit(0, lasting(s.Stage, time.Minute))); code != core.CodeNotReady {
+			t.Errorf("%v ahead, it answers %q for an item with a minute to live", wrong, code)
+		}
+	}
+}

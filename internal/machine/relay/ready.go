@@ -93,9 +93,7 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		o.All = slices.Concat(slices.DeleteFunc(o.Relays, c.ConfirmedBy), o.Builders)
 		o.Relays = nil
 	}
-	if c.Provisional = !r.backed(); r.nearTheChain(r.mesh.Time()) {
-		r.backing.at = r.mesh.Steady()
-	}
+	c.Provisional = !r.backed()
 	denied := slices.ContainsFunc(o.SureBuilders, c.DeniedBy)
 	contested := c.Provisional && !r.borneOut() && builders > 3 && (denied || slices.ContainsFunc(slices.Collect(maps.Values(r.denials)), c.DeniedBy))
 	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) && !contested {
@@ -150,7 +148,6 @@ func (r *Relay) taught() bool { return r.mesh.Clock().Overruled() && r.mesh.Rost
 type backing struct {
 	enough, batch bool
 	builders      map[genesis.Node]clock.Opinion
-	at            time.Duration // when either was last found to
 }
 
 // borneOut reports whether a batch's date has been near the relay's time, and the chain has not left that behind since. That
@@ -162,18 +159,9 @@ func (r *Relay) borneOut() bool {
 }
 
 // clockCorroborated reports whether the relay may blame an item for its expiry. All the peers that confirm its time
-// may be hostile, so that takes a batch or a third of the builders. With no chain, peers are all that it has.
+// may be hostile or as wrong, and a slow clock passes the dates of old batches. With no chain, peers are all that it has.
 func (r *Relay) clockCorroborated() bool {
-	return !r.mesh.Chain().Exists() || r.backing.at > r.mesh.Clock().SetAt() || r.nearTheChain(r.mesh.Time())
-}
-
-// SharesABuildersTime reports whether the relay may compare its start with a batch's date. Its
-// peers may all be slow alike, and by a slow clock an old batch seems to have been sealed since.
-func (r *Relay) SharesABuildersTime() bool {
-	c := r.mesh.Clock()
-	return c.Trusted() && slices.ContainsFunc(r.mesh.Peers().Linked(), func(p *peers.Peer) bool {
-		return !p.IsRelay() && p.Opinion != nil && p.Beat.Sure && !c.DeniedBy(*p.Opinion)
-	})
+	return !r.mesh.Chain().Exists() || r.mesh.Chain().BearsOutClock()
 }
 
 // backed reports whether an honest builder must have agreed with the relay's time, since a third of them have.
@@ -191,9 +179,7 @@ func (r *Relay) backed() bool {
 		}
 	}
 	maps.DeleteFunc(b.builders, func(_ genesis.Node, o clock.Opinion) bool { return !c.ConfirmedBy(o) })
-	if b.enough = 3*len(b.builders) >= r.mesh.Roster().Builders(); b.enough {
-		b.at = r.mesh.Steady()
-	}
+	b.enough = 3*len(b.builders) >= r.mesh.Roster().Builders()
 	return b.enough
 }
 

@@ -61,6 +61,8 @@ type Hearsay struct {
 	Heard bool
 	// Unsurveyed says why a witnessed batch may be above Tip, or is "" once a quorum of all relays have ruled that out.
 	Unsurveyed string
+	// StartedBy is the latest that the builder can have started, by a time on which a quorum of the builders agree, or 0.
+	StartedBy item.Time
 	// Timed says that its peers have confirmed its clock, whether or not any of them is a relay.
 	Timed bool
 	Fork  string // the evidence of one, or why else the builder can't tell what is final, or ""

@@ -149,11 +149,17 @@ func (c *council) hearsay() Hearsay {
 	return Hearsay{Tip: c.tip, Heard: true}
 }
 
-func (s *seat) ownHearsay() Hearsay {
-	if s.unfed {
-		return Hearsay{Timed: true}
+// ownHearsay is for a life that begins now.
+func (s *seat) ownHearsay() func() Hearsay {
+	began := time.Now()
+	return func() Hearsay {
+		h := Hearsay{Timed: true}
+		if !s.unfed {
+			h = s.hearsay()
+		}
+		h.StartedBy = s.now().Add(-time.Since(began))
+		return h
 	}
-	return s.hearsay()
 }
 
 func (c *council) damaged(string, error) { c.damage.Add(1) }
@@ -312,7 +318,7 @@ func (s *seat) start() {
 	watched := &watchedCell{Cell: cell, seat: s}
 	s.engine = fixture.Must(New(Config{
 		Genesis: s.Genesis, Key: s.key, Verifier: verifier, Trust: s.roster.Trust, App: app,
-		Backbone: builders, Absent: s.absent, WAL: fixture.Must(store.OpenWAL(disk, s.dir)), Signed: watched, Now: s.now, Log: log, Relays: s.ownHearsay, Damaged: s.damaged,
+		Backbone: builders, Absent: s.absent, WAL: fixture.Must(store.OpenWAL(disk, s.dir)), Signed: watched, Now: s.now, Log: log, Relays: s.ownHearsay(), Damaged: s.damaged,
 	}))
 	if s.tune != nil {
 		s.tune(s.engine)

@@ -33,7 +33,7 @@ const (
 // can find a notice. It first hears out its relays, or builders that have heard
 // out theirs, and then starts to sign when
 //
-//  1. a batch is final that was sealed after it started. Its earlier lives
+//  1. a batch is final that was sealed after it started, by a quorum's clocks. Its earlier lives
 //     knew nothing of that batch, so they signed nothing above it; or
 //  2. every builder has testified, but for those that its operator has given up. It then knows each signature that exists,
 //     and is bound by them as if its disk had kept them; or
@@ -205,7 +205,7 @@ type verdict struct {
 	silent string        // why the builder may not sign, or ""
 }
 
-// judge is given the time of the builder's start, by a clock that relays have confirmed if they have been heard.
+// judge is given Hearsay's StartedBy.
 func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) verdict {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -217,7 +217,7 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 		v.silent = "its relays have not yet told it the chain's height, and confirmed its clock"
 	case unelected != "":
 		v.silent = unelected
-	case r.tip != nil && r.tip.Head.SealedAfter(started.Add(tick.Of(chain.SealSlack))):
+	case r.tip.SealedSince(started, tick):
 	case r.unsurveyed != "":
 		v.silent = r.unsurveyed
 	case doubt == "" && (r.allTogether(0) || r.together(r.stall, r.sound()) >= quorum):
@@ -252,7 +252,6 @@ func (e *Engine) question(ctx context.Context, r *recovery, witness int) {
 func (e *Engine) recover(ctx context.Context) {
 	r := newRecovery(e.signed, len(e.Genesis.Builders), e.overdue()+chain.ProposeTimeout(e.Genesis, 1))
 	r.roster, r.key, r.self, r.absent = e.Verifier.roster, e.public.Bytes(), e.Backbone.Self(), e.Absent
-	began := time.Now()
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, done := context.WithCancel(ctx)
@@ -262,7 +261,7 @@ func (e *Engine) recover(ctx context.Context) {
 	}
 	e.runSessions(ctx, false, func(s *session) (*chain.Notice, bool) {
 		for {
-			v := e.review(s, r, began)
+			v := e.review(s, r)
 			if v.silent == "" {
 				e.signed, e.signed.Doubt = v.state, ""
 			}
@@ -277,7 +276,7 @@ func (e *Engine) recover(ctx context.Context) {
 }
 
 // review adds what the relays and the builder's own disk show, and acts on the verdict.
-func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
+func (e *Engine) review(s *session, r *recovery) verdict {
 	relays := e.Relays()
 	r.learn(e.own(s.signedBy(e.self))) // its log may have outlived its record
 	for _, tip := range []*chain.Notice{e.App.Tip(), relays.Tip} {
@@ -285,7 +284,7 @@ func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
 		r.learn(findings{tip: tip, votes: e.own(testimony{Votes: e.Verifier.precommits(tip, e.self)}).votes})
 	}
 	r.survey(relays.Unsurveyed)
-	v := r.judge(relays.Heard || relays.Timed && r.vouched(), e.Now().Add(-time.Since(began)), e.Genesis.Tick())
+	v := r.judge(relays.Heard || relays.Timed && r.vouched(), relays.StartedBy, e.Genesis.Tick())
 	if v.quorum || v.silent == "" {
 		e.shown.CompareAndSwap(nil, new(v.tip.Height()))
 	}
