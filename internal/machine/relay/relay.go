@@ -23,12 +23,12 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/status"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
-	"github.com/tidewater-chain/tidewater/internal/mempool/clock"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/outbox"
+	"github.com/tidewater-chain/tidewater/internal/mempool/readiness"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -44,23 +44,19 @@ type Relay struct {
 	ledger     *credit.Ledger
 	ingress    *ingress.Ingress
 	status     *status.Tracker
+	catchUp    *readiness.CatchUp
+	timekeeper *readiness.Timekeeper
 	draining   bool
 	displaced  bool
 	unplaced   bool
 	started    bool
-	remembers  bool // it has caught up once, so it knows its own column, and accepting takes no more than that
 	startedAt  time.Duration
-	recalledAt time.Duration                  // when it last asked its builders for its column
-	denials    map[genesis.Node]clock.Opinion // of its time, by builders
-	backing    backing
-	holdout    holdout
 
 	custody
 	lapses
 	estate
 	checkpoints
 	recovery
-	solitude
 
 	vouchers *vouchers
 }
@@ -77,8 +73,10 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.status = status.New(cfg, &r.finality, recovered.Stories)
 	r.vouchers = newVouchers(cfg, r.mesh, keys, r)
 	r.outbox = outbox.New(cfg, r.mesh, r.ledger, r.status, sender{r}, recovered)
+	r.catchUp = readiness.NewCatchUp(cfg, r.mesh)
+	r.timekeeper = readiness.NewTimekeeper(cfg, r.mesh, func() bool { return r.outbox.HoldsLogged() && !r.outbox.Outlived() })
 	r.ingress = ingress.New(cfg, ingress.Relay{
-		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.clockCorroborated,
+		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.timekeeper.Corroborated,
 	})
 	r.recovering = &recovered
 	r.heirlooms = make(map[item.ID]item.Time)
@@ -210,7 +208,7 @@ func (r *Relay) notReady() string {
 		return "it takes no more items, and still carries some"
 	case r.displaced:
 		return "another process has its key, at its address in the roster"
-	case why != "" && (why != mesh.CatchingUp || !r.remembers):
+	case why != "" && (why != mesh.CatchingUp || !r.catchUp.Once()):
 		return why
 	case !r.mesh.Roster().Latest(r.cfg.Self).Holds(r.cfg.Term):
 		return "its key is leaving the roster"
@@ -266,6 +264,19 @@ func (r role) Dropped(segments []*set.Segment) {
 		}
 	}
 }
+
+func (r role) Wake() {
+	r.outbox.Pursue()
+	r.timekeeper.PassOverDeniers()
+	r.catchUp.Wake(r.ingress.Gate().Overloaded())
+	if r.catchUp.Once() {
+		r.status.CaughtUp()
+	}
+}
+
+func (r role) CaughtUp() bool { return r.catchUp.Done() }
+
+func (r role) ReviewClock(o mesh.Opinions) { r.timekeeper.Review(o) }
 
 func (r role) Inputs() int { return r.cfg.Genesis.Inputs() }
 
