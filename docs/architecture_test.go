@@ -119,17 +119,29 @@ func TestTheMempoolAndFinalityMeetOnlyAtTheBoundary(t *testing.T) {
 	}
 }
 
-// oversized is the packages whose main structs have yet to be split. Nothing may be added.
-var oversized = []string{
-	"internal/machine/builder", "internal/mempool/backfill", "internal/mempool/credit",
-	"internal/finality/witness",
+func TestOneFileOfEachMachineJoinsTheTwoSides(t *testing.T) {
+	reach := regexp.MustCompile(`internal/finality|\.finality\b|\.(Follower|Tally)\(\)`)
+	files, _ := filepath.Glob("../internal/machine/*/*.go")
+	var joining []string
+	for _, file := range files {
+		source, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !strings.HasSuffix(file, "_test.go") && reach.Match(source) {
+			joining = append(joining, filepath.Base(file))
+		}
+	}
+	if want := []string{"builder.go", "relay.go"}; !slices.Equal(joining, want) {
+		t.Errorf("%v reach into finality, and only %v may: go through mesh.Chain", joining, want)
+	}
 }
 
 // An embedded struct's fields count, since any method can change them. A part that owns its fields counts as one.
 func TestNoStructOfTheProtocolHasOverFortyFields(t *testing.T) {
 	all := structs(t)
 	for name, s := range all {
-		if n := s.fields(all); n > 40 && under(s.path, protocol...) && !under(s.path, oversized...) {
+		if n := s.fields(all); n > 40 && under(s.path, protocol...) {
 			t.Errorf("%s has %d fields: split it into parts that own theirs", name, n)
 		}
 	}

@@ -27,11 +27,9 @@ type saving struct {
 	filledAt       uint64 // the height that it had saved when that ended
 	forgotUntil    uint64 // no pledge that it has lost with its disk is above this height
 	unfedFor       uint64 // ticks with no link to a builder
-	owed           uint64 // a height that its peers take as witnessed, and it doesn't
-	behindFor      uint64 // ticks for which that has been so
 	asking         bool   // the builders, for the time
-	gap
-	stuck
+	gap            gap
+	watchdog       watchdog
 
 	remembered wire.Mark // see RecallWitnessed
 }
@@ -44,15 +42,19 @@ func (t *Tally) RecallWitnessed(c chain.Checkpoint) {
 
 // gap is what a relay has found of the way from its pledge to its tip.
 type gap struct {
-	gapFor     uint64
+	ticks      uint64
 	foot       uint64 // the height down to which it has come by hashes from the far side, or 0
 	bridged    uint64 // the height of a notice that heads have shown to go on from the pledged one, or 0
 	rival      bool   // the chain that it now follows does not go on from the pledged notice
 	disputedAt uint64 // a height on the way to its tip at which it has met only a notice of another parent, or 0
 }
 
-// stuck is how a relay tells that its own pledges may be held back. No peer knows more then, since nothing is witnessed anywhere.
-type stuck struct {
+// watchdog is how a relay tells that its builders may be holding pledges back.
+type watchdog struct {
+	owed      uint64 // a height that its peers take as witnessed, and it doesn't
+	behindFor uint64 // ticks for which that has been so
+
+	// If those are its own pledges, no peer knows more, since nothing is witnessed anywhere.
 	at, from uint64 // the witnessed height, and the relay's first pledge above that
 	since    uint64 // the tick of that pledge
 	last     uint64 // its latest pledge
@@ -88,22 +90,22 @@ func (t *Tally) advancePledge() {
 	if t.pledged == nil || t.saved == t.pledged && tip.Height() <= t.pledged.Height() {
 		return
 	}
-	t.gapFor, t.rival = t.gapFor+1, t.rival || t.parts(t.saved)
+	t.gap.ticks, t.gap.rival = t.gap.ticks+1, t.gap.rival || t.parts(t.saved)
 	// Notices are pulled from the top down, so the one that can show a rival is asked for last.
-	for t.foot = cmp.Or(t.foot, tip.Height()); t.foot > t.pledged.Height()+1 && t.chain.Kept(t.foot-1) != nil; t.foot-- {
-		t.gapFor = 0
+	for t.gap.foot = cmp.Or(t.gap.foot, tip.Height()); t.gap.foot > t.pledged.Height()+1 && t.chain.Kept(t.gap.foot-1) != nil; t.gap.foot-- {
+		t.gap.ticks = 0
 	}
 	last := t.pledged
 	for t.chain.Kept(last.Height()+1) != nil {
 		last = t.chain.Kept(last.Height() + 1)
 	}
-	if t.chain.Kept(t.disputedAt) != nil {
-		t.disputedAt = 0
+	if t.chain.Kept(t.gap.disputedAt) != nil {
+		t.gap.disputedAt = 0
 	}
 	if last.Height() < tip.Height() && t.chain.Disputes(last.Head) {
-		t.disputedAt = last.Height() + 1
+		t.gap.disputedAt = last.Height() + 1
 	}
-	if t.gapFor > headsTicks && t.Disputed() == nil && !t.reaches(tip) {
+	if t.gap.ticks > headsTicks && t.Disputed() == nil && !t.reaches(tip) {
 		t.seekHeads()
 	}
 	if t.saved != t.pledged && t.MayPledge(t.saved) {
@@ -115,15 +117,15 @@ func (t *Tally) seekHeads() {
 	switch top, low := t.chain.Descend(t.pledged.Height()); {
 	case low.Height != t.pledged.Height()+1:
 	case low.Parent == t.pledged.Head.Hash():
-		t.bridged = top
+		t.gap.bridged = top
 	default:
-		t.rival = true
+		t.gap.rival = true
 	}
 }
 
 // reaches reports whether a relay has the hashes from its pledge to a notice, or needs none since a higher batch is witnessed.
 func (t *Tally) reaches(n *chain.Notice) bool {
-	return t.witnessed.Height() > t.pledged.Height() || t.Links(t.pledged.Height(), n) || 0 < t.bridged && t.bridged <= n.Height() && t.Links(t.bridged, n)
+	return t.witnessed.Height() > t.pledged.Height() || t.Links(t.pledged.Height(), n) || 0 < t.gap.bridged && t.gap.bridged <= n.Height() && t.Links(t.gap.bridged, n)
 }
 
 // parts reports whether the notice after the pledged one has another parent. That may be n, which need not be kept.
@@ -154,14 +156,14 @@ func (t *Tally) Disputed() *chain.Notice {
 
 // DisputedAt is the height at which a relay has met only a notice of another parent, or 0. It saves that, since its next life may not get the notice.
 func (t *Tally) DisputedAt() uint64 {
-	if t.rival {
+	if t.gap.rival {
 		return t.pledged.Height() + 1
 	}
-	return t.disputedAt
+	return t.gap.disputedAt
 }
 
 // RecallDispute takes the DisputedAt of a relay's last life.
-func (t *Tally) RecallDispute(height uint64) { t.disputedAt = height }
+func (t *Tally) RecallDispute(height uint64) { t.gap.disputedAt = height }
 
 // Links reports whether the node has every notice between a height and a later one, which is then of the same chain.
 func (t *Tally) Links(height uint64, later *chain.Notice) bool {
@@ -184,10 +186,10 @@ func (t *Tally) countBuilders() {
 		}
 	}
 	t.raise(reachedBy(t.oneIsHonest(), heights))
-	t.owed, t.behindFor = min(t.owed, t.byPeers()), t.behindFor+1
-	t.noteStuck()
-	if t.owed <= t.witnessed.Height() { // progress alone won't do, since a builder can dole out old pledges
-		t.owed, t.behindFor = math.MaxUint64, 0
+	t.watchdog.owed, t.watchdog.behindFor = min(t.watchdog.owed, t.byPeers()), t.watchdog.behindFor+1
+	t.watchdog.note(t.witnessed.Height(), t.pledged.Height(), t.ticks)
+	if t.watchdog.owed <= t.witnessed.Height() { // progress alone won't do, since a builder can dole out old pledges
+		t.watchdog.owed, t.watchdog.behindFor = math.MaxUint64, 0
 	}
 }
 
@@ -215,19 +217,18 @@ func (t *Tally) byPeers() uint64 {
 // Chosen says whether the layout gave this node a peer. Strangers could outnumber the rest.
 func (t *Tally) Chosen(peer genesis.Node, chosen bool) { t.link(peer).chosen = chosen }
 
-func (t *Tally) noteStuck() {
-	s, witnessed, pledged := &t.stuck, t.witnessed.Height(), t.pledged.Height()
+func (s *watchdog) note(witnessed, pledged, tick uint64) {
 	if s.at != witnessed || s.from <= witnessed {
-		s.at, s.from, s.since = witnessed, pledged, t.ticks
+		s.at, s.from, s.since = witnessed, pledged, tick
 	}
 	if s.last != pledged {
-		s.last, s.lastAt = pledged, t.ticks
+		s.last, s.lastAt = pledged, tick
 	}
 }
 
 // Withheld reports whether a relay's builders seem to keep the others' pledges from it, or its own from the others.
 // It can't tell the second from most relays being away. But a halt is neither, so the chain must be going on.
 func (t *Tally) Withheld() bool {
-	s, blockTicks := t.stuck, uint64(t.g.BlockInterval()/t.g.Tick().Length())
-	return t.behindFor > AheadTicks || t.ticks-s.since > stuckTicks && s.last >= s.from+2 && t.ticks-s.lastAt <= blockTicks+AheadTicks
+	s, blockTicks := t.watchdog, uint64(t.g.BlockInterval()/t.g.Tick().Length())
+	return t.watchdog.behindFor > AheadTicks || t.ticks-s.since > stuckTicks && s.last >= s.from+2 && t.ticks-s.lastAt <= blockTicks+AheadTicks
 }

@@ -110,14 +110,14 @@ func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
 
 // asker is a builder, and what it is waiting for beyond an export.
 type asker struct {
-	*peers.Peer
+	peer   *peers.Peer
 	wanted []wire.Cells
 	cells  int
 }
 
 // asker costs nothing while the prover has no time for patches.
 func (x *exchange) asker(p *peers.Peer, export set.Set) asker {
-	a := asker{Peer: p}
+	a := asker{peer: p}
 	if x.patching >= x.patchTime() {
 		return a
 	}
@@ -204,7 +204,7 @@ func (x *exchange) patch(export proof.Aggregate, askers []asker, cells []wire.Ce
 	}
 	to := make([]*peers.Peer, len(askers))
 	for i, a := range askers {
-		to[i] = a.Peer
+		to[i] = a.peer
 	}
 	x.prove(e, to...)
 	return len(e.Inputs)

@@ -94,7 +94,7 @@ type Pace struct {
 // Ask asks some builders for the cells that are due: first the reliable ones, and of those the quickest.
 func (b *Backfill) Ask(builders []*peers.Peer, pace Pace) {
 	type candidate struct {
-		*peers.Peer
+		peer *peers.Peer
 		*member
 		wait time.Duration
 	}
@@ -118,7 +118,7 @@ func (b *Backfill) Ask(builders []*peers.Peer, pace Pace) {
 	slices.Sort(failures)
 	slices.SortStableFunc(candidates, func(x, y candidate) int { return cmp.Or(x.failures-y.failures, cmp.Compare(x.wait, y.wait)) })
 	for _, c := range candidates {
-		peer, m, want := c.Peer, c.member, new(wire.Want)
+		peer, m, want := c.peer, c.member, new(wire.Want)
 		room, reliable := peer.Room()-wire.MessageBytes, m.failures <= failures[(len(failures)-1)/2]
 		want.Rows = b.choose(m, b.dueFresh(m), ask{reserves: reliable, until: b.now + c.wait + b.g.Tick().Of(freshPatience)}, &room)
 		if b.now >= m.oldAt && len(m.old) > 0 && !slices.ContainsFunc(m.asks, func(a ask) bool { return a.old }) {

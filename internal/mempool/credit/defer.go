@@ -199,7 +199,7 @@ func (l *Ledger) refill() {
 		hurry = max(pace, drip/float64(max(1, l.waiting.Len())))
 	}
 	level := l.terms.Level
-	if l.heeded && l.withinPart() { // its relays may have lifted it
+	if l.counsel.heeded && l.withinPart() { // its relays may have lifted it
 		level = math.Inf(1)
 	}
 	for origin := range l.accounts {

@@ -156,7 +156,7 @@ func (g *Gate) Away() {
 	}
 	resume := l.own.usual * min(1, target*l.part/max(1, l.usual))
 	doubtful := l.terms.overloaded() || l.live <= l.origins()/10 || l.total > 1.5*l.share()*l.live || l.usual == 0
-	if l.heeded && l.terms.calm() && !l.skipped { // a builder hears more than this relay's peers let it
+	if l.counsel.heeded && l.terms.calm() && !l.skipped { // a builder hears more than this relay's peers let it
 		resume, g.returning = l.equalPart, 0
 	} else if doubtful || l.skipped {
 		if g.tokens = min(g.tokens, leastDepth+l.share()); l.terms.overloaded() {

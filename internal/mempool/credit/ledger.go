@@ -81,7 +81,7 @@ type Ledger struct {
 	terms  Terms
 	levels [history]float64 // that were in force, by row
 
-	counsel
+	counsel counsel
 	queue
 }
 
@@ -123,7 +123,7 @@ func (l *Ledger) Tick(row set.Tick, s Situation) {
 		if l.capped = math.Inf(1); l.sharded && l.total > l.limit() {
 			l.capped = fairLevel(l.demands, l.limit())
 		}
-		if !l.heeded {
+		if !l.counsel.heeded {
 			l.terms = l.alone.terms
 		}
 		l.reviewClaims()

@@ -46,11 +46,11 @@ func (l *Ledger) Consult(r Reports) {
 	}
 	denied := !slices.ContainsFunc(r.Direct, Terms.calm) && (len(r.Direct) == 1 || len(r.Direct) > 1 && l.alone.terms.calm())
 	if !denied || !r.calmByHearsay() {
-		l.agreedAt = l.now
-	} else if l.now-l.agreedAt > fresh {
-		l.outvotedUntil = l.now + window
+		l.counsel.agreedAt = l.now
+	} else if l.now-l.counsel.agreedAt > fresh {
+		l.counsel.outvotedUntil = l.now + window
 	}
-	if l.now < l.outvotedUntil && denied && len(r.Hearsay) >= r.majority() {
+	if l.now < l.counsel.outvotedUntil && denied && len(r.Hearsay) >= r.majority() {
 		r.Direct = nil
 	}
 	if len(r.Direct) == 0 && len(r.Hearsay) < r.majority() {
@@ -97,7 +97,7 @@ func (l *Ledger) ownDemand() (mean float64) {
 func (l *Ledger) Warn(level float64) { l.Heed(Terms{level, 0}) }
 
 // Unwarn leaves a relay in one mesh to its own budget.
-func (l *Ledger) Unwarn() { l.heeded, l.terms = false, l.alone.terms }
+func (l *Ledger) Unwarn() { l.counsel.heeded, l.terms = false, l.alone.terms }
 
 // doubtful reports whether anyone denies an overload, or the relay has only its peers' word,
 // or hears of just one or two builders, and so many may be hostile.
@@ -149,12 +149,12 @@ func sorted(terms []Terms, term func(Terms) float64) []float64 {
 
 // Heed replaces the shard's own terms with the whole network's, until Unheed. No terms can take the shard over its limit.
 func (l *Ledger) Heed(t Terms) {
-	l.heeded, l.toldAt, l.part, l.terms = true, l.now, l.equalPart, Terms{min(t.Level, l.capped), t.Spare}
+	l.counsel.heeded, l.counsel.toldAt, l.part, l.terms = true, l.now, l.equalPart, Terms{min(t.Level, l.capped), t.Spare}
 }
 
 // vouchedFor is what the shard was taking in rows that builders had heard of when they last gave terms.
 func (l *Ledger) vouchedFor() (mean float64) {
-	for t := l.toldAt - maxLag; t < l.toldAt-fresh; t++ {
+	for t := l.counsel.toldAt - maxLag; t < l.counsel.toldAt-fresh; t++ {
 		mean += float64(l.used.at(t).used) / (maxLag - fresh)
 	}
 	return mean
@@ -163,7 +163,7 @@ func (l *Ledger) vouchedFor() (mean float64) {
 // Unheed leaves the shard to its own budget, of an equal part of the rating or what it had when it last was told.
 // A calm holds until an overload that began just after it would have had its first 5 s.
 func (l *Ledger) Unheed() {
-	if !l.heeded || l.terms.calm() && l.now-l.toldAt < grace-fresh {
+	if !l.counsel.heeded || l.terms.calm() && l.now-l.counsel.toldAt < grace-fresh {
 		return
 	}
 	var used float64
@@ -173,7 +173,7 @@ func (l *Ledger) Unheed() {
 	if l.terms.overloaded() {
 		used /= target
 	}
-	l.heeded, l.part = false, max(l.equalPart, min(used, l.vouchedFor()))
+	l.counsel.heeded, l.part = false, max(l.equalPart, min(used, l.vouchedFor()))
 	if l.terms.calm() { // whatever its own budget made of an equal part
 		l.alone.quiet, l.alone.calm = maxLag+1, maxLag+1
 	}

@@ -98,7 +98,7 @@ func TestATieBetweenTwoBuildersGoesToTheCalm(t *testing.T) {
 
 func TestOneWordOfCalmLiftsTheLevelOnlyWithinAnEqualPart(t *testing.T) {
 	idle, busy, reports := idleShard(), busyShard(), Reports{Direct: []Terms{shut}, Hearsay: []Terms{shut, shut}, Repeats: []Terms{unlimited}}
-	idle.agreedAt = idle.now
+	idle.counsel.agreedAt = idle.now
 	if idle.Consult(reports); idle.terms.overloaded() || idle.terms.Spare != 0 {
 		t.Errorf("an idle shard's terms are %v", idle.terms)
 	}
