@@ -40,7 +40,8 @@ type Dealer struct {
 	lookedAt  time.Time // when the last round of mending began
 
 	mu     sync.Mutex
-	newest uint64 // that it has dealt
+	newest uint64            // that it has dealt
+	cuts   [keptCuts]pastCut // by height, in a ring
 
 	life      context.Context
 	end       context.CancelFunc
@@ -89,7 +90,7 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 	if len(holders) == 0 {
 		return ErrNoGroup
 	}
-	pieces, err := cut(height, notice, file, len(holders), d.overlap)
+	pieces, err := d.recut(height, notice, file, len(holders)).pieces()
 	if err != nil {
 		return err
 	}

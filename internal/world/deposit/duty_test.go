@@ -65,3 +65,15 @@ func TestALargeDealIsSpreadAndEndsOnlyWhenEveryPieceHasLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestRelaysThatHaveTheirPiecesCostNoSecondCut(t *testing.T) {
+	inBank(t, func(b *bank) {
+		d := b.dealer(dealerNode)
+		b.deal(d, 1, 1000)
+		notice, file := contents(1, 1000)
+		clear(file) // so a second cut would have other seals, and replace the pieces
+		if !d.Mending()(b.t.Context(), 1, notice, file) || !b.returns(1, 1000) {
+			b.t.Error("mending has failed")
+		}
+	})
+}

@@ -31,15 +31,12 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 		if len(holders) == 0 {
 			return false
 		}
-		pieces, err := cut(height, notice, file, len(holders), d.overlap)
-		if err != nil {
-			return false
-		}
+		old := d.recut(height, notice, file, len(holders))
 		have := make(chan *holder, len(round))
 		for _, h := range round {
 			d.exchanges.Go(func() {
 				if i := slices.Index(holders, h); i >= 0 {
-					if has, _ := d.mend(h, height, pieces[i]); has {
+					if has, _ := d.mend(h, height, old, i); has {
 						have <- h
 						return
 					}
@@ -70,15 +67,12 @@ func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte
 	if len(holders) == 0 {
 		return false, ErrNoGroup
 	}
-	pieces, err := cut(height, notice, file, len(holders), d.overlap)
-	if err != nil {
-		return false, err
-	}
+	old := d.recut(height, notice, file, len(holders))
 	type result struct{ has, full bool }
 	results, kept, refused := make(chan result, len(holders)), 0, 0
 	for i, h := range holders {
 		d.exchanges.Go(func() {
-			has, full := d.mend(h, height, pieces[i])
+			has, full := d.mend(h, height, old, i)
 			results <- result{has, full}
 		})
 	}
@@ -104,10 +98,14 @@ func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte
 }
 
 // mend reports whether a relay has a piece in the end, or else has no room for it. One of another deal has another seal, and is replaced.
-func (d *Dealer) mend(h *holder, height uint64, piece []byte) (has, full bool) {
+func (d *Dealer) mend(h *holder, height uint64, old recut, index int) (has, full bool) {
 	answer := d.exchange(h, frame{height: height})
-	if answer.came && !bytes.Equal(answer.piece, sealOf(piece)) {
-		answer = d.convey(h, frame{height: height, wanted: true, piece: piece})
+	if answer.came && !bytes.Equal(answer.piece, old.seal(index)) {
+		pieces, err := old.pieces()
+		if err != nil {
+			return false, false
+		}
+		answer = d.convey(h, frame{height: height, wanted: true, piece: pieces[index]})
 	}
 	if answer.height != height && !answer.wanted {
 		h.owed.Store(true)

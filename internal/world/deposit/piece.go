@@ -84,10 +84,14 @@ func cut(height uint64, notice, file []byte, count int, overlap bool) ([][]byte,
 	l.Root, paths = chain.Paths(count, func(i int) []byte { return leaf(height, shares[i]) })
 	for i, piece := range pieces {
 		_, _ = binary.Encode(piece, binary.BigEndian, l)
-		seal := blake3.Sum256(piece[:labelBytes+1])
-		pieces[i] = append(append(piece, paths[i]...), seal[:]...)
+		pieces[i] = append(append(piece, paths[i]...), sealFor([labelBytes]byte(piece), i)...)
 	}
 	return pieces, err
+}
+
+func sealFor(label [labelBytes]byte, index int) []byte {
+	seal := blake3.Sum256(append(label[:], byte(index)))
+	return seal[:]
 }
 
 // A puzzle is the shares of one height that have come back, by their deals. Those of a deal that has been rebuilt are nil.
