@@ -80,6 +80,9 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
 		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,
 	}
+	if p.Proposer == a.Backbone.Self() { // so that the voters check its block while it does, and not afterwards
+		showState(a.board.reactor, &a.consensus.RoundState)
+	}
 	a.recorder.hasten()
 	if err = a.App.Vet(ctx, p); err != nil && p.Endorsed {
 		a.bound(fmt.Errorf("it can't check the one that a quorum prevoted for: %w", err))

@@ -1,16 +1,20 @@
 package comet
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 // A lone builder proposes each block, which is the most that any has to sync: its proposal, the batch, two votes and the notice,
-// and twice for a new file of the log. A busy machine can only slow a block, so the quickest counts.
+// the log before its lock, and the name of a new file of the log. A busy machine can only slow a block, so the quickest counts.
 func TestABlockWaitsForFewSyncsInARow(t *testing.T) {
 	const sync, most = 200 * time.Millisecond, 7
 	virtual.Exempt() // a sync waits under a mutex, which would stop virtual time
@@ -33,4 +37,32 @@ func TestABlockWaitsForFewSyncsInARow(t *testing.T) {
 		}
 	}
 	t.Errorf("the quickest block took as long as %d syncs, want at most %d", least/sync, most)
+}
+
+// ownVetWaits holds a proposer's check of its own block until a voter has begun to check that block.
+type ownVetWaits struct {
+	chain.App
+	*seat
+	vetting *atomic.Uint64
+}
+
+func (a ownVetWaits) Vet(ctx context.Context, p chain.Proposal) error {
+	if p.Proposer != a.index {
+		a.vetting.Store(p.Head.Height)
+	}
+	for p.Head.Height > 3 && a.vetting.Load() < p.Head.Height {
+		if !wait.For(ctx, time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return a.App.Vet(ctx, p)
+}
+
+func TestVotersGetABlockWhileItsProposerIsStillStoringIt(t *testing.T) {
+	c, vetting := newCouncil(t, 2), new(atomic.Uint64)
+	for _, s := range c.seats {
+		s.wrap = func(app chain.App) chain.App { return ownVetWaits{app, s, vetting} }
+	}
+	c.start()
+	c.advance(8, c.seats...)
 }

@@ -101,7 +101,7 @@ func (s *session) awaitDue() {
 }
 
 // announce sends a proposal at once, unsigned. Voters judge a block's time by when they first hear its hash, and
-// the signed one waits for the disk, and then for its proposer's own vetting, which can take longer than they allow.
+// the signed one waits for the disk, which can take longer than they allow.
 func (s *session) announce(unsigned cmtproto.Proposal) {
 	s.arrivals.note(s.Backbone.Self(), unsigned.BlockID.Hash, s.Now())
 	s.board.TryBroadcast(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.Proposal{Proposal: unsigned}})

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 )
 
@@ -35,6 +36,11 @@ func messageOf(logged consensus.WALMessage) consensus.Message {
 	}
 	return nil
 }
+
+// showState tells the reactor's gossip what consensus has. CometBFT does that only as a step ends.
+//
+//go:linkname showState github.com/cometbft/cometbft/consensus.(*Reactor).updateRoundState
+func showState(*consensus.Reactor, *cstypes.RoundState)
 
 // These four are all that Reactor.AddPeer does.
 

@@ -71,7 +71,9 @@ func newPath(b *testing.B, perS int, interval time.Duration) *path {
 	return p
 }
 
-func (p *path) Segments(context.Context, *chain.Settlement) ([]*set.Segment, error) { return p.held, nil }
+func (p *path) Segments(context.Context, *chain.Settlement) ([]*set.Segment, error) {
+	return p.held, nil
+}
 
 // next draws an interval's items, which live for 25 to 60 s, from 4,000 origins by Zipf 0.5.
 func (p *path) next() proof.Aggregate {
