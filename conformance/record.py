@@ -219,7 +219,6 @@ class Record:
     certificates: list[Certificate] = field(default_factory=list)
     strikes: list[Strike] = field(default_factory=list)
     stale: list = field(default_factory=list)   # the IDs of the valid, expired items that hostile relays proved
-    rivalled: list = field(default_factory=list)  # [ID, shard, tick] of each honest item that they put in a segment of two versions
     floods: dict = field(default_factory=dict)  # how often each thing befell the strangers
     outages: list[Outage] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)

@@ -1,4 +1,4 @@
-# Bug 38: a relay that was removed while cut off (partly fixed)
+# Bug 38: a relay that was removed while cut off (fixed)
 
 **Found by** the review at 2efa78f.
 
@@ -112,3 +112,11 @@ So no heir's failure loses an item, and nor does an overload: `TestWhatABuilderV
 A `logged` item is handed on by its own relay, whenever that runs. The keepers' tests that are named above went with the keepers.
 
 **Still open.** A salvage takes time, and an item that expires meanwhile is in no batch. `TestASalvageIsDoneBeforeItsItemsExpire` is expected to fail.
+
+## How it was fixed
+
+A batch may now take a void segment, so builders propose what they vouched for, and a removed relay hands its `logged` items to the builders: [orphans.md](orphans.md). Nothing above that is called open still is.
+`TestTheNextBlockHasAllThatARemovedRelayAccepted` has the load of the expected failure, and demands more.
+
+A relay that was replaced while it was stopped would not start for items that only its log had, since the log might be the next key's. Either key can hand those on, so it now starts.
+`TestARemovedRelayStartsToHandOnWhatOnlyItsLogHas` failed before, in its case of a seat with another key.

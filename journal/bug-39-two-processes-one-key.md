@@ -1,4 +1,4 @@
-# Bug 39: two processes with one key both accepted (partly fixed)
+# Bug 39: two processes with one key both accepted (fixed)
 
 **Found by** the review at 2efa78f.
 
@@ -44,3 +44,9 @@ The first gains about a block, and has keepers carry every item of any relay tha
 
 That is now built: [heirs.md](heirs.md). A builder that vouched for the losing twin's segment bequeaths it, from memory or from its disk, so the items no longer depend on the twin or on its peers. `TestATwinsItemIsIncludedFromAnyOneDisk` fails without it.
 Both twins can still accept, and the losing one's items are late.
+
+## How it was fixed
+
+Both twins can accept, as the fault model allows, and that no longer costs an item. Builders pass the losing twin's segment to each other, and the next block takes it, whoever proposes: [orphans.md](orphans.md).
+`TestAllThatTwinsToldAsReplicatedIsIncluded` has whole nodes, and `TestEachBlockTakesAnotherTwinsSegmentsWhoeverProposes` counts the blocks.
+They replace the test that only one twin accepts, which no design can pass.

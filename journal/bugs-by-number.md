@@ -42,8 +42,8 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [35](bug-35-leaving-with-items.md) | a relay that left could take accepted items with it | closed |
 | [36](bug-36-replacing-the-only-builder.md) | replacing the only builder could end the chain | closed |
 | [37](bug-37-key-not-synced.md) | `keygen` handed out a public key before the secret was synced | closed |
-| [38](bug-38-removed-while-cut-off.md) | a relay that was removed while cut off | open, in whole or part |
-| [39](bug-39-two-processes-one-key.md) | two processes with one key both accepted | open, in whole or part |
+| [38](bug-38-removed-while-cut-off.md) | a relay that was removed while cut off | closed |
+| [39](bug-39-two-processes-one-key.md) | two processes with one key both accepted | closed |
 | [40](bug-40-a-blind-relay.md) | a relay whose peers proved the empty set could not see an overload | open, in whole or part |
 | [41](bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open, in whole or part |
 | [42](bug-42-backdated-batches.md) | a batch could be dated 5 s back | closed |
@@ -242,3 +242,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [292](bug-292-a-generator-with-no-client.md) | the race against GossipSub panicked | closed |
 | [293](bug-293-a-name-that-only-builders-have.md) | the outside check owed a relay a segment that no relay had | closed |
 | [294](bug-294-a-devnet-before-its-launch.md) | a new devnet answered `unconfirmed` | closed |
+| [305](bug-305-orphans-travel-slowly.md) | orphans travel slowly | open, in whole or part |

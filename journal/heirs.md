@@ -1,5 +1,7 @@
 # Whoever vouched for an item gets it included
 
+[orphans.md](orphans.md) supersedes this design: it builds the first option below.
+
 **The problem.** A vouched segment can turn out to be one that no batch takes. Its key may have been removed by a block that was decided late ([bug 38](bug-38-removed-while-cut-off.md)). Or a twin's segment may have had its name ([bug 39](bug-39-two-processes-one-key.md)).
 At dc2b026 the relays that kept copies salvaged the items, four times over, and not in an overload. With [those copies gone](replicas.md), only builders hold such a segment, and a builder can make none.
 

@@ -83,12 +83,9 @@ def one_segment_per_name(facts):
 
 
 def segments_keep_their_seats(facts):
-    """a segment has only items that were sent to the relay whose seat it is in, or that it has salvaged from a peer's rival segment"""
-    rivalled = {(item, shard): tick for item, shard, tick in facts.record.rivalled}
+    """a segment has only items that were sent to the relay whose seat it is in"""
     for a in facts.record.announcements:
         for item in a.items:
-            if rivalled.get((item, a.shard), NEVER) < a.tick:
-                continue
             if item in facts.sent and (a.shard, a.origin) not in {facts.seats[s.relay] for s in facts.sent[item]} | facts.hostile_seats:
                 yield f"segment {a.name} has {item[:12]}"
 

@@ -79,8 +79,7 @@ class _Run:
         if self.net.record.notes:
             raise RuntimeError(self.net.record.notes)
         self.record.lives = [Life(l.node, l.start, l.ready, l.end, l.crashed, l.good_until) for node in self.nodes for l in node.lives]
-        self.record.flows, self.record.tap_stalls, self.record.strikes, self.record.stale, rivalled = self.net.tap.finish()
-        self.record.rivalled = [[*key, tick] for key, tick in rivalled.items()]
+        self.record.flows, self.record.tap_stalls, self.record.strikes, self.record.stale = self.net.tap.finish()
         for height, (builder, file) in sorted(self.observers.finals.items()):
             code, said, complaint = await self.net.command("verify", *trust, "-", data=file)
             self.record.certificates.append(Certificate(builder, height, file[:HEAD_BYTES].hex(), code, said + complaint))

@@ -82,7 +82,7 @@ class _Switch:
         pipe.send("listening")
         while order := await asyncio.to_thread(pipe.recv):
             {"cut": self._cut, "turn": self._turn}[order[0]](*order[1:])
-        deeds = ([Strike(*strike) for strike in self.gang.strikes], self.gang.stale_ids(), self.gang.rivalled) if self.gang else ([], [], {})
+        deeds = ([Strike(*strike) for strike in self.gang.strikes], self.gang.stale_ids()) if self.gang else ([], [])
         pipe.send(([flow() for flow in self.flows], stalls, *deeds))
 
     def _cut(self, parted):

@@ -23,7 +23,6 @@ class Gang:
         self.seats = [seat(genesis, relay) for relay in range(self.relays)]
         self.overheard = {}  # tick -> the body of an item that passed the tap, whose sender gave them its proof too
         self.stale = {}      # tick -> the body of an item of their own that is valid, and has expired
-        self.rivalled = {}   # (ID, shard) -> the first tick in which they put another's item in a segment of two versions
         self.strikes = []    # (sender, receiver, time, what, whether it is an offence whatever the receiver's state)
 
     def overhear(self, tick, body):
@@ -130,8 +129,6 @@ class Rivals(Inventor):
         stale = gang.stale.setdefault(tick, gang.body((tick - 2) * TICK, -1))
         bodies = [stale, *gang.recall((tick - 2) * TICK if self.victim % 2 else tick * TICK - OLD)]
         segments = [((tick, *gang.seats[self.node]), bodies)]
-        for body in bodies[1:]:
-            gang.rivalled.setdefault((sha256(body).hex(), gang.seats[self.node][0]), tick)
         self.strike("rivals proven")
         return [writing.offer(cutoff, segments), writing.proof(gang.domain, cutoff, segments)]
 

@@ -53,5 +53,5 @@ var mutants = []mutant{
 	},
 	{"no-dir-sync", "world/store/journal.go", "if err := j.dir.sync(); err != nil {", "if err := error(nil); err != nil {", "./internal/world/store"},
 	{"log-not-read-again", "world/engine/comet/wal.go", "return l.partial && ", "return false && ", "-run IsReadLater ./internal/world/engine/comet"},
-	{"vote-for-void", "world/engine/validator/roster.go", "if r.Void(s) {", "if false && r.Void(s) {", "-run Votes ./internal/world/engine/..."},
+	{"vote-for-void", "world/engine/validator/validator.go", "DraftWith(block.Head, v.Roster.Current(),", "DraftWith(block.Head, nil,", "-run Votes ./internal/world/engine/..."},
 }

@@ -37,8 +37,6 @@ type Chain interface {
 	AllKept() []*chain.Notice
 	// Settling is the recent notice that settles a segment.
 	Settling(*set.Segment) *chain.Notice
-	// Outrivalling is the recent notice that gives a segment's name to another segment.
-	Outrivalling(*set.Segment) *chain.Notice
 	// Deferring lists the notices whose deferred segments have nothing more to give for now.
 	Deferring() []*chain.Notice
 

@@ -16,17 +16,16 @@ func NoChain(members *roster.Roster) Finality { return noChain{members} }
 
 type noChain struct{ members *roster.Roster }
 
-func (noChain) Exists() bool                            { return false }
-func (noChain) NotReady() string                        { return "" }
-func (c noChain) Roster() *roster.Roster                { return c.members }
-func (noChain) Tip() *chain.Notice                      { return nil }
-func (noChain) AllKept() []*chain.Notice                { return nil }
-func (noChain) Settling(*set.Segment) *chain.Notice     { return nil }
-func (noChain) Outrivalling(*set.Segment) *chain.Notice { return nil }
-func (noChain) Deferring() []*chain.Notice              { return nil }
-func (noChain) Witnessed() *chain.Notice                { return nil }
-func (noChain) Firm(*chain.Notice) bool                 { return false }
-func (noChain) BearsOutClock() bool                     { return false }
+func (noChain) Exists() bool                        { return false }
+func (noChain) NotReady() string                    { return "" }
+func (c noChain) Roster() *roster.Roster            { return c.members }
+func (noChain) Tip() *chain.Notice                  { return nil }
+func (noChain) AllKept() []*chain.Notice            { return nil }
+func (noChain) Settling(*set.Segment) *chain.Notice { return nil }
+func (noChain) Deferring() []*chain.Notice          { return nil }
+func (noChain) Witnessed() *chain.Notice            { return nil }
+func (noChain) Firm(*chain.Notice) bool             { return false }
+func (noChain) BearsOutClock() bool                 { return false }
 
 func (noChain) Missed(uint64)                        {}
 func (noChain) BeforeBeats()                         {}

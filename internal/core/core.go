@@ -210,8 +210,6 @@ type (
 		Names   []Span  // that the relay has signed segments by
 		// Lapsed says for each of Column's segments, in order, how long the relay has run while it had expired. It is nil if none has.
 		Lapsed []time.Duration
-		// Salvaging is the last tick whose segment may have bequeathed items, which are in no log; or 0.
-		Salvaging set.Tick
 		// Now is the time by which old stories may be deleted, or 0 if none may. It is not stored.
 		Now item.Time
 	}

@@ -64,17 +64,16 @@ func (c *Client) Checked(e follower.Checked) follower.Outcome {
 // side is the client as the mempool sees it.
 type side struct{ *Client }
 
-func (side) Exists() bool                                { return true }
-func (c side) NotReady() string                          { return c.Follower.NotReady() }
-func (c side) Roster() *roster.Roster                    { return c.Follower.Roster() }
-func (c side) Tip() *chain.Notice                        { return c.Follower.Tip() }
-func (c side) AllKept() []*chain.Notice                  { return c.Follower.AllKept() }
-func (c side) Settling(s *set.Segment) *chain.Notice     { return c.Follower.Settling(s) }
-func (c side) Outrivalling(s *set.Segment) *chain.Notice { return c.Follower.Outrivalling(s) }
-func (c side) Deferring() []*chain.Notice                { return c.Follower.Deferring() }
-func (c side) Witnessed() *chain.Notice                  { return c.Tally.Witnessed() }
-func (c side) Firm(n *chain.Notice) bool                 { return c.Tally.Firm(n) }
-func (c side) BearsOutClock() bool                       { return c.Tally.BearsOutClock() }
+func (side) Exists() bool                            { return true }
+func (c side) NotReady() string                      { return c.Follower.NotReady() }
+func (c side) Roster() *roster.Roster                { return c.Follower.Roster() }
+func (c side) Tip() *chain.Notice                    { return c.Follower.Tip() }
+func (c side) AllKept() []*chain.Notice              { return c.Follower.AllKept() }
+func (c side) Settling(s *set.Segment) *chain.Notice { return c.Follower.Settling(s) }
+func (c side) Deferring() []*chain.Notice            { return c.Follower.Deferring() }
+func (c side) Witnessed() *chain.Notice              { return c.Tally.Witnessed() }
+func (c side) Firm(n *chain.Notice) bool             { return c.Tally.Firm(n) }
+func (c side) BearsOutClock() bool                   { return c.Tally.BearsOutClock() }
 
 func (c side) Missed(ticks uint64)                { c.Tally.Missed(ticks) }
 func (c side) BeforeBeats()                       { c.Tally.Tick() }

@@ -33,7 +33,7 @@ func (w *network) vouchedBy(builder genesis.Node) item.ID {
 	return body.ID()
 }
 
-func TestABuilderHandsAVoidSegmentOnItsDiskToAnHeir(t *testing.T) {
+func TestABuilderProposesAVoidSegmentOnItsDisk(t *testing.T) {
 	w := newLoneChain(t)
 	w.start(1, vfs.Default)
 	_, stop := w.removeAbsentRelay0()

@@ -233,6 +233,11 @@ func (c *chainSeat) Segments(ctx context.Context, s *chain.Settlement) (held []*
 				if segment := c.builder.Segment(row.Cell(origin)); segment != nil {
 					held = append(held, segment)
 				}
+				for _, orphan := range c.builder.Orphans(row.Cell(origin)) {
+					if s.Has(orphan) {
+						held = append(held, orphan)
+					}
+				}
 			}
 		})
 		if err != nil {

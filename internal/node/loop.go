@@ -136,7 +136,7 @@ func (n *node) apply(effect core.Effect) {
 	case core.Reseated:
 		n.reseated(e)
 	case bequest.Offer:
-		n.askers.Go(func() { _ = n.host.Bequeath(e.Heir, e.Bytes()) }) // the next turn has another heir
+		n.askers.Go(func() { n.bequeath(e) })
 	case core.Task:
 		n.workers.start(e)
 	default:

@@ -67,7 +67,6 @@ type protocol interface {
 	Segment(set.Name) *set.Segment
 	Follower() *follower.Follower
 	Tally() *witness.Tally
-	Estate() []bequest.Lot
 }
 
 type node struct {
@@ -107,8 +106,6 @@ type node struct {
 	alarm    *time.Timer
 	logged   core.Status
 	stepped  string // the kind of event of the present turn
-
-	bequeathing bequeathing
 
 	forkLogged   bool
 	astrayLogged bool
@@ -182,8 +179,6 @@ func newNode(opts Options) *node {
 		stopped:  make(chan struct{}),
 		astray:   make(chan struct{}),
 		links:    make(map[genesis.Node]*p2p.Link),
-
-		bequeathing: bequeathing{tried: make(map[int]int)},
 	}
 }
 
@@ -232,7 +227,9 @@ func (n *node) openHost() error {
 		BuildersFirst: !n.opts.Genesis.IsRelay(n.self),
 	}
 	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {
-		cfg.Introduced, cfg.Heir = n.introduced, &p2p.Heir{MaxBytes: bequest.MaxBytes(n.opts.Genesis), Take: n.inherit}
+		cfg.Introduced = n.introduced
+	} else if n.roster != nil {
+		cfg.Heir = &p2p.Heir{MaxBytes: bequest.MaxBytes(n.opts.Genesis), Hear: n.hearGiver}
 	}
 	if n.host, err = p2p.Start(cfg); err != nil {
 		return err

@@ -169,6 +169,11 @@ func TestARelayThatKnowsItsRemovalToBeWitnessedStartsToHandOn(t *testing.T) {
 }
 
 func TestARemovedRelayStartsToHandOnWhatOnlyItsLogHas(t *testing.T) {
+	t.Run("its seat is vacant", func(t *testing.T) { handOnALog(t, genesis.Member{}) })
+	t.Run("its seat has another key", func(t *testing.T) { handOnALog(t, fixture.Key(100).Relay("new:1")) })
+}
+
+func handOnALog(t *testing.T, next genesis.Member) {
 	w, disk := newLoneChain(t), vfs.NewCrashableMem()
 	_, stopOther := w.start(1, vfs.NewMem())
 	removed, stop := w.start(0, disk)
@@ -178,7 +183,10 @@ func TestARemovedRelayStartsToHandOnWhatOnlyItsLogHas(t *testing.T) {
 	stopOther()
 
 	w.start(1, vfs.NewMem())
-	builder, _ := w.removeAbsentRelay0()
+	builder, _ := w.replaceAbsentRelay0(next)
+	if next.Address != "" { // on a folder of its own
+		w.start(0, vfs.NewMem(), func(o *Options) { o.Key, o.Join = fixture.Key(100), []string{builder.URL()} })
+	}
 	w.startRemovedRelay0(disk, builder)
 	w.awaitFinal(builder, id)
 }
@@ -210,9 +218,13 @@ func removedWithTheOnlyCopy(t *testing.T) (*network, *client.Node, item.ID) {
 
 // removeAbsentRelay0 starts the only builder, and returns once that has had relay 0 removed.
 func (w *network) removeAbsentRelay0() (builder *client.Node, stop func()) {
+	return w.replaceAbsentRelay0(genesis.Member{})
+}
+
+func (w *network) replaceAbsentRelay0(next genesis.Member) (builder *client.Node, stop func()) {
 	builder, stop = w.start(theBuilder, vfs.Default, givingUpOn(0))
 	w.awaitHeight(builder, 1)
-	q := w.Request(roster.New(w.Genesis), 0, genesis.Member{}, fixture.Key(theBuilder))
+	q := w.Request(roster.New(w.Genesis), 0, next, fixture.Key(theBuilder))
 	if err := builder.RequestChange(w.t.Context(), fixture.Must(json.Marshal(q))); err != nil {
 		w.t.Fatal(err)
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"reflect"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,7 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func unlisted(o *Options) { o.Address = "elsewhere:1" }
@@ -101,13 +103,39 @@ func TestARelayThatCannotReachItsTwinAcceptsNothing(t *testing.T) {
 	w.eventually("the twin to take over", other.Ready)
 }
 
-func TestOfTwinsThatTheirAddressDoesNotTellApartOnlyOneAccepts(t *testing.T) {
-	w := newNetwork(t)
+// The address leads each twin to itself, so neither can know of the other, and both sign the same names. Both then lose their disks.
+func TestAllThatTwinsToldAsReplicatedIsIncluded(t *testing.T) {
+	w := networkOf(t, fixture.NewChain(2, 2, 200*time.Millisecond))
 	w.start(1, vfs.NewMem())
-	w.start(theBuilder, vfs.NewMem())
-	home, peer, builder := w.Genesis.Member(0).Address, w.Genesis.Member(1).Address, w.Genesis.Member(theBuilder).Address
-	first, _ := w.start(0, vfs.NewMem(), w.routed(map[string]string{home: home, peer: peer}))
-	w.submit(first)
-	second, _ := w.start(0, vfs.NewMem(), unlisted, w.routed(map[string]string{home: "elsewhere:1", builder: builder}))
-	knownbug.Expect(t, 39, w.acceptsBesideItsTwin(second), "the address leads each to itself, and both accept items")
+	builder, _ := w.start(theBuilder, vfs.Default)
+	w.start(theBuilder+1, vfs.Default)
+	reaching := func(self string, builder genesis.Node) func(*Options) {
+		address := w.Genesis.Member(builder).Address
+		return w.routed(map[string]string{w.Genesis.Member(0).Address: self, address: address})
+	}
+	first, stopFirst := w.start(0, vfs.NewMem(), func(o *Options) { o.Address = "here:1" }, reaching("here:1", theBuilder))
+	second, stopSecond := w.start(0, vfs.NewMem(), unlisted, reaching("elsewhere:1", theBuilder+1))
+	twins := []*client.Node{first, second}
+	var replicated []item.ID
+	w.eventually("two replicated segments of one name", func(ctx context.Context) error {
+		stories, errs := make([]client.Story, 2), make([]error, 2)
+		var both sync.WaitGroup
+		for i, twin := range twins {
+			body := w.liveBody(len(replicated) + i)
+			both.Go(func() { stories[i], errs[i] = twin.Submit(ctx, body, w.Part(body).Proof) })
+		}
+		if both.Wait(); errors.Join(errs...) != nil {
+			return errors.Join(errs...)
+		}
+		if replicated = append(replicated, stories[0].ID, stories[1].ID); !reflect.DeepEqual(stories[0].Segment, stories[1].Segment) {
+			return errUnready
+		}
+		return nil
+	})
+	stopFirst()
+	stopSecond()
+	w.start(0, vfs.NewMem()) // to witness
+	for _, id := range replicated {
+		w.awaitFinal(builder, id)
+	}
 }

@@ -169,8 +169,6 @@ func (n *node) watchChain() {
 	if witnessed := n.witnessed.Load(); witnessed != nil && n.roster.Synced() && n.passedFirm(witnessed.Height()) {
 		n.saveFirm(witnessed.Head.Checkpoint())
 	}
-	n.bequeath()
-	n.remindHeirs()
 	n.role.follow(follower)
 }
 

@@ -162,20 +162,6 @@ func (h *Follower) Settling(s *set.Segment) *chain.Notice {
 	return nil
 }
 
-// Outrivalling returns the notice that gives a segment's name to another, among those that are kept, or nil.
-func (h *Follower) Outrivalling(s *set.Segment) *chain.Notice {
-	for age := range min(h.window, h.tip.Height()) {
-		switch n := h.kept[h.tip.Height()-age]; {
-		case n == nil:
-		case n.Settlement.Has(s):
-			return nil
-		case n.Settlement.HasRival(s):
-			return n
-		}
-	}
-	return nil
-}
-
 // Deferring returns the kept notices that have the same bar as the tip. The segments that they defer have nothing more to give while that lasts.
 func (h *Follower) Deferring() []*chain.Notice {
 	if h.tip == nil || h.tip.Head.Barred == (chain.Loss{}) {

@@ -37,7 +37,7 @@ func TestALedgerConcedesEachGapThatItHasHadAndNoOther(t *testing.T) {
 		proposal := next(dawn + 30)
 		own := func(l *chain.Ledger) chain.Head { return fixture.Must(l.Draft(network.ID, limits, 0, proposal)).Head }
 		derives := func(head chain.Head) bool {
-			return fixture.Must(holed.DraftWith(head, network.ID, limits, 0, proposal)).Head == head
+			return fixture.Must(holed.DraftWith(head, nil, network.ID, limits, 0, proposal)).Head == head
 		}
 		var proposed []chain.Head
 		for holed.Gap().Height != 0 {
@@ -48,7 +48,7 @@ func TestALedgerConcedesEachGapThatItHasHadAndNoOther(t *testing.T) {
 				}
 			}
 			more := chain.Loss{Height: proposed[0].Lost.Height + 1, Until: dawn + 61}
-			if said := fixture.Must(holed.DraftWith(chain.Head{Lost: more}, network.ID, limits, 0, proposal)).Head.Lost; said != holed.Gap() {
+			if said := fixture.Must(holed.DraftWith(chain.Head{Lost: more}, nil, network.ID, limits, 0, proposal)).Head.Lost; said != holed.Gap() {
 				t.Fatalf("it concedes %+v, and only ever lacked %+v", said, proposed[0].Lost)
 			}
 			if top := history[holed.Gap().Height-1]; rapid.Bool().Draw(t, "only the notice") && holed.Gap() != top.Head.Loss() {
@@ -103,7 +103,7 @@ func TestTagsStandInForALostBatch(t *testing.T) {
 		holed.Skip(notices[0].Head, notices[:known]...)
 		proposal, first := next(dawn+10), holed.Blank()
 		claim := chain.Head{Barred: notices[0].Head.Loss()}
-		if said := fixture.Must(holed.DraftWith(claim, network.ID, limits, 0, proposal)).Head.Barred; said != first {
+		if said := fixture.Must(holed.DraftWith(claim, nil, network.ID, limits, 0, proposal)).Head.Barred; said != first {
 			t.Fatalf("it concedes the bar %+v, and only ever lacked %+v", said, first)
 		}
 		want := fixture.Must(whole.Draft(network.ID, limits, 0, proposal))

@@ -50,7 +50,7 @@ func (c *dated) draft(l *chain.Ledger, at item.Time, bodies []item.Body) (*chain
 			segments = append(segments, s)
 		}
 	}
-	return l.DraftWith(chain.Head{Time: at}, network.ID, chain.LimitsOf(network.Genesis), 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: c.now})
+	return l.DraftWith(chain.Head{Time: at}, nil, network.ID, chain.LimitsOf(network.Genesis), 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: c.now})
 }
 
 func (c *dated) apply(d *chain.Draft) *chain.Census {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -52,12 +53,12 @@ type Draft struct {
 // Draft derives the next batch from an aggregate, whose cutoff becomes its
 // date and its cleared time. It does not check the proof, and does not change what the ledger has.
 func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
-	return l.DraftWith(Head{}, network, limits, builder, a)
+	return l.DraftWith(Head{}, nil, network, limits, builder, a)
 }
 
 // DraftWith is Draft with another head's idea of what is lost and barred, which it takes if it has had that idea itself.
-// It takes that head's cleared time too, if it has one: see [Watch].
-func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
+// It takes that head's cleared time too, if it has one: see [Watch]. A roster, if there is one, says which segments are void.
+func (l *Ledger) DraftWith(claimed Head, seats *roster.Roster, network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
 	at := cmp.Or(claimed.Cleared(), a.Cutoff)
 	items, err := l.measure(limits, at, a)
 	if err != nil {
@@ -75,7 +76,7 @@ func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, bu
 	head.Census = l.drafted.Root()
 	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Date(), Proof: a.Proof}
 	taken := make(map[item.ID]struct{}, items)
-	settler := settler{printer: printerFor(head.Root), barring: head.bars()}
+	settler := settler{printer: printerFor(head.Root), barring: head.bars(), seats: seats}
 	for _, row := range a.Set.Rows() {
 		var repeats, tags []byte
 		var deferred set.Bitmap

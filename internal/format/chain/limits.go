@@ -17,8 +17,8 @@ const (
 
 	// signatureBytes is one ML-DSA-65 precommit in a commit, rounded up.
 	signatureBytes = 3400
-	// settledBytes is the most that a segment adds to a settlement: its print, and a row of its own.
-	settledBytes = 17
+	// settledBytes is the most that a segment adds to a settlement: its origin, its print, and its digest if it is void. rowBytes is the rest of a row.
+	settledBytes, rowBytes = 2 + printBytes + voidBytes, 13
 )
 
 // Limits bounds a network's blocks.
@@ -43,7 +43,7 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
 	l.Segments = min(l.Items, max(cells, quickSegments))
 	l.CommitBytes = signatureBytes*len(g.Builders) + 4<<10
-	l.NoticeBytes = settledBytes*l.Segments + max(tagBytes, repeatBytes)*l.Items + l.CertificateBytes()
+	l.NoticeBytes = settledBytes*l.Segments + rowBytes*min(l.Segments, maxRows*g.ShardCount()) + max(tagBytes, repeatBytes)*l.Items + l.CertificateBytes()
 	l.BatchBytes = (item.MaxSize+1)*l.Items + 48*l.Segments + 1<<20
 	return l
 }

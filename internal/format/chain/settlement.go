@@ -9,13 +9,15 @@ import (
 	"sort"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
 	printBytes  = 4
-	repeatBytes = 6 // origin, position in the segment, and how many heights ago
+	voidBytes   = 16 // of a void segment's digest
+	repeatBytes = 6  // origin, position in the segment, and how many heights ago
 )
 
 // maxRows in one shard's part is all that a pool has room for, and twice a lifetime of the shortest ticks. Nine bytes make a row, and it can take 2 KB.
@@ -33,6 +35,9 @@ var partsDepth = depthFor(set.MaxShards)
 // A print stands for each digest. Its salt is the batch's root, which nobody
 // knows until the digests are fixed; and only a hostile origin has a second
 // segment under one name, so at worst it costs that origin its own segment.
+//
+// A void segment may have the name of one by the seat's next key, which must lose nothing by that.
+// So it takes no name: its print is 0, which no segment has, and half of its digest stands for it.
 type Settlement struct {
 	head    Head
 	printer *set.Printer
@@ -51,7 +56,10 @@ type SettledRow struct {
 	Origins set.Bitmap
 	// Deferred are those of the origins whose segments have a barred item. They are in the batch, but not settled by it.
 	Deferred set.Bitmap
+	// Void are those of the origins whose segments were void by the roster before the batch.
+	Void set.Bitmap
 
+	digests []byte // of the void segments, by rising origin
 	prints  []byte // by rising origin
 	repeats []byte // the live items that an earlier batch included, in order
 	tags    []byte // of the items that this batch includes, in order
@@ -63,6 +71,7 @@ func printerFor(root item.Hash) *set.Printer { return set.NewPrinter(set.Salt(ro
 type settler struct {
 	printer *set.Printer
 	barring bool
+	seats   *roster.Roster // or nil, if no segment is void
 	parts   [set.MaxShards]codec.Writer
 	last    [set.MaxShards]set.Tick
 }
@@ -71,9 +80,15 @@ func (s *settler) add(row *set.Row, repeats, tags []byte, deferred set.Bitmap) {
 	w := &s.parts[row.ID().Shard]
 	w.Tick(row.Tick(), &s.last[row.ID().Shard])
 	w.Bitmap(row.Origins())
+	var digests []byte
 	for _, segment := range row.Segments() {
-		w.Prints([]set.Print{s.printer.Print(segment)})
+		p := s.printer.Print(segment)
+		if digest := segment.Digest(); s.seats != nil && s.seats.Void(segment) {
+			p, digests = 0, append(digests, digest[:voidBytes]...)
+		}
+		w.Prints([]set.Print{p})
 	}
+	w.Bytes(digests)
 	w.Count(len(repeats) / repeatBytes)
 	w.Bytes(repeats)
 	w.Count(len(tags) / tagBytes)
@@ -169,6 +184,8 @@ func (s *Settlement) readRows(shard int, part []byte) error {
 		row := SettledRow{RowID: set.RowID{Tick: r.Tick(&last), Shard: shard}, Origins: r.Bitmap(set.MaxOrigins)}
 		row.Origins = slices.Clone(row.Origins) // it was read into room for every origin, 2 KB, and is kept for minutes
 		row.prints = r.Bytes(printBytes * row.Origins.Len())
+		row.findVoid()
+		row.digests = r.Bytes(voidBytes * row.Void.Len())
 		row.repeats = r.Bytes(repeatBytes * r.Count("repeats", len(part), repeatBytes))
 		row.tags = r.Bytes(tagBytes * r.Count("tags", len(part), tagBytes))
 		if s.head.bars() {
@@ -182,6 +199,26 @@ func (s *Settlement) readRows(shard int, part []byte) error {
 		}
 	}
 	return r.Finish()
+}
+
+func (r *SettledRow) findVoid() {
+	prints := r.prints
+	for origin := range r.Origins.All() {
+		if len(prints) < printBytes {
+			return
+		}
+		if binary.BigEndian.Uint32(prints) == 0 {
+			r.Void.Add(origin)
+		}
+		prints = prints[printBytes:]
+	}
+}
+
+// Taken are the origins whose cells the batch settles, so that no node wants a segment for them any more.
+func (r *SettledRow) Taken() set.Bitmap {
+	taken := r.Origins.Minus(r.Deferred)
+	taken.Take(r.Void)
+	return taken
 }
 
 // Whole reports whether every shard's part is here.
@@ -243,9 +280,10 @@ func (s *Settlement) Defers(name set.Name) bool {
 	return s.head.bars() && s.row(name.Row()).Deferred.Has(name.Origin)
 }
 
-// HasRival reports whether the batch has another segment of this one's name.
+// HasRival reports whether the batch has given this segment's name to another.
 func (s *Settlement) HasRival(segment *set.Segment) bool {
-	return s.row(segment.Name().Row()).Origins.Has(segment.Name().Origin) && !s.Has(segment)
+	row, origin := s.row(segment.Name().Row()), segment.Name().Origin
+	return row.Origins.Has(origin) && !row.Void.Has(origin) && !s.Has(segment)
 }
 
 // Has reports whether this very segment is in the batch, and not a rival of the same name.
@@ -253,6 +291,10 @@ func (s *Settlement) Has(segment *set.Segment) bool {
 	row, origin := s.row(segment.Name().Row()), segment.Name().Origin
 	if !row.Origins.Has(origin) {
 		return false
+	}
+	if row.Void.Has(origin) {
+		digest := segment.Digest()
+		return [voidBytes]byte(row.digests[voidBytes*row.Void.Rank(origin):]) == [voidBytes]byte(digest[:])
 	}
 	return set.Print(binary.BigEndian.Uint32(row.prints[printBytes*row.Origins.Rank(origin):])) == s.printer.Print(segment)
 }

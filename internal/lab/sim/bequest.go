@@ -1,30 +1,56 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 )
 
-// bequeath has a builder's offer cost both ends a handshake and its bytes. It takes no time on a line, and a hostile heir ignores it.
+// bequeath has a call cost both ends a handshake, its bytes and its round trips. It takes no time on a line, and a hostile heir takes nothing.
 func (p *process) bequeath(offer bequest.Offer) {
-	heir, giver := p.hosts[offer.Heir], p.host
+	heir, giver, trip := p.hosts[offer.Heir], p.host, p.plan.RoundTrip(p.node, offer.Heir)
+	key, ended := bequest.Giver{Seat: p.node}, false
+	if p.seats.Roster != nil {
+		_, key.Term, _ = p.seats.Roster.Find(p.member.MemberKey)
+	}
+	end := func(e bequest.Offered) {
+		if !ended {
+			ended = true
+			p.step(e)
+		}
+	}
+	p.later(bequestPatience, func() { end(offer.Failure()) })
 	if p.plan.Cut(p.node, heir.node, p.now) || p.plan.Cut(heir.node, p.node, p.now) {
 		return
 	}
-	bytes := handshakeLegs*handshakeBytes/2 + replicaBytes(core.Replica{Input: offer.Input, Segments: offer.Segments()})
-	p.countOut(heir, bytes)
+	listed := handshakeLegs*handshakeBytes/2 + len(offer.List())
+	p.countOut(heir, listed)
 	p.network.start(p.charge(cost.Handshake, 1), nothing)
-	p.post(heir.actor, (handshakeLegs+1)*p.plan.RoundTrip(p.node, heir.node)/2, func() {
-		if to := heir.process; to != nil && !heir.plan.HostileAt(heir.node, heir.now) {
-			heir.countIn(giver, bytes)
-			to.network.start(heir.charge(cost.Handshake, 1), func() {
-				to.do(func() { to.relay.Inherit(giver.node, offer.Bequest, nil) })
-			})
+	answer := func(to *process) {
+		lacking, ok := to.builder.Lacks(key, offer.Stubs())
+		b, outcome := offer.Draw(lacking)
+		if heir.countIn(giver, listed+outcome.Bytes); outcome.Bytes > 0 {
+			to.later(trip, func() { to.step(bequest.Received{From: key, Bequest: b}) })
+		} else if !ok {
+			outcome = offer.Failure()
+		}
+		to.post(giver.actor, 3*trip/2, func() {
+			p.countOut(heir, outcome.Bytes)
+			p.do(func() { end(outcome) })
+		})
+	}
+	p.post(heir.actor, (handshakeLegs+1)*trip/2, func() {
+		if to := heir.process; to != nil && to.running() && !heir.plan.HostileAt(heir.node, heir.now) {
+			to.network.start(heir.charge(cost.Handshake, 1), func() { to.do(func() { answer(to) }) })
 		}
 	})
 }
+
+// bequestPatience is how long a giver waits for an heir that does not answer.
+const bequestPatience = 8 * time.Second
 
 // replicaBytes is what a replica takes on a disk.
 func replicaBytes(r core.Replica) int {

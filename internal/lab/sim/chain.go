@@ -157,8 +157,8 @@ func (c *consensus) vet(e core.Proposed, sealed time.Duration) {
 	if e.Request != c.attempt || e.Refusal != nil || !reached || c.standIn.Verify(e.Aggregate.Statement(), e.Aggregate.Proof) != nil {
 		return
 	}
-	draft, err := c.ledger.Draft(c.network, chain.LimitsOf(c.genesis), c.turn, e.Aggregate)
-	if err != nil || c.grant(draft, e.Aggregate.Set) != nil {
+	draft, err := c.ledger.DraftWith(chain.Head{}, c.roster, c.network, chain.LimitsOf(c.genesis), c.turn, e.Aggregate)
+	if err != nil || c.grant(draft) != nil {
 		return
 	}
 	if len(c.told) > 1 {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -152,14 +151,8 @@ func (c *consensus) unseated(builder genesis.Node) bool {
 }
 
 // grant does what validators do with the roster.
-func (c *consensus) grant(draft *chain.Draft, segments set.Set) error {
-	var void error
-	for s := range segments.Segments() {
-		if c.roster.Void(s) {
-			void = fmt.Errorf("%w: segment %v", chain.ErrUnfit, s.Name())
-		}
-	}
-	return cmp.Or(void, draft.Grant(c.roster, c.network, roster.AppendRequests(nil, c.queue.Next(c.roster, c.network, draft.Head.Time)...)))
+func (c *consensus) grant(draft *chain.Draft) error {
+	return draft.Grant(c.roster, c.network, roster.AppendRequests(nil, c.queue.Next(c.roster, c.network, draft.Head.Time)...))
 }
 
 func (c *consensus) reportErrands() {

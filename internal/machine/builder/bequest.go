@@ -1,11 +1,72 @@
 package builder
 
-import "github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+import (
+	"slices"
 
-// Estate is what a builder has to bequeath once its key has left the roster. It may be the only honest one that has vouched for some of that.
-func (b *Builder) Estate() []bequest.Lot {
-	if !b.mesh.Removed() {
-		return nil
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Lacks is the builder's answer to a giver's list: see orphan.Pool.Lacks.
+func (b *Builder) Lacks(from bequest.Giver, stubs []*set.Segment) (set.Bitmap, bool) {
+	return b.orphans.Lacks(from, stubs)
+}
+
+// Orphans returns the segments of a name that the builder holds apart from its pool.
+func (b *Builder) Orphans(name set.Name) []*set.Segment { return b.orphans.Named(name) }
+
+// tendOrphans is for each tick. With no chain nothing is settled, and no builder takes bequests.
+func (b *Builder) tendOrphans() {
+	if b.noteExpired(b.orphans.Tick()); b.cfg.Genesis.BlockInterval() > 0 {
+		b.will.Tick(b.estate(), b.mesh.Roster())
 	}
-	return b.replicas.Estate()
+}
+
+// estate is the builder's orphans, and the live segments that other builders may lack. Once its key has left the roster, that is all of them.
+// Until then it is those of equivocators, if they are too many for a block to take on trust.
+func (b *Builder) estate() []bequest.Asset {
+	var live []*set.Segment
+	pool, removed, items := b.mesh.Pool(), b.mesh.Removed(), 0
+	for _, r := range pool.Rows() {
+		if equivocators := pool.Shard(r.ID.Shard).Equivocators; removed {
+			live = append(live, r.Pick(r.Live)...)
+		} else if equivocators.Common(r.Live) > 0 {
+			live = append(live, r.Pick(equivocators.And(r.Live))...)
+		}
+	}
+	live = slices.DeleteFunc(live, func(s *set.Segment) bool { return s.Expiry() <= b.mesh.Time() })
+	for _, s := range live {
+		items += s.Len()
+	}
+	estate := b.orphans.Estate()
+	if !removed && items <= rivalItems/2 {
+		return estate
+	}
+	for _, e := range b.mesh.Folder().Holding(live) {
+		estate = bequest.Under(estate, e.Inputs[0], e.Segments)
+	}
+	return estate
+}
+
+// find returns an item, and a live segment or an orphan that has it; or nil.
+func (b *Builder) find(id item.ID) (item.Body, *set.Segment) {
+	if body, s := b.index.find(id); s != nil {
+		return body, s
+	}
+	o, body, _ := b.orphans.WithItem(id)
+	return body, o.Segment
+}
+
+// cover returns the evidence for the segment that find returns.
+func (b *Builder) cover(id item.ID) (*batch.Coverage, bool) {
+	if _, s := b.index.find(id); s != nil {
+		return b.Cover(s)
+	}
+	o, _, ok := b.orphans.WithItem(id)
+	if !ok {
+		return nil, false
+	}
+	return &batch.Coverage{Proof: o.Under.Proof, Cutoff: o.Under.Cutoff, Heads: o.Under.Heads, Row: o.Under.Open.Row(o.Name().Row()), Segment: o.Segment}, true
 }

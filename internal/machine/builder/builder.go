@@ -24,10 +24,12 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/backfill"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/export"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/orphan"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/replica"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
@@ -57,6 +59,8 @@ type Builder struct {
 	issuer   *issuer
 	courier  *courier
 	replicas *replica.Log
+	orphans  *orphan.Pool
+	will     *bequest.Will
 
 	feeds  []genesis.Node // as of this tick
 	shards []shard
@@ -89,7 +93,8 @@ func New(cfg core.Config) *Builder {
 	b.relief = &relief{cfg: cfg, mesh: b.mesh, load: b}
 	b.exchange = &exchange{cfg: cfg, mesh: b.mesh, backfill: b.backfill, relief: b.relief, load: b, partners: map[*peers.Peer]*partner{}}
 	b.exporter = export.New(g, cfg.Cores, role{b})
-	b.replicas = replica.New(cfg, b.mesh, b.vouchFor)
+	b.orphans, b.will = orphan.New(cfg, b.mesh), bequest.NewWill(cfg, b.mesh.Emit)
+	b.replicas = replica.New(cfg, b.mesh, b.orphans, b.vouchFor)
 	return b
 }
 
@@ -128,8 +133,11 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 		b.budget.Included(e.Notice.Head)
 		b.expired.apply(e.Notice.Head)
 		b.finality.Finalized(e)
+		b.orphans.Drop(e.Notice.Settlement.Settles)
+	case bequest.Offered:
+		b.will.Offered(e)
 	default:
-		if !b.replicas.Handle(e) {
+		if !b.replicas.Handle(e) && !b.orphans.Handle(e) {
 			b.mesh.Handle(e)
 		}
 	}
@@ -172,7 +180,7 @@ func (b *Builder) Story(id item.ID) (core.Story, bool) {
 }
 
 func (b *Builder) story(id item.ID) (core.Story, bool) {
-	body, s := b.index.find(id)
+	body, s := b.find(id)
 	if s == nil {
 		return core.Story{}, false
 	}
@@ -190,7 +198,7 @@ func (b *Builder) Coverage(id item.ID) (*batch.Coverage, bool) {
 		return nil, false
 	}
 	// Until its clock is confirmed, a builder holds items that a proof's cutoff has passed.
-	coverage, ok := b.Cover(b.mesh.Live(story.Segment))
+	coverage, ok := b.cover(id)
 	return coverage, ok && coverage.Cutoff < story.Expiry
 }
 
@@ -256,6 +264,7 @@ func (b role) Tick() {
 	}
 	b.index.prune()
 	b.tendReplicas()
+	b.tendOrphans()
 }
 
 func (b role) Wake() {

@@ -28,8 +28,13 @@ func (b *Builder) Expired() Expired {
 	return e
 }
 
-// Dropped keeps as many items as the rating brings in two block intervals and two ticks, so that a halt fills no memory.
 func (b role) Dropped(segments []*set.Segment) {
+	b.orphans.Dropped(segments)
+	b.noteExpired(segments)
+}
+
+// noteExpired keeps as many items as the rating brings in two block intervals and two ticks, so that a halt fills no memory.
+func (b *Builder) noteExpired(segments []*set.Segment) {
 	g, e := b.cfg.Genesis, &b.expired
 	if g.BlockInterval() == 0 {
 		return
@@ -37,7 +42,7 @@ func (b role) Dropped(segments []*set.Segment) {
 	room := int(2 * float64(g.RatedItemsPerS) * (g.BlockInterval() + g.Tick().Length()).Seconds())
 	for _, s := range segments {
 		switch {
-		case s.Expiry() > b.Time() || s.Expiry() <= e.Applied.Cleared():
+		case s.Expiry() > b.mesh.Time() || s.Expiry() <= e.Applied.Cleared():
 		case e.items+s.Len() > room:
 			e.Unknown = max(e.Unknown, s.Expiry())
 		default:

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/orphan"
 	"github.com/tidewater-chain/tidewater/internal/mempool/pool"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -25,8 +26,11 @@ const ripeTicks = 3
 // sureItems can be sent to every voter in a round: 8 MiB, or 2.6 s of a line of 1 Gbit/s for 39.
 const sureItems = 16 << 10
 
-// rivalItems can be sent to every voter without holding up the first round. No voter has an equivocator's, at any height.
+// rivalItems can be sent to every voter without holding up the first round. Voters may lack an equivocator's, at any height.
 const rivalItems = sureItems / 8
+
+// orphanInputs is how many proofs a proposal folds for orphans. A builder's own are under one or two.
+const orphanInputs = 16
 
 // excusedProposals may have been unavailable by their own proposers' doing. Hostile turns seldom come more in a row.
 const excusedProposals = 2
@@ -79,28 +83,46 @@ func (b *Builder) propose(e core.Propose) {
 		return urgent
 	})
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
-	c := caution{ripe: ripe, unavailable: e.Unavailable}
+	c := caution{ripe: ripe, available: b.will.Available(), unavailable: e.Unavailable}
 	for shard := range b.shards {
 		c.equivocators = append(c.equivocators, b.Equivocators(shard))
 	}
 	deferring := b.mesh.Chain().Deferring()
+	fits := func(s *set.Segment) bool {
+		return chain.Fits(s, now) && !slices.ContainsFunc(deferring, func(n *chain.Notice) bool { return n.Settlement.Defers(s.Name()) })
+	}
+	orphans := b.orphans.Proposable(min(orphanInputs, max(1, b.mesh.InputBudget()-len(gathering.Inputs))), fits)
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
-		waiting := c.choose(slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool {
-			deferred := slices.ContainsFunc(deferring, func(n *chain.Notice) bool { return n.Settlement.Defers(s.Name()) })
-			return deferred || !gathering.Reaches(s.Name()) || !chain.Fits(s.Segment, now)
-		}), limits)
+		candidates := slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool { return !gathering.Reaches(s.Name()) || !fits(s.Segment) })
+		for _, o := range orphans {
+			candidates = append(candidates, pending{Segment: o.Segment, late: true, inherited: !o.Own(), secondhand: o.Secondhand})
+		}
+		waiting := c.choose(candidates, limits)
 		result := selected{request: e.Request, lead: e.Lead, inputs: gathering.Inputs}
 		for _, s := range waiting {
 			result.drafting += time.Duration(s.Len()) * chain.DraftTime
 		}
-		result.Set, _ = set.Of(waiting...) // they come from the pool, so their origins are in range
+		result.Set, _ = set.Of(waiting...) // they come from sets, so their origins are in range
+		result.inputs = append(result.inputs, inputsOf(orphans, result.Set)...)
 		return result
 	}})
+}
+
+// inputsOf returns the proofs of those orphans that a set has.
+func inputsOf(orphans []orphan.Orphan, chosen set.Set) (inputs []proof.Input) {
+	listed := map[*proof.Input]bool{}
+	for _, o := range orphans {
+		if !listed[o.Under] && chosen.Segment(o.Name()) != nil {
+			inputs, listed[o.Under] = append(inputs, *o.Under), true
+		}
+	}
+	return inputs
 }
 
 // Pressed returns a test of whether the builder holds a live item that may not outlast a block which is due after some time. It may run off the loop.
 func (b *Builder) Pressed(dueIn time.Duration) func() bool {
 	live, now := b.snapshot(func(r *pool.Row) set.Bitmap { return r.Live }), b.mesh.Time()
+	live = append(live, snapshotRow{segments: b.orphans.Segments()})
 	dated := now.Add(dueIn + chain.ProposeTimeout(b.cfg.Genesis, 0))
 	return func() bool {
 		for _, r := range live {
@@ -151,10 +173,12 @@ func (b *Builder) proveProposal(e selected) {
 	}})
 }
 
-// pending is a live segment, and whether its row was no longer fresh when it came.
+// pending is a live segment or an orphan.
 type pending struct {
 	*set.Segment
-	late bool
+	late bool // its row was no longer fresh when it came
+	// inherited is for an orphan that was never live here, and secondhand if a builder with a seat gave it.
+	inherited, secondhand bool
 }
 
 func (s pending) seat() genesis.Seat {
@@ -164,10 +188,12 @@ func (s pending) seat() genesis.Seat {
 // caution keeps a block to what its voters can get. They fetch from the proposer whatever they lack, and a hostile
 // relay can give each builder a block's worth that no other has: in old rows, or as rivals, which nobody would ask for.
 //
-// Invariant: a block has at most rivalItems of known equivocators and of rows that aren't ripe. Once a proposal has been unavailable, it has at most
-// sureItems of those and of all that came late. If more are, blocks shrink until one passes, and shows up the rivals.
+// Invariant: a block has at most rivalItems of rows that aren't ripe, and of those segments of known equivocators and inherited orphans
+// that no quorum is known to hold. It has at most sureItems of those and of secondhand orphans; and once a proposal has been
+// unavailable, of all that came late too. If more are, blocks shrink until one passes, and shows up the rivals.
 type caution struct {
-	equivocators []set.Bitmap // by shard
+	equivocators []set.Bitmap       // by shard
+	available    map[item.Hash]bool // the digests of those of their segments, and of the orphans, that a quorum holds
 	ripe         set.Tick
 	unavailable  int
 }
@@ -176,9 +202,9 @@ func (c caution) choose(waiting []pending, limits chain.Limits) []*set.Segment {
 	var usual, late, rivals []*set.Segment
 	for _, s := range waiting {
 		switch name := s.Name(); {
-		case c.equivocators[name.Shard].Has(name.Origin) || name.Tick > c.ripe:
+		case (c.equivocators[name.Shard].Has(name.Origin) || s.inherited) && !c.available[s.Digest()] || name.Tick > c.ripe:
 			rivals = append(rivals, s.Segment)
-		case s.late && c.unavailable > 0:
+		case s.late && c.unavailable > 0 || s.secondhand:
 			late = append(late, s.Segment)
 		default:
 			usual = append(usual, s.Segment)
@@ -199,7 +225,7 @@ func byArrival(live snapshot, arrivals []arrival) (segments []pending) {
 	for _, a := range arrivals {
 		for _, name := range a.names {
 			if r := rows[name.Row()]; r.Origins.Has(name.Origin) {
-				segments = append(segments, pending{r.segments[r.Origins.Rank(name.Origin)], name.Tick < a.fresh})
+				segments = append(segments, pending{Segment: r.segments[r.Origins.Rank(name.Origin)], late: name.Tick < a.fresh})
 			}
 		}
 	}

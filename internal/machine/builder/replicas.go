@@ -16,10 +16,7 @@ func (b *Builder) unexported(id set.RowID, origins set.Bitmap) set.Bitmap {
 
 // tendReplicas reads nothing back while the builder's peers may bring it. One that has been removed has no peers to wait for.
 func (b *Builder) tendReplicas() {
-	current := b.current()
-	if b.replicas.Tick(current || b.mesh.Removed()); current && b.notReady() == "" {
-		b.replicas.Bequeath()
-	}
+	b.replicas.Tick(b.current() || b.mesh.Removed())
 }
 
 // current reports whether the builder has caught up, with its peers and with the chain.

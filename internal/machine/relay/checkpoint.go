@@ -43,7 +43,7 @@ func (r *Relay) checkpoint() {
 		return
 	}
 	if r.mesh.Ticks()-r.savedAt < period {
-		if r.owesSalvaging() || r.status.Changed() && r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks()-r.toldAt)) >= storyWait {
+		if r.status.Changed() && r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks()-r.toldAt)) >= storyWait {
 			r.beginSave(core.Checkpoint{Column: r.saved.Column, Through: r.saved.Through})
 			r.saveOldColumn()
 		}
@@ -55,7 +55,7 @@ func (r *Relay) checkpoint() {
 		next.Column = proof.Aggregate{}
 	}
 	emptied := len(next.Column.Set.Rows()) < len(r.saved.Column.Set.Rows())
-	if !grown && !emptied && next.Through == r.saved.Through && !r.status.Changed() && !r.owesLapses() && !r.owesSalvaging() {
+	if !grown && !emptied && next.Through == r.saved.Through && !r.status.Changed() && !r.owesLapses() {
 		return
 	}
 	r.beginSave(next)
@@ -81,7 +81,6 @@ func (r *Relay) checkpoint() {
 func (r *Relay) beginSave(next core.Checkpoint) {
 	next.Stories, next.Now = r.status.BeginSave()
 	next.Names = r.outbox.UsedNames()
-	next.Salvaging = max(r.saved.Salvaging, r.salvagesUntil)
 	r.saving, r.toldAt = &next, r.mesh.Ticks()
 }
 
@@ -123,7 +122,7 @@ func (r *Relay) columnProven(e columnProven) {
 func (r *Relay) checkpointed(e core.Checkpointed) {
 	r.status.EndSave(r.saving.Stories, e.Err == nil)
 	if e.Err == nil {
-		r.saved = core.Checkpoint{Column: r.saving.Column, Through: r.saving.Through, Lapsed: r.saving.Lapsed, Salvaging: r.saving.Salvaging}
+		r.saved = core.Checkpoint{Column: r.saving.Column, Through: r.saving.Through, Lapsed: r.saving.Lapsed}
 	}
 	r.saving = nil
 }

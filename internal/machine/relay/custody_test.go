@@ -46,7 +46,7 @@ func (s *timed) seconds(n int) {
 		s.Post(s.proposer, core.Propose{Request: 1})
 		s.Ticks(1)
 		for _, p := range stage.Effects[core.Proposed](s.Nodes[s.proposer]) {
-			if d, err := s.ledger.DraftWith(chain.Head{Time: s.watch(s.proposer).Cleared(s.ledger.Tip(), p.Aggregate.Cutoff)}, s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate); p.Refusal == nil && err == nil {
+			if d, err := s.ledger.DraftWith(chain.Head{Time: s.watch(s.proposer).Cleared(s.ledger.Tip(), p.Aggregate.Cutoff)}, nil, s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate); p.Refusal == nil && err == nil {
 				if s.vet != nil {
 					s.vet(s.ledger.Tip(), d.Head)
 				}

@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
@@ -61,23 +61,49 @@ func restart(s *stage.Stage, n genesis.Node) {
 	s.Start(n)
 }
 
-// ignoreOffers has the first so many bequests of builders come to nothing, as when their heirs lie, die or restart.
-func ignoreOffers(s *stage.Stage, count int) {
-	s.Intercept = func(_ int, e core.Effect) core.Effect {
-		if _, offers := e.(bequest.Offer); offers && count > 0 {
-			count--
+// ignoreOffers has every call to an heir fail.
+func ignoreOffers(s *stage.Stage) {
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if offer, offers := e.(bequest.Offer); offers {
+			s.Post(from, offer.Failure())
 			return nil
 		}
 		return e
 	}
 }
 
+// proposal returns what a builder would propose now.
+func proposal(t *testing.T, s *stage.Stage, builder genesis.Node) proof.Aggregate {
+	t.Helper()
+	s.Nodes[builder].Effects = nil
+	s.Post(builder, core.Propose{Request: 1})
+	s.Ticks(1)
+	p := stage.Effects[core.Proposed](s.Nodes[builder])[0]
+	if p.Refusal != nil {
+		t.Fatal(p.Refusal)
+	}
+	if err := s.Prover.Verify(p.Aggregate.Statement(), p.Aggregate.Proof); err != nil {
+		t.Fatal(err)
+	}
+	return p.Aggregate
+}
+
+// unproposed counts those of some items that the last builder's next block would not include.
+func unproposed(t *testing.T, s *stage.Stage, bodies ...item.Body) int {
+	t.Helper()
+	lacking := map[item.ID]bool{}
+	for _, body := range bodies {
+		lacking[body.ID()] = true
+	}
+	for id := range fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proposal(t, s, len(s.Nodes)-1))).Batch.Items() {
+		delete(lacking, id)
+	}
+	return len(lacking)
+}
+
 func TestWhatABuilderVouchedForIsCarriedOnceThoughItsRelayHadBeenRemoved(t *testing.T) {
 	const relays, builders = 5, 4
-	for name, c := range map[string]struct {
-		restarts bool
-		ignored  int
-	}{"as they hear of it": {}, "from their disks": {restarts: true}, "after three heirs have failed": {ignored: 3 * builders}} {
+	for name, c := range map[string]struct{ restarts, wipes bool }{"as they hear of it": {}, "from their disks": {true, false}, "from another builder's disk": {true, true}} {
 		t.Run(name, func(t *testing.T) {
 			s := stage.New(fixture.NewChain(relays, builders, time.Second))
 			finalize := lockedRemoval(s, 0)
@@ -88,18 +114,20 @@ func TestWhatABuilderVouchedForIsCarriedOnceThoughItsRelayHadBeenRemoved(t *test
 					confirm(t, s, 0, bodies[nonce])
 				}
 			}
+			if c.wipes {
+				s.Ticks(4) // so that the builder which keeps its disk is among those that vouched
+			}
 			finalize()
 			wipeRelays(s)
 			for builder := relays; builder < len(s.Nodes) && c.restarts; builder++ {
+				if c.wipes && builder != relays {
+					s.Nodes[builder].Replicas = nil
+				}
 				restart(s, builder)
 			}
-			if s.Ticks(2); s.Covered(bodies[0]) {
-				t.Fatal("the builder carries a void segment")
-			}
-			ignoreOffers(s, c.ignored)
-			s.Ticks(6 * bequest.TurnTicks)
-			if lacking := slices.DeleteFunc(slices.Clone(bodies), s.Covered); len(lacking) > 0 || s.Builder().Status().Items != len(bodies) {
-				t.Errorf("the builder lacks %d of the %d items, and holds %d", len(lacking), len(bodies), s.Builder().Status().Items)
+			s.Ticks(24)
+			if lacking := slices.DeleteFunc(slices.Clone(bodies), s.Covered); len(lacking) > 0 || unproposed(t, s, bodies...) > 0 {
+				t.Errorf("the builder lacks %d of the %d items, or would not propose them", len(lacking), len(bodies))
 			}
 		})
 	}
@@ -110,8 +138,8 @@ func TestARemovedRelayTellsNoStoryThatItCannotEnd(t *testing.T) {
 	finalize, body := lockedRemoval(s, 0), lasting(s, time.Minute)
 	confirm(t, s, 0, body)
 	s.Relay(0).Follower().Adopt(chain.TrustIn(finalize()))
-	if s.Ticks(3 * bequest.TurnTicks); !s.Covered(body) {
-		t.Fatal("no heir carried the item")
+	if s.Ticks(2); !s.Covered(body) {
+		t.Fatal("the builder has dropped the item")
 	}
 	if story, _, refusal := s.Relay(0).Tell(body.ID()); refusal == nil || refusal.Code != "removed" {
 		t.Errorf("the builder has the item, and its relay says %q: %v", story.State, refusal)
@@ -125,7 +153,7 @@ func TestNobodyDeletesAnItemForARemovalThatIsNotWitnessed(t *testing.T) {
 			s := stage.New(fixture.NewChain(3, 1, time.Second))
 			finalize, body := lockedRemoval(s, 0), lasting(s, time.Minute)
 			confirm(t, s, 0, body)
-			ignoreOffers(s, 100)
+			ignoreOffers(s)
 			s.Relay(0).Follower().Adopt(chain.TrustIn(finalize()))
 			s.Ticks(40)
 			s.RestoresReplicas = true
@@ -173,7 +201,7 @@ func TestATwinsItemIsIncludedFromAnyOneDisk(t *testing.T) {
 				s.Post(builder, core.Finalized{Notice: n, Census: census})
 			}
 			s.Ticks(2)
-			if s.blocks(2 * bequest.TurnTicks); s.included[body.ID()] == 0 {
+			if s.blocks(12); s.included[body.ID()] == 0 {
 				t.Error("it was acknowledged, and is in no batch")
 			}
 		})
@@ -195,6 +223,14 @@ func TestABuilderThatLeavesHandsOnWhatItVouchedFor(t *testing.T) {
 				}
 				return e
 			}
+			refusing := s.Intercept
+			s.Intercept = func(from int, e core.Effect) core.Effect {
+				if offer, ok := e.(bequest.Offer); ok {
+					s.Post(from, offer.Failure())
+					return nil
+				}
+				return refusing(from, e)
+			}
 			finalize()
 			wipeRelays(s)
 			for builder := leaver + 1; builder < len(s.Nodes); builder++ {
@@ -208,17 +244,17 @@ func TestABuilderThatLeavesHandsOnWhatItVouchedFor(t *testing.T) {
 			if s.Ticks(20); s.Covered(body) {
 				t.Fatal("another builder has the item")
 			}
-			handOn(t, s, leaver, 1, nil)
-			if s.Ticks(8); !s.Covered(body) {
+			s.Intercept = refusing
+			if s.Ticks(4); unproposed(t, s, body) > 0 {
 				t.Error("it was acknowledged, and no member has it")
 			}
 		})
 	}
 }
 
-// salvageUnderLoad has clients send 46 items a tick, of a rating of 50, while relay 0 has been removed unawares. It then
-// dies, and they send some number a tick to the others. It counts relay 0's items that the builder never had after that, and all that were refused.
-func salvageUnderLoad(perTick int, life time.Duration, removes bool) (lacking, refused int) {
+// removalUnderLoad has clients send 46 items a tick, of a rating of 50, while relay 0 has been removed unawares. It then
+// dies, and they send some number a tick to the others. It counts relay 0's items that the builder's next block would not include, and all that were refused.
+func removalUnderLoad(t *testing.T, perTick int, life time.Duration, removes bool) (lacking, refused int) {
 	const relays = 4
 	network := fixture.NewChain(relays, 1, time.Second)
 	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 100, 4<<10
@@ -251,34 +287,36 @@ func salvageUnderLoad(perTick int, life time.Duration, removes bool) (lacking, r
 	if s.Kill(0); removes {
 		finalize()
 	}
-	for range 30 {
-		load(1, perTick, 4)
-		void = slices.DeleteFunc(void, s.Covered)
-	}
-	return len(void), refused
+	lacking = unproposed(t, s, void[:len(void)-24]...) // the last two ticks' rows are not ripe
+	load(1, perTick, 4)
+	lacking += unproposed(t, s, void[len(void)-24:]...)
+	load(1, perTick, 116)
+	return lacking, refused
 }
 
-func TestASalvageHasNoClientRefusedWithinTheRating(t *testing.T) {
+func TestARemovalHasNoClientRefusedWithinTheRating(t *testing.T) {
 	t.Parallel()
 	for _, removes := range []bool{false, true} {
-		if lacking, refused := salvageUnderLoad(46, time.Minute, removes); refused > 0 || lacking > 0 {
-			t.Errorf("with a salvage: %v; %d items were refused, and the builder lacks %d of relay 0's", removes, refused, lacking)
+		if lacking, refused := removalUnderLoad(t, 46, time.Minute, removes); refused > 0 || lacking > 0 {
+			t.Errorf("with a removal: %v; %d items were refused, and the builder lacks %d of relay 0's", removes, refused, lacking)
 		}
 	}
 }
 
-func TestASalvageGoesOnInAnOverload(t *testing.T) {
+func TestVoidSegmentsAreProposedInAnOverload(t *testing.T) {
 	t.Parallel()
-	if lacking, refused := salvageUnderLoad(100, 100*time.Second, true); refused == 0 || lacking > 0 {
+	if lacking, refused := removalUnderLoad(t, 100, 100*time.Second, true); refused == 0 || lacking > 0 {
 		t.Errorf("%d items were refused, and the builder lacks %d void ones", refused, lacking)
 	}
 }
 
 // Relay 0 has accepted items for 15 s since its removal, and the oldest have under 2 s left when the builder hears of it.
-func TestASalvageIsDoneBeforeItsItemsExpire(t *testing.T) {
+func TestTheNextBlockHasAllThatARemovedRelayAccepted(t *testing.T) {
 	t.Parallel()
-	late, _ := salvageUnderLoad(46, 17*time.Second, true)
-	knownbug.Expect(t, 38, late > 0, "%d void items never came again", late)
+	late, _ := removalUnderLoad(t, 46, 17*time.Second, true)
+	if late > 0 {
+		t.Errorf("it lacks %d items", late)
+	}
 }
 
 func newItems(s *stage.Stage) func() item.Body {
@@ -291,137 +329,136 @@ func newItems(s *stage.Stage) func() item.Body {
 	}
 }
 
-// flood has the first builder give an heir 100 new items, unless that is still busy with the last.
-func flood(t *testing.T, s *stage.Stage, heir int, next func() item.Body) (given int) {
-	const items = 100
-	builder := len(s.Genesis.Relays)
-	if !s.Relay(heir).MayInherit(builder) {
-		return 0
-	}
+// forge proves a segment of so many new items, as any holder of its seat's key can.
+func forge(s *stage.Stage, name set.Name, items int, next func() item.Body) []bequest.Asset {
 	var bodies []byte
 	for range items {
 		bodies = append(bodies, next()...)
 	}
-	old := set.Name{Tick: s.Genesis.Tick().At(s.Time()) - 10, Origin: builder - 1}
-	a := proof.Aggregate{Set: fixture.Must(set.Of(fixture.Must(set.NewSegment(old, 0, bodies))))}
-	a.Proof = fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())[:s.Genesis.MaxProofBytes]
-	if !s.Relay(heir).Inherit(builder, bequest.Bequest{Input: a.Input()}, nil) {
-		t.Fatal("the bequest was refused")
+	segment := fixture.Must(set.NewSegment(name, 0, bodies))
+	a := proof.Aggregate{Set: fixture.Must(set.Of(segment))}
+	a.Proof = fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())[:s.Genesis.ProofSizes().Most]
+	return bequest.Under(nil, a.Input(), []*set.Segment{segment})
+}
+
+// give offers assets to the last builder under a seat's first key, and reports whether that holds the first of them a tick later.
+func give(s *stage.Stage, giver genesis.Node, assets []bequest.Asset) bool {
+	bequest.Offer{Assets: assets}.Make(s.CallHeir(bequest.Giver{Seat: giver}, len(s.Nodes)-1))
+	s.Ticks(1)
+	return slices.ContainsFunc(s.Builder().Orphans(assets[0].Name()), func(o *set.Segment) bool { return o.Digest() == assets[0].Digest() })
+}
+
+func ripeName(s *stage.Stage, origin int) set.Name {
+	return set.Name{Tick: s.Genesis.Tick().At(s.Time()) - 10, Origin: origin}
+}
+
+func itemsIn(a proof.Aggregate) (items int) {
+	for s := range a.Set.Segments() {
+		items += s.Len()
 	}
 	return items
 }
 
-// A removed relay may have been far busier than its heir.
-func TestInALargeNetworkAnHeirSalvagesFasterThanItsShare(t *testing.T) {
+// A hostile builder and a hostile relay can make any number of segments that no voter has.
+func TestEndlessBequestsTakeASmallPartOfABlockAndKeepNoItemOut(t *testing.T) {
 	t.Parallel()
-	const relays, perTick, ticks = 60, 300, 30
-	network := fixture.NewChain(relays, 1, time.Second)
-	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 2*perTick, 4<<10
+	const relays, hostileRelay, hostileBuilder, mostDoubtful = 4, 3, 4, 2048
+	network := fixture.NewChain(relays, 4, time.Second)
+	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 1000, 4<<10
 	s := stage.New(network)
-	next, given := newItems(s), 0
-	for tick := range 8 + ticks {
-		for i := range perTick * 9 / 10 {
-			s.Submit(i%relays, next())
-		}
-		if tick >= 8 {
-			given += flood(t, s, 0, next)
-		}
-		s.Ticks(1)
-		for _, node := range s.Nodes {
-			node.Effects = nil
+	next, honest := newItems(s), []item.Body(nil)
+	for range 24 {
+		honest = append(honest, next())
+		if accept(t, s, 0, honest[len(honest)-1]); !give(s, hostileBuilder, forge(s, ripeName(s, hostileRelay), 500, next)) {
+			t.Fatal("the bequest was refused")
 		}
 	}
-	t.Log(given)
-	if given < ticks*perTick/20 {
-		t.Errorf("it took on %d items in %d ticks", given, ticks)
+	honest = append(honest, next())
+	give(s, hostileBuilder+1, forge(s, ripeName(s, 1), 1, func() item.Body { return honest[len(honest)-1] }))
+	s.Ticks(3)
+	if lacking, items := unproposed(t, s, honest...), itemsIn(proposal(t, s, len(s.Nodes)-1)); lacking > 0 || items > len(honest)+mostDoubtful {
+		t.Errorf("the block has %d items, and lacks %d honest ones", items, lacking)
 	}
 }
 
-// A hostile builder and a hostile relay can make any number of segments that no batch has.
-func TestEndlessBequestsMakeNoHeirsClientsLate(t *testing.T) {
+// A thief has the key of relay 0, which has been removed.
+func TestAFormerKeyGivesWhatOneRelayCanHoldAndThenItsEqualShare(t *testing.T) {
 	t.Parallel()
-	const relays = 8
-	for name, perTick := range map[string][]int{"within the rating": {40, 8, 8, 8, 8, 8, 8}, "in an overload": {60, 30, 30, 30, 30, 30, 30}} {
-		network := fixture.NewChain(relays, 1, time.Second)
-		network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 200, 4<<10
-		s := stage.New(network)
-		next := newItems(s)
-		var taken [][]item.ID // by tick
-		for tick := range 50 {
-			for relay, items := range perTick {
-				for range items {
-					s.Submit(relay, next())
-				}
-				if tick >= 12 {
-					flood(t, s, relay, next)
-				}
-			}
-			s.Ticks(1)
-			taken = append(taken, nil)
-			for _, node := range s.Nodes {
-				for _, e := range stage.Effects[core.Taken](node) {
-					taken[tick] = append(taken[tick], e.Story.ID)
-				}
-				node.Effects = nil
-			}
-			for _, id := range taken[max(0, tick-4)] {
-				if _, held := s.Builder().Story(id); !held && tick >= 4 {
-					t.Fatalf("%s, an item of tick %d is late", name, tick-4)
-				}
-			}
-		}
-	}
-}
-
-// In an overload, what the heirs carry for a hostile builder comes out of their clients' credit, and is at most half of it.
-func TestEndlessBequestsAddNothingToAnOverload(t *testing.T) {
-	t.Parallel()
-	const relays, rating, warm, ticks = 8, 100, 20, 16 // the rating is for a tick
+	const relays, rating, ticks, each = 4, 8, 160, 64 // the rating is for a tick
 	network := fixture.NewChain(relays, 1, time.Second)
 	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 2*rating, 4<<10
 	s := stage.New(network)
-	next, accepted, carried := newItems(s), 0, 0
-	for tick := range warm + ticks {
-		for relay := range relays {
-			for range 2 * rating / relays {
-				s.Submit(relay, next())
-			}
-			flood(t, s, relay, next)
-		}
-		s.Ticks(1)
-		for _, node := range s.Nodes {
-			if tick >= warm {
-				accepted += len(stage.Effects[core.Taken](node))
-				for _, e := range stage.Effects[core.Covered](node) {
-					for _, segment := range e.Segments {
-						carried += segment.Len()
-					}
-				}
-			}
-			node.Effects = nil
+	lockedRemoval(s, 0)()
+	s.Kill(0)
+	s.Ticks(1)
+	next, given := newItems(s), 0
+	for range ticks {
+		if give(s, 0, forge(s, ripeName(s, 0), each, next)) {
+			given += each
 		}
 	}
-	if salvaged := carried - accepted; carried > rating*ticks*5/4 || salvaged > carried*3/5 || salvaged < carried/4 {
-		t.Errorf("the rating is %d items, and the builder got %d, of which %d were clients'", rating*ticks, carried, accepted)
+	held := rating * ticksIn(item.MaxLifetime) * 5 / 4
+	if given < held || given > held+s.Genesis.SegmentCeiling()+ticks*rating/relays+each {
+		t.Errorf("the builder took %d items, and a relay can hold %d", given, held)
 	}
 }
 
-func TestAnHeirThatRestartsAfterASalvageReportsNoDamage(t *testing.T) {
-	s, body := removedInACut(t)
-	heir := handOn(t, s, 0, 3, nil)[0]
-	for tick := 0; s.Relay(heir).Segment(set.Name{Tick: s.Genesis.Tick().At(s.Time()) - 1, Origin: heir}) == nil; tick++ {
-		if s.Ticks(1); tick == 8 {
-			t.Fatal("the heir has made no segment")
+// Three twins signed each of 20 names. Every builder had other versions, and the twins are gone.
+func TestEachBlockTakesAnotherTwinsSegmentsWhoeverProposes(t *testing.T) {
+	t.Parallel()
+	if left := includeTwins(t, 20, 0); left > 0 {
+		t.Errorf("%d items are in no batch", left)
+	}
+}
+
+// These would fill ten blocks more, if no proposer knew that the voters hold them.
+func TestBusyTwinsTakeNoMoreBlocksOnceEveryBuilderHasTheirSegments(t *testing.T) {
+	t.Parallel()
+	if left := includeTwins(t, 500, 12); left > 0 {
+		t.Errorf("%d items are in no batch", left)
+	}
+}
+
+func TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock(t *testing.T) {
+	t.Parallel()
+	left := includeTwins(t, 500, 0)
+	knownbug.Expect(t, 305, left > 0, "%d items need further blocks", left)
+}
+
+// includeTwins makes a block for each twin, with a pause of some ticks after the first. It counts the items that those lack.
+func includeTwins(t *testing.T, each, pause int) (left int) {
+	const twins, names = 3, 20
+	network := fixture.NewChain(3, twins+1, time.Second)
+	network.Genesis.RatedItemsPerS = 4000
+	s := sagaOf(t, network)
+	var bodies []item.Body
+	newItem, first := newItems(s.Stage), ripeName(s.Stage, 0)
+	next := func() item.Body { bodies = append(bodies, newItem()); return bodies[len(bodies)-1] }
+	s.Kill(0)
+	for twin := range twins {
+		var column []*set.Segment
+		for i := range names {
+			column = append(column, forge(s.Stage, set.Name{Tick: first.Tick - set.Tick(i)}, each, next)[0].Segment)
 		}
+		a := proof.Aggregate{Set: fixture.Must(set.Of(column...))}
+		a.Proof = fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())
+		s.Post(sagaBuilder+twin, core.Received{Peer: sagaBuilder + twins, Message: &wire.Export{Cutoff: a.Cutoff, Set: a.Set}})
+		s.Post(sagaBuilder+twin, core.Received{Peer: sagaBuilder + twins, Message: &wire.Proof{Proof: a.Proof}})
 	}
-	if len(s.Nodes[heir].Disk.Column.Set.Rows()) > 0 {
-		t.Fatal("its checkpoint has the segment")
+	s.Ticks(2)
+	s.blocks(1)
+	s.Ticks(pause)
+	s.blocks(twins - 1)
+	included := func(b item.Body) bool { return s.included[b.ID()] != 0 }
+	bodies = slices.DeleteFunc(bodies, included)
+	left = len(bodies)
+	if s.blocks(8); len(slices.DeleteFunc(bodies, included)) > 0 {
+		t.Error("some items are never included")
 	}
-	restart(s, heir)
-	s.Ticks(8)
-	if _, back := s.Relay(heir).Story(body.ID()); !back || s.Relay(heir).Status().Damage > 0 {
-		t.Errorf("its segment has come back: %v; its damage is %d", back, s.Relay(heir).Status().Damage)
+	if len(s.Builder().Orphans(first)) > 0 || itemsIn(proposal(t, s.Stage, sagaBuilder)) > 0 {
+		t.Error("a builder still holds a segment that has been settled")
 	}
+	return left
 }
 
 func TestReplicasGoOnceTheirBatchIsWitnessed(t *testing.T) {
@@ -429,50 +466,5 @@ func TestReplicasGoOnceTheirBatchIsWitnessed(t *testing.T) {
 	confirm(t, s.Stage, 0, lasting(s.Stage, time.Minute))
 	if s.blocks(8); len(s.Nodes[sagaBuilder].Replicas) > 0 {
 		t.Errorf("the builder still has %d replicas", len(s.Nodes[sagaBuilder].Replicas))
-	}
-}
-
-func TestAnOrphanIsOfferedAgainIfItsHeirsSegmentGoesBeforeItIsSynced(t *testing.T) {
-	const relays, builder = 5, 5
-	s := stage.New(fixture.NewChain(relays, 1, time.Second))
-	seats, ledger := roster.New(s.Genesis), new(chain.Ledger)
-	removal := func(seat genesis.Node) (finalize func()) {
-		d := fixture.Must(ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
-		if err := d.Grant(seats, s.ID, roster.AppendRequests(nil, s.Request(seats, seat, genesis.Member{}, fixture.Key(builder)))); err != nil {
-			t.Fatal(err)
-		}
-		return func() {
-			n := chaintest.Commits{}.Sign(&d.Block)
-			seats = n.Amend(seats)
-			s.Kill(seat)
-			s.Post(builder, core.Finalized{Notice: n, Census: ledger.Apply(d.Head, d.Batch)})
-		}
-	}
-	finalize := removal(0)
-	s.Ticks(roster.LeadTicks + 2)
-	body := lasting(s, 110*time.Second)
-	confirm(t, s, 0, body)
-	finalize()
-
-	// The next block removes the next turn's heir, and is decided late.
-	ignoreOffers(s, 100)
-	row := func() set.Tick { return s.Genesis.Tick().At(s.Time()) }
-	for s.Ticks(4); row()%bequest.TurnTicks != 0; {
-		s.Ticks(1)
-	}
-	heir, _ := bequest.HeirAt(s.Genesis, seats, 0, row()+2*bequest.TurnTicks)
-	finalize = removal(heir)
-	s.Ticks(2 * bequest.TurnTicks)
-	s.Intercept, s.Nodes[builder].DiskError = nil, errors.New("full")
-	if s.Ticks(bequest.TurnTicks); !s.Covered(body) {
-		t.Fatal("the heir has not salvaged the item")
-	}
-	finalize()
-	s.Nodes[builder].DiskError = nil
-	if s.Ticks(2); s.Covered(body) {
-		t.Fatal("the builder carries a void segment")
-	}
-	if s.Ticks(8 * bequest.TurnTicks); !s.Covered(body) {
-		t.Error("the item was told as replicated, and the builder that has it on its disk offers it to nobody")
 	}
 }

@@ -58,7 +58,7 @@ func (r *Relay) recovered(e recovered) {
 	}
 	r.status.Recovered()
 	r.recovering = nil
-	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Lapsed: e.Lapsed, Salvaging: e.Salvaging}
+	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Lapsed: e.Lapsed}
 	r.resumeLapses()
 	for s := range e.Column.Set.Segments() {
 		if r.loseIfVoid(s) {
@@ -90,7 +90,7 @@ func (r *Relay) recovered(e recovered) {
 
 // returned takes up a segment of this relay's column that this life did not make. The disk should have known its items.
 func (r *Relay) returned(s *set.Segment) {
-	if forgotten := r.status.Returned(s); forgotten && s.Name().Tick > r.salvagedUntil() {
+	if forgotten := r.status.Returned(s); forgotten {
 		r.damage = max(r.damage, 1)
 	}
 }

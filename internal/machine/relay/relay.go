@@ -6,7 +6,7 @@
 // after which its own proof is no longer needed (checkpoint.go). A start takes
 // back what the disk and the peers still have (recover.go), and asks builders about
 // the rest (package status). Package mesh takes in what peers have, and the outbox passes it on.
-// What the chain will not take in one segment goes into another (salvage.go).
+// What the mesh will not carry in one segment goes into another (salvage.go).
 //
 // From its logging until it has certainly expired or is in a witnessed batch, an item is on disk
 // with a proof: its own in the log, or a checkpoint's (custody.go).
@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/status"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
@@ -54,11 +55,11 @@ type Relay struct {
 
 	custody
 	lapses
-	estate
 	checkpoints
 	recovery
 
 	vouchers *vouchers
+	will     *bequest.Will
 }
 
 // New returns a relay that carries on from what its disk held.
@@ -79,7 +80,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.timekeeper.Corroborated,
 	})
 	r.recovering = &recovered
-	r.heirlooms = make(map[item.ID]item.Time)
+	r.will = bequest.NewWill(cfg, r.mesh.Emit)
 	return r
 }
 
@@ -105,6 +106,8 @@ func (r *Relay) handle(event core.Event) {
 		r.columnProven(e)
 	case core.Checkpointed:
 		r.checkpointed(e)
+	case bequest.Offered:
+		r.will.Offered(e)
 	case follower.Checked:
 		r.followered(e)
 	case core.Wake:
@@ -237,7 +240,7 @@ func (r role) Tick() {
 	r.status.Search()
 	r.status.LoseUnsignable()
 	r.salvageAhead()
-	r.salvageInherited()
+	r.will.Tick(r.estate(), r.mesh.Roster())
 	if r.mesh.MayFold() {
 		r.outbox.Fold()
 	}

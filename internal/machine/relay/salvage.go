@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Good items can be in a segment that the chain will not take: its key had been removed, a second process with that key has
+// Good items can be in a segment that the mesh will not carry: its key had been removed, a second process with that key has
 // had its name, or its tick is yet to come. The items' own proofs are gone, so the aggregate that the segment is under stands for them.
 //
 // Invariant: a relay that has such a segment of its own puts the items in a new one. They

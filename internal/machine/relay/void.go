@@ -6,7 +6,7 @@ import (
 
 // A relay that is cut off may hear late that its key's term has ended. What it has accepted
 // since will never be included through it, so it holds those items as lost.
-// Its heirs carry them (bequest.go), but it can no longer hear what comes of that,
+// The builders propose them (bequest.go), but it can no longer hear what comes of that,
 // or of any other item. So it tells no story that has not ended, and clients send their items elsewhere.
 
 // loseIfVoid reports whether one of the relay's segments is from beyond its key's term. An earlier key's can be salvaged, while this one signs.

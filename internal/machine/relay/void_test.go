@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -165,155 +164,79 @@ func TestALoggedItemOfARemovedRelayIsCarriedOrCalledLost(t *testing.T) {
 	}
 }
 
-// handOn does a node's part: it offers the relays from some number on all of its estate. It returns those that took any.
-func handOn(t *testing.T, s *stage.Stage, giver, firstHeir int, declined map[item.ID]bool) (takers []int) {
-	return handOnBy(t, s, new(bequest.Will), giver, firstHeir, declined)
-}
-
-func handOnBy(t *testing.T, s *stage.Stage, will *bequest.Will, giver, firstHeir int, declined map[item.ID]bool) (takers []int) {
-	lots := s.Nodes[giver].Machine.(interface{ Estate() []bequest.Lot }).Estate()
-	for heir := firstHeir; heir < len(s.Genesis.Relays); heir++ {
-		b, ok := will.Draw(lots, heir, 0)
-		if !ok {
-			continue
-		}
-		opened, err := bequest.Open(b.Bytes(), 0, s.Prover)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if s.Relay(heir).Inherit(giver, opened, declined) {
-			will.Bequeathed(heir, b)
-			takers = append(takers, heir)
-		}
-	}
-	return takers
-}
-
-// bequeath has relay 0 do that, and returns how many members took items.
-func bequeath(t *testing.T, s *stage.Stage, declined map[item.ID]bool) int {
-	takers := handOn(t, s, 0, 3, declined)
-	s.Ticks(8)
-	return len(takers)
-}
-
 func TestALoggedItemOfARemovedRelayIsCarried(t *testing.T) {
-	s, body := removedInACut(t)
-	if takers := bequeath(t, s, nil); takers != 2 || !s.Covered(body) {
-		t.Errorf("%d members took it, and the builder has it: %v", takers, s.Covered(body))
+	if s, body := removedInACut(t); !s.Covered(body) || unproposed(t, s, body) > 0 {
+		t.Error("the builder lacks it, or would not propose it")
 	}
-}
-
-func TestAnHeirCarriesOnceWhatIsHandedOnAgain(t *testing.T) {
-	s, _ := removedInACut(t)
-	bequeath(t, s, nil)
-	bequeath(t, s, nil)
-	if items := s.Builder().Status().Items; items != 2 {
-		t.Errorf("two heirs carry %d copies of one item", items)
-	}
-}
-
-// remind does a node's part for some rounds of reminders, and returns how many there were.
-func remind(t *testing.T, s *stage.Stage, will *bequest.Will, giver, rounds int) (reminders int) {
-	for rounds > 0 {
-		heir, b, ok := will.Remind(s.Relay(giver).Estate())
-		if !ok {
-			rounds--
-			s.Ticks(10)
-		} else if reminders++; reminders > 100 {
-			t.Fatal("a round does not end")
-		} else if s.Nodes[heir].Machine == nil {
-			will.Unanswered(heir, b)
-		} else {
-			s.Relay(heir).Inherit(giver, fixture.Must(bequest.Open(b.Bytes(), 0, s.Prover)), nil)
-		}
-	}
-	return reminders
 }
 
 // Whoever has handed it on goes on running.
-func TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt(t *testing.T) {
+func TestAnItemIsCarriedThoughItsHeirRestartsAsItTakesIt(t *testing.T) {
 	s, body := removedInACut(t)
-	will := new(bequest.Will)
-	for _, heir := range handOnBy(t, s, will, 0, 3, nil) {
-		s.Kill(heir)
-		s.Start(heir)
-	}
-	if remind(t, s, will, 0, 2); !s.Covered(body) {
-		t.Error("two members took it, and none has it")
+	restart(s, len(s.Nodes)-1)
+	if s.Ticks(22); !s.Covered(body) {
+		t.Error("the builder took it, and no longer has it")
 	}
 }
 
-func TestRemindersHaveNothingCarriedAgainAndEndWithTheItem(t *testing.T) {
-	s, _ := removedInACut(t)
-	will := new(bequest.Will)
-	handOnBy(t, s, will, 0, 3, nil)
-	if reminders, items := remind(t, s, will, 0, 4), s.Builder().Status().Items; reminders != 6 || items != 2 {
-		t.Errorf("after three rounds of %d reminders in all, two heirs carry %d copies of one item", reminders, items)
+func TestRemindersHaveNothingSentAgainAndEndWithTheItem(t *testing.T) {
+	s, body := removedInACut(t)
+	s.Ticks(ticksIn(body.Expiry().Sub(s.Time())) + 1)
+	offers, copies := len(stage.Effects[bequest.Offer](s.Nodes[0])), len(stage.Effects[core.Covered](s.Nodes[len(s.Nodes)-1]))
+	if offers < 3 || offers > 7 || copies != 1 {
+		t.Errorf("after %d offers the builder has taken %d copies", offers, copies)
 	}
-	s.Ticks(ticksIn(30 * time.Second))
-	if reminders := remind(t, s, will, 0, 2); reminders > 0 {
-		t.Errorf("%d reminders of an item that has expired", reminders)
+	if s.Ticks(40); len(stage.Effects[bequest.Offer](s.Nodes[0])) > offers {
+		t.Error("an item that has expired is offered")
 	}
 }
 
-func TestALoggedItemIsHandedOnAgainWhenItsGiverAndItsHeirsHaveRestarted(t *testing.T) {
+func TestALoggedItemIsHandedOnAgainWhenItsGiverAndItsHeirHaveRestarted(t *testing.T) {
 	s, body := removedInACut(t)
-	for _, heir := range handOn(t, s, 0, 3, nil) {
-		s.Kill(heir)
-		s.Start(heir)
-	}
 	s.Kill(0)
+	restart(s, len(s.Nodes)-1)
 	s.Ticks(20)
 	s.StartAs(0, 0)
-	s.Ticks(2)
-	if bequeath(t, s, nil); !s.Covered(body) {
+	if s.Ticks(3); !s.Covered(body) {
 		t.Error("its relay has it on its disk, and no member has it")
 	}
 }
 
-func TestAnHeirThatDoesNotAnswerIsReplaced(t *testing.T) {
+func TestAnHeirThatDoesNotAnswerIsCalledAgain(t *testing.T) {
 	s, body := removedInACut(t)
-	will := new(bequest.Will)
-	heirs := handOnBy(t, s, will, 0, 3, nil)
-	for _, heir := range heirs {
-		s.Kill(heir)
-	}
-	remind(t, s, will, 0, 2)
-	handOnBy(t, s, will, 0, slices.Max(heirs)+1, nil)
-	if s.Ticks(8); !s.Covered(body) {
-		t.Error("both of its heirs are down, and no other has it")
+	s.Kill(len(s.Nodes) - 1)
+	s.Ticks(24)
+	s.Start(len(s.Nodes) - 1)
+	if s.Ticks(3); !s.Covered(body) {
+		t.Error("the builder is back, and lacks it")
 	}
 }
 
-func TestNobodyHandsOnTheSegmentOfAKeyThatHasItsSeat(t *testing.T) {
-	const member, heir, builder = 3, 4, 7
+func TestNoRelayHandsOnTheSegmentOfAKeyThatHasItsSeat(t *testing.T) {
+	const member = 3
 	s, _ := removedInACut(t)
-	accept(t, s, member, lasting(s, 50*time.Second))
-	s.Ticks(14) // for a checkpoint
-	b := bequest.Bequest{Input: s.Nodes[member].Disk.Column.Input()}
-	for _, giver := range []int{0, builder} {
-		if len(b.Segments()) == 0 || s.Relay(heir).Inherit(giver, b, nil) {
-			t.Errorf("node %d may hand on a member's %d segments", giver, len(b.Segments()))
+	for _, giver := range []int{0, member} {
+		if give(s, giver, forge(s, ripeName(s, member), 1, newItems(s))) {
+			t.Errorf("relay %d may hand on a member's segment", giver)
 		}
 	}
+	if give(s, 0, forge(s, ripeName(s, 1), 1, newItems(s))) {
+		t.Error("a former key may hand on another seat's segment")
+	}
 }
 
-func TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined(t *testing.T) {
-	s, body := removedInACut(t)
-	b, _ := new(bequest.Will).Draw(s.Relay(0).Estate(), 3, 0)
-	if _, err := bequest.Open(b.Bytes(), 1, s.Prover); err == nil {
-		t.Error("it may hand on another shard's segment")
-	}
-	forged := b
-	forged.Open = fixture.Must(set.Of(s.Segment(b.Open.Rows()[0].Head().Tick, 0, 7)))
-	for _, heads := range [][]set.Head{b.Heads, forged.Open.Heads()} {
-		forged.Heads = heads
-		if _, err := bequest.Open(forged.Bytes(), 0, s.Prover); err == nil {
+func TestAFormerKeyGetsNothingCarriedThatIsUnproven(t *testing.T) {
+	s, _ := removedInACut(t)
+	next := newItems(s)
+	proven, forged := forge(s, ripeName(s, 0), 1, next), forge(s, ripeName(s, 0), 1, next)
+	forged[0].Under.Proof = proven[0].Under.Proof
+	for _, heads := range [][]set.Head{forged[0].Under.Heads, proven[0].Under.Heads} {
+		if forged[0].Under.Heads = heads; give(s, 0, forged) {
 			t.Error("it may hand on a segment that is not under its proof")
 		}
 	}
-	if bequeath(t, s, map[item.ID]bool{body.ID(): true}); s.Covered(body) {
-		t.Error("an item that the heirs' application declines is carried")
+	if !give(s, 0, proven) {
+		t.Error("it may not hand on a segment that is")
 	}
 }
 
@@ -402,9 +325,7 @@ func TestARemovedRelayHandsOnWhatItHadOnlyLogged(t *testing.T) {
 			for relay := range s.Genesis.Relays {
 				s.Relay(relay).Follower().Adopt(chain.TrustIn(amended))
 			}
-			s.Ticks(20)
-			handOn(t, s, 0, 1, nil)
-			if s.Ticks(8); !s.Covered(body) {
+			if s.Ticks(8); unproposed(t, s, body) > 0 {
 				t.Error("its relay runs and has it on its disk, and no member has it")
 			}
 		})

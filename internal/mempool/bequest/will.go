@@ -1,116 +1,176 @@
 package bequest
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// leastHeirs is more than one liar.
-const leastHeirs = 2
+const (
+	// retryTicks follow a call that failed.
+	retryTicks = 2
+	// remindTicks after an heir has had everything, all is listed again, since the heir may have restarted.
+	remindTicks = 20
+	// Relays that sign rivals can give a builder an estate without end. So one that has its seat calls each other builder once in
+	// seatedTicks, and bequeaths seatedBytes in a tick to all of them together. A node that has left has nothing else to do.
+	seatedTicks, seatedBytes = 4, 2 << 20
+)
 
-// A Lot is whole segments, whose rows are open under one proof.
-type Lot struct {
-	Under    proof.Input
-	Segments []*set.Segment
-}
-
-// A Will knows which heirs have taken each of a removed node's segments, by its digest.
-//
-// An heir has a bequest only in memory at first. So while the items live, the giver reminds the same heirs in rounds, and
-// replaces one that does not answer. One that has not forgotten carries nothing twice.
+// A Will offers a node's estate to every builder, and knows which of them hold each segment.
+// It has one call to each at a time, so a slow heir holds up no other.
 type Will struct {
-	// Extra is how many heirs each segment needs beyond the least.
-	Extra int
-
-	heirs      map[item.Hash][]genesis.Node
-	unreminded map[item.Hash][]genesis.Node // in this round
+	cfg     core.Config
+	emit    func(core.Effect)
+	ticks   int
+	quorum  int
+	seated  bool
+	entries map[item.Hash]*entry
+	order   []*entry
+	heirs   []heir // by builder
 }
 
-func (w *Will) lacksHeirs(s *set.Segment) bool { return len(w.heirs[s.Digest()]) < leastHeirs+w.Extra }
+type entry struct {
+	Asset
+	holders set.Bitmap // the builders that have last said so
+	told    set.Bitmap // those of them that need no reminder yet
+	heldAt  int        // the last tick at which it was in the estate
+}
 
-// Owed lists the shards in which some lots still lack heirs. It forgets the segments that are in none.
-func (w *Will) Owed(lots []Lot) (shards []int) {
-	heirs := map[item.Hash][]genesis.Node{}
-	for _, lot := range lots {
-		for _, s := range lot.Segments {
-			if heirs[s.Digest()] = w.heirs[s.Digest()]; w.lacksHeirs(s) && !slices.Contains(shards, s.Name().Shard) {
-				shards = append(shards, s.Name().Shard)
+type heir struct {
+	calling, done bool // it is done if it has been told of all
+	// In ticks: when it may be called, sent a bequest, and reminded.
+	callAt, sendAt, remindAt int
+}
+
+// NewWill returns a will that has offered nothing.
+func NewWill(cfg core.Config, emit func(core.Effect)) *Will {
+	return &Will{cfg: cfg, emit: emit, entries: map[item.Hash]*entry{}, heirs: make([]heir, len(cfg.Genesis.Builders))}
+}
+
+// Tick takes all that the node has to hand on.
+func (w *Will) Tick(estate []Asset, seats *roster.Roster) {
+	w.ticks++
+	grown := w.hold(estate)
+	if len(w.order) == 0 {
+		return
+	}
+	w.quorum, w.seated = roster.Quorum(seats.Builders()), !seats.Latest(w.cfg.Self).Follows(w.cfg.Term)
+	for i := range w.heirs {
+		h, builder := &w.heirs[i], len(w.cfg.Genesis.Relays)+i
+		if holder := seats.Latest(builder); holder.Vacant() || builder == w.cfg.Self && w.seated {
+			continue
+		}
+		if h.done && w.ticks >= h.remindAt {
+			for _, e := range w.order {
+				e.told.Remove(i)
 			}
+			h.done = false
+		}
+		if h.done = h.done && !grown; !h.done && !h.calling && w.ticks >= h.callAt {
+			w.call(i)
 		}
 	}
-	w.heirs = heirs
-	return shards
 }
 
-// Draw returns what a relay of some shard should be offered of the first lot that has anything for it.
-func (w *Will) Draw(lots []Lot, heir genesis.Node, shard int) (_ Bequest, ok bool) {
-	return draw(lots, func(s *set.Segment) bool {
-		return s.Name().Shard == shard && w.lacksHeirs(s) && !slices.Contains(w.heirs[s.Digest()], heir)
-	})
-}
-
-// Bequeathed notes that a relay has taken a bequest.
-func (w *Will) Bequeathed(heir genesis.Node, b Bequest) {
-	if w.heirs == nil {
-		w.heirs = map[item.Hash][]genesis.Node{}
-	}
-	for _, s := range b.Segments() {
-		w.heirs[s.Digest()] = append(w.heirs[s.Digest()], heir)
-	}
-}
-
-// Remind returns the next heir of a round, and some of what that has taken. At the round's end it returns none, and begins another.
-func (w *Will) Remind(lots []Lot) (heir genesis.Node, _ Bequest, ok bool) {
-	for _, lot := range lots {
-		for _, first := range lot.Segments {
-			if heirs := w.unreminded[first.Digest()]; len(heirs) > 0 {
-				heir = heirs[0]
-				b, _ := draw([]Lot{lot}, func(s *set.Segment) bool { return slices.Contains(w.unreminded[s.Digest()], heir) })
-				strike(w.unreminded, heir, b)
-				return heir, b, true
-			}
+// hold reports whether the estate has anything new.
+func (w *Will) hold(estate []Asset) (grown bool) {
+	for _, a := range estate {
+		e := w.entries[a.Digest()]
+		if e == nil {
+			e, grown = new(entry), true
+			w.entries[a.Digest()], w.order = e, append(w.order, e)
+		}
+		if e.heldAt != w.ticks || e.Under == nil {
+			e.Asset, e.heldAt = a, w.ticks
 		}
 	}
-	w.unreminded = make(map[item.Hash][]genesis.Node, len(w.heirs))
-	for digest, heirs := range w.heirs {
-		w.unreminded[digest] = slices.Clone(heirs)
+	w.order = slices.DeleteFunc(w.order, func(e *entry) bool { return e.heldAt != w.ticks })
+	if len(w.order) < len(w.entries) {
+		maps.DeleteFunc(w.entries, func(_ item.Hash, e *entry) bool { return e.heldAt != w.ticks })
 	}
-	return 0, Bequest{}, false
+	if grown {
+		sortFairly(w.order)
+	}
+	return grown
 }
 
-// Unanswered notes that an heir did not answer a reminder, so that another is found.
-func (w *Will) Unanswered(heir genesis.Node, b Bequest) { strike(w.heirs, heir, b) }
+// sortFairly has the origins share whatever room there is: each origin's from the oldest, and first those of the one that has had least.
+// What is only listed comes last.
+func sortFairly(entries []*entry) {
+	const last = 1 << 30
+	slices.SortStableFunc(entries, func(a, b *entry) int { return a.Name().Compare(b.Name()) })
+	places, taken := make(map[*entry]int, len(entries)), map[genesis.Seat]int{}
+	for _, e := range entries {
+		seat := genesis.Seat{Shard: e.Name().Shard, Origin: e.Name().Origin}
+		if places[e] = last; e.Under != nil {
+			taken[seat] += e.Len()
+			places[e] = taken[seat]
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b *entry) int { return cmp.Compare(places[a], places[b]) })
+}
 
-func strike(heirs map[item.Hash][]genesis.Node, heir genesis.Node, b Bequest) {
-	for _, s := range b.Segments() {
-		heirs[s.Digest()] = slices.DeleteFunc(heirs[s.Digest()], func(n genesis.Node) bool { return n == heir })
+func (w *Will) call(index int) {
+	h, builders := &w.heirs[index], len(w.heirs)
+	offer := Offer{Heir: len(w.cfg.Genesis.Relays) + index, ListOnly: w.ticks < h.sendAt}
+	if w.seated {
+		offer.Start = float64(w.cfg.Self%builders) / float64(builders)
+	}
+	for _, e := range w.order {
+		if len(offer.Assets) == MaxListed {
+			break
+		}
+		if !e.told.Has(index) {
+			offer.Assets = append(offer.Assets, e.Asset)
+		}
+	}
+	if offer.Assets == nil {
+		h.done, h.remindAt = true, w.ticks+remindTicks
+		return
+	}
+	if h.calling = true; w.seated {
+		h.callAt = w.ticks + seatedTicks
+	}
+	w.emit(offer)
+}
+
+// Offered ends a call.
+func (w *Will) Offered(o Offered) {
+	index := o.Heir - len(w.cfg.Genesis.Relays)
+	h := &w.heirs[index]
+	if h.calling = false; w.seated && o.Bytes > 0 {
+		h.sendAt = w.ticks + o.Bytes*len(w.heirs)/seatedBytes
+	}
+	if o.Failed {
+		h.callAt = max(h.callAt, w.ticks+retryTicks)
+		return
+	}
+	for i, a := range o.Assets {
+		switch e := w.entries[a.Digest()]; {
+		case e == nil:
+		case o.Lacking.Has(i):
+			e.holders.Remove(index)
+		default:
+			e.holders.Add(index)
+			e.told.Add(index)
+		}
 	}
 }
 
-// draw makes a bequest of the first lot in which a test picks any segment.
-func draw(lots []Lot, picks func(*set.Segment) bool) (_ Bequest, ok bool) {
-	for _, lot := range lots {
-		var whole []*set.Segment
-		bytes, opened := 0, map[set.RowID]bool{}
-		for _, s := range lot.Segments {
-			row := s.Name().Row()
-			if bytes > bequestBytes || !picks(s) {
-				continue
-			}
-			if whole, bytes = append(whole, s), bytes+len(s.Bodies()); !opened[row] {
-				opened[row], bytes = true, bytes+len(lot.Under.Open.Row(row).Segments())*stubBytes
-			}
-		}
-		if whole != nil {
-			b := Bequest{Input: lot.Under}
-			b.Open, _ = set.Of(codec.OpeningOf(lot.Under, whole).Cells...) // they come from a set
-			return b, true
+// Available returns the digests of a builder's segments that a quorum of the builders hold, itself among them.
+// Few voters would have to fetch those, so they can't hold a block up.
+func (w *Will) Available() map[item.Hash]bool {
+	available := map[item.Hash]bool{}
+	for _, e := range w.order {
+		if 1+e.holders.Len() >= w.quorum {
+			available[e.Digest()] = true
 		}
 	}
-	return Bequest{}, false
+	return available
 }

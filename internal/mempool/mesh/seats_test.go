@@ -189,8 +189,8 @@ func TestAnAmendmentThatEverybodyHearsOfLateEndsNoLink(t *testing.T) {
 			}
 		}
 	}
-	if c, ok := s.Builder().Coverage(s.Body(1).ID()); !ok || c.Segment.Name().Origin == seat {
-		t.Errorf("the item is covered: %v; it must be, and only in an heir's segment", ok)
+	if !s.Covered(s.Body(1)) || s.Builder().Segment(void.Segment) != nil {
+		t.Errorf("the item is covered: %v; it must be, and only in an orphan", s.Covered(s.Body(1)))
 	}
 	for relay := seat + 1; relay < relays; relay++ {
 		if s.Relay(relay).Segment(void.Segment) != nil {

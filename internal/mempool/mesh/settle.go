@@ -42,7 +42,7 @@ func (m *Mesh) Settle(cells int) {
 			m.settling = slices.Delete(m.settling, 0, 1)
 			continue
 		}
-		dropped = append(dropped, m.pool.Settle(s.rows[0].RowID, s.rows[0].Origins.Minus(s.rows[0].Deferred), s.Settles)...)
+		dropped = append(dropped, m.pool.Settle(s.rows[0].RowID, s.rows[0].Taken(), s.Settles)...)
 		cells, s.rows = cells-s.rows[0].Origins.Len(), s.rows[1:]
 	}
 	m.drop(dropped)

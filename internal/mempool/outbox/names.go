@@ -31,7 +31,7 @@ type names struct {
 func (o *Outbox) freshName() (set.Name, bool) {
 	row, used := o.mesh.Row(), max(o.lastName, o.startRow()+restartGap)
 	name := set.Name{Tick: max(row, used+1), Shard: o.seat.Shard, Origin: o.seat.Origin}
-	timely := o.mesh.Clock().Confirmed() || o.mesh.TermIsOver() // a removed relay has no peer to confirm its clock, and no batch takes its names
+	timely := o.mesh.Clock().Confirmed() || o.mesh.TermIsOver() // a removed relay has no peer to confirm its clock, and its segments take no names
 	return name, timely && used <= row && !o.spanned(name.Tick) && !o.owner.BehindTheChain()
 }
 

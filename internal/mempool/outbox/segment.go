@@ -111,9 +111,6 @@ func (o *Outbox) Requeue(part proof.Part, bodies []item.Body) {
 	o.waiting = append(o.waiting, run{Part: part, bodies: bodies, since: o.mesh.Ticks()})
 }
 
-// HalfFull reports whether what is waiting would take half of the next segment's parts.
-func (o *Outbox) HalfFull() bool { return 2*len(o.waiting) >= o.mostParts() }
-
 func (o *Outbox) enqueue(logged core.Log) {
 	id := logged.Body.ID()
 	o.status.Accepted(id, logged.Body.Expiry())

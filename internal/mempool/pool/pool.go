@@ -243,6 +243,7 @@ func (p *Pool) Settle(id set.RowID, origins set.Bitmap, settles func(*set.Segmen
 			dropped = append(dropped, r.drop(origin))
 		} else {
 			r.shard.Equivocators.Add(origin)
+			r.Outrivalled.Add(origin)
 		}
 	}
 	r.Known = append(r.Known[:0], r.Known.Or(origins)...)

@@ -16,7 +16,9 @@ type Row struct {
 	Held     set.Bitmap // some version is here
 	Deferred set.Bitmap // proven, but held as a stub until its origin's turn
 
-	// words is the memory of those four, for up to 256 origins. A builder under attack looks
+	Outrivalled set.Bitmap // were live when a batch gave their names to other segments
+
+	// words is the memory of the first four, for up to 256 origins. A builder under attack looks
 	// at thousands of rows in a tick, and most of that time goes in waiting for memory.
 	words [4][4]uint64
 

@@ -4,7 +4,7 @@
 // or closes its expiry, or else until the builder has run for the longest lifetime and the pool no longer has it.
 // With a chain, or if it has yet to expire, it stays for longestLead more, since the clock that covered it may have been ahead.
 // No wall clock deletes anything. Whenever the pool lacks the segment, as after a restart, it is made live again.
-// If it can't be, or no other builder would propose it, its items are handed to relays until they come back in another (orphan.go).
+// If it can't be, since it is void or another has its name, the builder holds it as an orphan (package orphan).
 //
 // The disk is a log. Each record is some segments and a proof that the builder already had, so a sync waits for no proving,
 // and nothing is ever rewritten (write.go). Space comes back from the log's front (retain.go). Only a start or a fault has it read (restore.go).
@@ -18,22 +18,23 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/orphan"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Log is a builder's replicas.
 type Log struct {
-	mesh   *mesh.Mesh
-	cfg    core.Config
-	synced func([]*set.Segment)
+	mesh    *mesh.Mesh
+	cfg     core.Config
+	synced  func([]*set.Segment)
+	orphans *orphan.Pool
 
 	records []*record // by rising Seq
 	odometer
 	writer
 	retention
 	reader
-	orphanage
 }
 
 // record is what the builder remembers of a replica that is on the disk, or on its way. The proof is only on the disk.
@@ -47,8 +48,8 @@ type record struct {
 }
 
 // New returns a log that carries on from the disk in a config. It reports segments to synced, each time that they are written.
-func New(cfg core.Config, m *mesh.Mesh, synced func([]*set.Segment)) *Log {
-	l := &Log{mesh: m, cfg: cfg, synced: synced, writer: writer{unsynced: cells{}}, orphanage: newOrphanage()}
+func New(cfg core.Config, m *mesh.Mesh, orphans *orphan.Pool, synced func([]*set.Segment)) *Log {
+	l := &Log{mesh: m, cfg: cfg, synced: synced, writer: writer{unsynced: cells{}}, orphans: orphans}
 	if cfg.Replicas != nil {
 		l.inherited = cfg.Replicas.Last()
 	}
@@ -59,7 +60,6 @@ func New(cfg core.Config, m *mesh.Mesh, synced func([]*set.Segment)) *Log {
 // Tick is for each tick. The log is read back only while mayRestore holds, since a builder's peers bring nearly all of it sooner.
 func (l *Log) Tick(mayRestore bool) {
 	l.tickWriter()
-	l.forgetOrphans()
 	l.review()
 	l.trim()
 	l.mayRestore = mayRestore
@@ -75,8 +75,6 @@ func (l *Log) Handle(event core.Event) bool {
 		l.paged(e)
 	case restored:
 		l.restored(e)
-	case drawn:
-		l.mesh.Emit(e.Offer)
 	default:
 		return false
 	}

@@ -36,7 +36,13 @@ type restored struct {
 
 // wantedBack reports whether a segment that is neither settled nor expired should be read from the disk.
 func (l *Log) wantedBack(s *set.Segment) bool {
-	return l.revivable(s) || l.displaced(s) && !l.adopted[s.Digest()]
+	return l.revivable(s) || l.displaced(s) && !l.orphans.Owns(s)
+}
+
+// displaced reports whether a segment that is not settled can't become live.
+func (l *Log) displaced(s *set.Segment) bool {
+	name := s.Name()
+	return !l.live(s) && s.Expiry() > l.mesh.Time() && (l.mesh.Roster().Void(s) || l.mesh.Pool().Find(name.Row()).Known.Has(name.Origin))
 }
 
 func (l *Log) revivable(s *set.Segment) bool {
@@ -139,7 +145,7 @@ func prove(replicas []core.Replica, system proof.System) (e restored, err error)
 func (l *Log) restored(e restored) {
 	l.busy = false
 	l.records = slices.DeleteFunc(l.records, func(r *record) bool { return slices.Contains(e.invalid, r.seq) })
-	var revived []*set.Segment
+	var revived, displaced []*set.Segment
 	claim := &fold.Whole{Aggregate: e.Aggregate, From: l.cfg.Self}
 	for _, row := range slices.Backward(e.Set.Rows()) {
 		for _, s := range row.Segments() {
@@ -147,10 +153,11 @@ func (l *Log) restored(e restored) {
 				l.mesh.Pool().Row(row.ID()).Prove(s)
 				revived = append(revived, s)
 			} else if l.displaced(s) {
-				l.adopt(s, claim)
+				displaced = append(displaced, s)
 			}
 		}
 	}
+	l.orphans.Adopt(e.Input(), displaced)
 	l.mesh.Proven(claim, revived)
 	l.restore()
 }

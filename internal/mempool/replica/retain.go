@@ -29,11 +29,7 @@ func (l *Log) review() {
 	for i := int(l.mesh.Ticks() % reviewTicks); i < len(l.records); i += reviewTicks {
 		if r := l.records[i]; !r.writing {
 			l.sift(r)
-			for _, s := range r.segments {
-				if r.reread = r.reread || l.wantedBack(s); l.outrivalled(s) {
-					l.adopt(s, nil)
-				}
-			}
+			r.reread = r.reread || slices.ContainsFunc(r.segments, l.wantedBack)
 		}
 	}
 }

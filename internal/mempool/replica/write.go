@@ -150,7 +150,6 @@ func (l *Log) written(e core.ReplicaSynced) {
 	}
 	r := l.records[i]
 	if r.writing = false; e.Err == nil {
-		l.cameAgain(r.segments)
 		if l.synced(r.segments); l.missed && len(l.underWay) == 0 {
 			l.Gather(everything)
 		}

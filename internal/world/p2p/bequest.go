@@ -3,7 +3,7 @@ package p2p
 import (
 	"context"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"io"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -11,20 +11,21 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// bequestService is the other that a relay's key is offered once it has left the roster, and by relays only: to hand on its items.
-// A builder's key is offered it too, now or former. The caller writes a length and so many bytes, and reads one byte if they were taken.
+// bequestService is how segments reach a builder outside the mesh. It is offered to any builder's key, and to a relay's once that
+// has left the roster. The caller writes a length and so many bytes, and reads an answer of that form, until either end hangs up.
 const bequestService = "bequest"
 
-// maxBequests of relays are read at once, and as many of builders.
-const maxBequests = 4
+const (
+	// maxBequests of relays are read at once, beside one for each builder.
+	maxBequests = 8
+	// maxBequestAnswer is ample for a bitmap of what was listed.
+	maxBequestAnswer = 4 << 10
+)
 
-// ErrNotTaken is for an heir that was reached. It may be busy with an earlier bequest.
-var ErrNotTaken = errors.New("it has not taken them")
-
-// An Heir takes what former relays and builders hand on. Take may wait, and reports whether it has.
+// An Heir takes what builders and former relays hand on. Hear returns what answers one call's requests, which may wait.
 type Heir struct {
 	MaxBytes int
-	Take     func(_ context.Context, from genesis.Node, encoded []byte) bool
+	Hear     func(_ context.Context, key item.Hash) func(request []byte) ([]byte, error)
 }
 
 // giverSeat finds a key that may bequeath.
@@ -37,27 +38,27 @@ func (cfg Config) giverSeat(key item.Hash) (genesis.Node, bool) {
 	return cfg.formerSeat(key)
 }
 
-// Bequeath returns once a relay has taken some bytes.
-func (h *Host) Bequeath(heir genesis.Node, encoded []byte) error {
+// Bequeath calls a builder, and has give make its requests. Each fails if the builder was not reached.
+func (h *Host) Bequeath(heir genesis.Node, give func(call func(request []byte) ([]byte, error))) {
 	ctx, cancel := context.WithTimeout(h.ctx, 2*handshakeTimeout)
 	defer cancel()
 	c, err := h.connect(ctx, heir, bequestService, wire.Column{})
 	if err != nil {
-		return err
+		give(func([]byte) ([]byte, error) { return nil, err })
+		return
 	}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
-	if _, err := c.stream.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)); err != nil {
-		return err
-	}
-	if _, err := io.ReadFull(c.stream, make([]byte, 1)); err != nil {
-		return errors.Join(ErrNotTaken, err)
-	}
-	return nil
+	give(func(request []byte) ([]byte, error) {
+		if err := writeSized(c.stream, request); err != nil {
+			return nil, err
+		}
+		return readSized(c.stream, maxBequestAnswer)
+	})
 }
 
 func (h *Host) inherit(c *conn) {
-	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(h.ctx, 2*handshakeTimeout)
 	defer cancel()
 	places := h.bequests
 	if !h.cfg.Genesis.IsRelay(c.peer) { // or hostile builders could push every relay's out
@@ -66,15 +67,31 @@ func (h *Host) inherit(c *conn) {
 	defer places.Enter(sourceOf(0, c.peer), 1, cancel).Leave()
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
+	for answer := h.cfg.Heir.Hear(ctx, c.key); ; {
+		request, err := readSized(c.stream, h.cfg.Heir.MaxBytes)
+		if err != nil {
+			return
+		}
+		if reply, err := answer(request); err != nil || writeSized(c.stream, reply) != nil {
+			return
+		}
+	}
+}
+
+func writeSized(w io.Writer, b []byte) error {
+	_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(b))), b...))
+	return err
+}
+
+func readSized(r io.Reader, most int) ([]byte, error) {
 	var size uint32
-	if binary.Read(c.stream, binary.BigEndian, &size) != nil || int64(size) > int64(h.cfg.Heir.MaxBytes) {
-		return
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		return nil, err
 	}
-	encoded, err := io.ReadAll(io.LimitReader(c.stream, int64(size)))
-	if err != nil || !h.cfg.Heir.Take(ctx, c.peer, encoded) {
-		return
+	if int64(size) > int64(most) {
+		return nil, fmt.Errorf("%d bytes, at most %d", size, most)
 	}
-	if _, err := c.stream.Write([]byte{1}); err == nil {
-		_, _ = c.stream.Read(make([]byte, 1)) // until it hangs up, since closing first could cut the answer short
-	}
+	b := make([]byte, size)
+	_, err := io.ReadFull(r, b)
+	return b, err
 }

@@ -154,7 +154,7 @@ func Start(cfg Config) (*Host, error) {
 		standbys: make(map[genesis.Node]standby),
 	}
 	h.challenges, h.introductions = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions)
-	h.bequests, h.buildersBequests = edge.NewPool(maxBequests), edge.NewPool(maxBequests)
+	h.bequests, h.buildersBequests = edge.NewPool(maxBequests), edge.NewPool(maxBequests+len(cfg.Genesis.Builders))
 	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)
 	h.door = newDoor(NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
 	var err error

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"reflect"
@@ -395,11 +396,12 @@ func TestACheckpointSaysHowLongItsSegmentsHaveLapsed(t *testing.T) {
 	}
 }
 
-func TestACheckpointSaysUntilWhenItsRelayMaySalvage(t *testing.T) {
+func TestACheckpointOfFormat2MayEndWithATick(t *testing.T) {
 	for _, c := range []core.Checkpoint{{}, checkpointThrough(1)} {
-		c.Salvaging = 3_600_000_000
-		if _, got, err := decodeCheckpoint(encodeCheckpoint(network.ID, c)); err != nil || got.Salvaging != c.Salvaging || got.Lapsed != nil {
-			t.Errorf("read %v, with the lapses %v: %v", got.Salvaging, got.Lapsed, err)
+		c.Lapsed = make([]time.Duration, len(slices.Collect(c.Column.Set.Segments())))
+		encoded := binary.AppendVarint(encodeCheckpoint(network.ID, c), 3_600_000_000)
+		if _, got, err := decodeCheckpoint(encoded); err != nil || got.Through != c.Through || got.Lapsed != nil {
+			t.Errorf("read %v, with the lapses %v: %v", got.Through, got.Lapsed, err)
 		}
 	}
 }

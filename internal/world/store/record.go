@@ -41,14 +41,8 @@ func encodeCheckpoint(network item.Network, c core.Checkpoint) []byte {
 	if len(segments) > 0 {
 		w.Proof(c.Column.Proof)
 	}
-	if c.Lapsed == nil && c.Salvaging != 0 { // each of these two is left out only if all that follows is
-		c.Lapsed = make([]time.Duration, len(segments))
-	}
 	for _, lapsed := range c.Lapsed {
 		w.Uint(uint64(min(lapsed, item.MaxLifetime).Milliseconds()))
-	}
-	if c.Salvaging != 0 {
-		w.Int(int64(c.Salvaging))
 	}
 	return w.Buffer()
 }
@@ -71,8 +65,8 @@ func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, 
 			c.Lapsed = append(c.Lapsed, time.Duration(ms)*time.Millisecond)
 		}
 	}
-	if r.More() {
-		if c.Salvaging = set.Tick(r.Int()); !slices.ContainsFunc(c.Lapsed, func(d time.Duration) bool { return d > 0 }) {
+	if r.More() { // format 2 could end with a tick that has no use now, and then had zeros in place of no lapses
+		if r.Int(); !slices.ContainsFunc(c.Lapsed, func(d time.Duration) bool { return d > 0 }) {
 			c.Lapsed = nil
 		}
 	}

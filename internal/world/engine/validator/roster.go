@@ -65,14 +65,3 @@ func (v *Validator) nextRequests() []byte {
 	earliest := v.Now().Add(-v.Tick.Of(chain.MaxAge))
 	return roster.AppendRequests(nil, v.requests.Next(v.Roster.Current(), v.Network, earliest)...)
 }
-
-// grant completes a draft by the roster, which also has a say in its segments.
-func (v *Validator) grant(draft *chain.Draft, segments set.Set, requests []byte) error {
-	r := v.Roster.Current()
-	for s := range segments.Segments() {
-		if r.Void(s) {
-			return fmt.Errorf("%w: segment %v is signed by a key that had left the roster", chain.ErrUnfit, s.Name())
-		}
-	}
-	return draft.Grant(r, v.Network, requests)
-}

@@ -229,10 +229,10 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 		return nil, err
 	}
 	v.losses.narrowing.Lock()
-	draft, err := ledger.DraftWith(chain.Head{Time: v.watch().Cleared(ledger.Tip(), aggregate.Cutoff)}, v.Network, v.Limits, v.Backbone.Self(), aggregate)
+	draft, err := ledger.DraftWith(chain.Head{Time: v.watch().Cleared(ledger.Tip(), aggregate.Cutoff)}, v.Roster.Current(), v.Network, v.Limits, v.Backbone.Self(), aggregate)
 	v.losses.narrowing.Unlock()
 	if err == nil {
-		err = v.grant(draft, aggregate.Set, requests)
+		err = draft.Grant(v.Roster.Current(), v.Network, requests)
 	}
 	if err != nil {
 		return nil, err
@@ -314,10 +314,10 @@ func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch,
 	}
 	v.narrowTo(ctx, block.Head)
 	v.losses.narrowing.Lock()
-	draft, err := ledger.DraftWith(block.Head, v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Date(), Proof: block.Proof})
+	draft, err := ledger.DraftWith(block.Head, v.Roster.Current(), v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Date(), Proof: block.Proof})
 	v.losses.narrowing.Unlock()
 	if err == nil {
-		err = errors.Join(v.grant(draft, segments, block.Requests), draft.Reorder(block.Order))
+		err = errors.Join(draft.Grant(v.Roster.Current(), v.Network, block.Requests), draft.Reorder(block.Order))
 	}
 	if err != nil {
 		return nil, err

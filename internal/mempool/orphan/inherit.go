@@ -1,0 +1,138 @@
+package orphan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// No builder can tell a removed relay that was cut off from a thief that has its key, so what the first is owed, the second gets too.
+//
+// Invariant: a key that has left the roster gives a builder at most what one relay can hold, once. After that,
+// all builders together take from it no more than a relay's equal share of the rating.
+const (
+	// inheritedBytes bounds what all givers have at one builder.
+	inheritedBytes = 128 << 20
+	// listsInTick is a giver's list of this tick, and one that was held up.
+	listsInTick = 2
+)
+
+type giver struct {
+	lists int     // in this tick
+	given float64 // items since its key left the roster, less its share of the time
+}
+
+func (p *Pool) giver(key bequest.Giver) *giver {
+	if p.givers[key] == nil {
+		p.givers[key] = new(giver)
+	}
+	return p.givers[key]
+}
+
+func (p *Pool) tickGivers() {
+	g := p.cfg.Genesis
+	for key, from := range p.givers {
+		if from.lists, from.given = 0, from.given-g.RatedPerTick()/float64(len(g.Relays)*len(g.Builders)); from.given <= 0 {
+			delete(p.givers, key)
+		}
+	}
+}
+
+// spent reports whether a giver has given all that one relay can accept in an item's longest life. Admission allows 125% of the rating.
+func (p *Pool) spent(from *giver) bool {
+	g := p.cfg.Genesis
+	ceiling := float64(g.SegmentCeiling())
+	return from.given >= ceiling+min(ceiling, 1.25*g.RatedPerTick())*float64(item.MaxLifetime/g.Tick().Length())
+}
+
+// Lacks returns the places in a giver's list of the segments that the builder would take. It reports false if it takes nothing from that giver now.
+func (p *Pool) Lacks(key bequest.Giver, stubs []*set.Segment) (lacking set.Bitmap, ok bool) {
+	from := p.giver(key)
+	if from.lists++; from.lists > listsInTick || p.spent(from) || p.mesh.Removed() {
+		return nil, false
+	}
+	settled := p.settlements()
+	for i, s := range stubs {
+		if p.lacks(key, s, settled) {
+			lacking.Add(i)
+		}
+	}
+	return lacking, true
+}
+
+// lacks takes from a relay only its own seat's segments.
+func (p *Pool) lacks(key bequest.Giver, s *set.Segment, settled settlements) bool {
+	g, name := p.cfg.Genesis, s.Name()
+	if name.Shard >= g.ShardCount() || name.Origin >= g.ShardSize(name.Shard) || !p.mesh.Pool().Current(name.Row()) {
+		return false
+	}
+	if g.IsRelay(key.Seat) && (g.Seat(key.Seat).Shard != name.Shard || g.Seat(key.Seat).Origin != name.Origin) {
+		return false
+	}
+	if o := p.find(s); o != nil {
+		return o.Secondhand && p.former(key) // or a hostile builder could hold it back by passing it on first
+	}
+	live := p.mesh.Live(name)
+	return (live == nil || live.Digest() != s.Digest()) && !settled.settle(s)
+}
+
+func (p *Pool) former(key bequest.Giver) bool {
+	return p.mesh.Roster().Latest(key.Seat).Follows(key.Term)
+}
+
+// inherit takes what the builder lacks of a bequest. A node that has left may reach only this builder, so its segments are offered on.
+func (p *Pool) inherit(e bequest.Received) {
+	seats, from := p.mesh.Roster(), p.giver(e.From)
+	former, settled := p.former(e.From), p.settlements()
+	segments := slices.DeleteFunc(e.Segments(), func(s *set.Segment) bool {
+		if !p.lacks(e.From, s, settled) || s.Expiry() <= p.mesh.Time() || p.spent(from) || p.cfg.Genesis.IsRelay(e.From.Seat) && !seats.Former(s) {
+			return true
+		}
+		if former {
+			from.given += float64(s.Len())
+		}
+		return false
+	})
+	if len(segments) == 0 {
+		return
+	}
+	g, covered := &gift{e.From, e.Size()}, core.Covered{}
+	for _, a := range bequest.Under(nil, e.Input, segments) {
+		if o := p.find(a.Segment); o != nil {
+			o.Asset, o.Secondhand, o.gift = a, false, g
+		} else {
+			p.add(&Orphan{Asset: a, Secondhand: !former, gift: g})
+			covered.Segments = append(covered.Segments, a.Segment)
+		}
+	}
+	if covered.Segments != nil {
+		p.mesh.Emit(covered)
+	}
+	p.makeRoom()
+}
+
+// makeRoom forgets the oldest bequests of whichever giver has the most here.
+func (p *Pool) makeRoom() {
+	for {
+		var most bequest.Giver
+		total, held, oldest := 0, map[bequest.Giver]int{}, map[bequest.Giver]*gift{}
+		counted := map[*gift]bool{nil: true}
+		for _, o := range p.orphans {
+			if counted[o.gift] {
+				continue
+			}
+			counted[o.gift], total, oldest[o.from] = true, total+o.bytes, cmp.Or(oldest[o.from], o.gift)
+			if held[o.from] += o.bytes; held[o.from] > held[most] {
+				most = o.from
+			}
+		}
+		if total <= inheritedBytes {
+			return
+		}
+		p.drop(func(o *Orphan) bool { return o.gift == oldest[most] })
+	}
+}

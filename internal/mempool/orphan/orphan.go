@@ -1,0 +1,293 @@
+// Package orphan has a builder hold, and propose, the proven segments that the mesh will not bring to every builder.
+//
+// Such an orphan is void, or has a name that another segment has, or comes from a node that has left the roster.
+// A batch may have any proven segment, since the ledger includes each item once. So its items need no new segment, and no credit.
+//
+// Invariant: the builder's own orphans stay until they are settled or expire, and it offers them to every other builder
+// meanwhile (package bequest). What others have given it takes bounded room (inherit.go), since they offer it again.
+package orphan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/pool"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// mergeTime bounds the fold that puts orphans under one proof. There is at most one in a tick.
+const mergeTime set.Ticks = 0.25
+
+// An Orphan is one that the builder holds.
+type Orphan struct {
+	bequest.Asset
+	// Secondhand says that a builder with a seat gave it. Nothing bounds how many of those a hostile one can make up.
+	Secondhand bool
+	*gift      // nil if it is the builder's own
+}
+
+// A gift is the bequest that an orphan came in. All of it may stay in memory while any of its orphans does.
+type gift struct {
+	from  bequest.Giver
+	bytes int
+}
+
+// Own reports whether the orphan has been live at this builder, and so has had its origin's credit.
+func (o Orphan) Own() bool { return o.gift == nil }
+
+// Pool is a builder's orphans.
+type Pool struct {
+	cfg  core.Config
+	mesh *mesh.Mesh
+
+	orphans []*Orphan // in the order that they came
+	byName  map[set.Name][]*Orphan
+	byItem  map[item.ID][]*Orphan
+	givers  map[bequest.Giver]*giver
+	merging bool
+}
+
+// merged is some orphans under one new proof.
+type merged struct{ proof.Aggregate }
+
+// New returns a pool with no orphans.
+func New(cfg core.Config, m *mesh.Mesh) *Pool {
+	return &Pool{cfg: cfg, mesh: m, byName: map[set.Name][]*Orphan{}, byItem: map[item.ID][]*Orphan{}, givers: map[bequest.Giver]*giver{}}
+}
+
+// settlements is the recent notices, in any order.
+type settlements struct {
+	notices []*chain.Notice
+	tick    set.Cadence
+}
+
+func (p *Pool) settlements() settlements {
+	return settlements{p.mesh.Chain().AllKept(), p.cfg.Genesis.Tick()}
+}
+
+// settle looks only in the batches that are not older than a segment's row. One that it misses is proposed and settled again.
+func (ss settlements) settle(s *set.Segment) bool {
+	since := ss.tick.Start(s.Name().Tick - pool.FreshTicks)
+	return slices.ContainsFunc(ss.notices, func(n *chain.Notice) bool { return n.Head.Time >= since && n.Settlement.Settles(s) })
+}
+
+func (p *Pool) find(s *set.Segment) *Orphan {
+	for _, o := range p.byName[s.Name()] {
+		if o.Digest() == s.Digest() {
+			return o
+		}
+	}
+	return nil
+}
+
+// Owns reports whether a segment is one of the builder's own orphans.
+func (p *Pool) Owns(s *set.Segment) bool {
+	o := p.find(s)
+	return o != nil && o.Own()
+}
+
+// Adopt takes segments that have been live at this builder, in this life or an earlier one.
+func (p *Pool) Adopt(under proof.Input, segments []*set.Segment) {
+	settled := p.settlements()
+	for _, a := range bequest.Under(nil, under, segments) {
+		if o := p.find(a.Segment); o != nil {
+			*o = Orphan{Asset: a}
+		} else if a.Expiry() > p.mesh.Time() && !settled.settle(a.Segment) {
+			p.add(&Orphan{Asset: a})
+		}
+	}
+}
+
+func (p *Pool) add(o *Orphan) {
+	p.orphans, p.byName[o.Name()] = append(p.orphans, o), append(p.byName[o.Name()], o)
+	for _, id := range o.EachID() {
+		p.byItem[id] = append(p.byItem[id], o)
+	}
+}
+
+// Dropped takes segments in the step in which they have ceased to be live, and adopts those that are void.
+func (p *Pool) Dropped(segments []*set.Segment) {
+	if seats := p.mesh.Roster(); seats.Number() > 0 {
+		p.adoptFromPool(slices.DeleteFunc(slices.Clone(segments), func(s *set.Segment) bool { return !seats.Void(s) }))
+	}
+}
+
+func (p *Pool) adoptFromPool(segments []*set.Segment) {
+	for _, e := range p.mesh.Folder().Holding(segments) {
+		p.Adopt(e.Inputs[0], e.Segments)
+	}
+}
+
+// Drop forgets the orphans that match, and returns their segments.
+func (p *Pool) Drop(match func(*set.Segment) bool) []*set.Segment {
+	return p.drop(func(o *Orphan) bool { return match(o.Segment) })
+}
+
+func (p *Pool) drop(match func(*Orphan) bool) (dropped []*set.Segment) {
+	gone, names, ids := map[*Orphan]bool{}, map[set.Name]bool{}, map[item.ID]bool{}
+	p.orphans = slices.DeleteFunc(p.orphans, func(o *Orphan) bool {
+		if !match(o) {
+			return false
+		}
+		dropped, gone[o], names[o.Name()] = append(dropped, o.Segment), true, true
+		for _, id := range o.EachID() {
+			ids[id] = true
+		}
+		return true
+	})
+	unlist(p.byName, names, gone)
+	unlist(p.byItem, ids, gone)
+	return dropped
+}
+
+func unlist[K comparable](index map[K][]*Orphan, keys map[K]bool, gone map[*Orphan]bool) {
+	for key := range keys {
+		if index[key] = slices.DeleteFunc(index[key], func(o *Orphan) bool { return gone[o] }); len(index[key]) == 0 {
+			delete(index, key)
+		}
+	}
+}
+
+// Tick adopts the live segments whose names a batch has given to others, and returns the orphans that have expired.
+func (p *Pool) Tick() (expired []*set.Segment) {
+	var outrivalled []*set.Segment
+	for _, r := range p.mesh.Pool().Rows() {
+		if r.Outrivalled.Common(r.Live) > 0 {
+			outrivalled = append(outrivalled, slices.DeleteFunc(r.Pick(r.Outrivalled.And(r.Live)), p.Owns)...)
+		}
+	}
+	p.adoptFromPool(outrivalled)
+	p.tickGivers()
+	expired = p.Drop(func(s *set.Segment) bool { return s.Expiry() <= p.mesh.Time() })
+	p.merge()
+	return expired
+}
+
+// merge puts the estate under fewer proofs, so that a proposal or a bequest reaches all of it. No set has two segments of one name.
+func (p *Pool) merge() {
+	if p.merging {
+		return
+	}
+	var e fold.Extract
+	most, named := max(2, p.mesh.Folder().Within(p.cfg.Genesis.Tick().Of(mergeTime))), map[set.Name]bool{}
+	for _, lot := range p.lots(func(o *Orphan) bool { return !o.Secondhand }) {
+		if len(e.Inputs) == most || slices.ContainsFunc(lot, func(o *Orphan) bool { return named[o.Name()] }) {
+			continue
+		}
+		e.Inputs = append(e.Inputs, *lot[0].Under)
+		for _, o := range lot {
+			e.Segments, named[o.Name()] = append(e.Segments, o.Segment), true
+		}
+	}
+	if p.merging = len(e.Inputs) > 1; p.merging {
+		p.mesh.Emit(e.Task(core.LaneSpare, 0, func(a proof.Aggregate) core.Event { return merged{a} }))
+	}
+}
+
+// lots groups some orphans by their proofs, in the order that they came.
+func (p *Pool) lots(picks func(*Orphan) bool) (lots [][]*Orphan) {
+	places := map[*proof.Input]int{}
+	for _, o := range p.orphans {
+		if !picks(o) {
+			continue
+		}
+		if _, listed := places[o.Under]; !listed {
+			places[o.Under], lots = len(lots), append(lots, nil)
+		}
+		lots[places[o.Under]] = append(lots[places[o.Under]], o)
+	}
+	return lots
+}
+
+// Handle reports whether an event was the pool's.
+func (p *Pool) Handle(event core.Event) bool {
+	switch e := event.(type) {
+	case bequest.Received:
+		p.inherit(e)
+	case merged:
+		under := e.Input()
+		for s := range e.Set.Segments() {
+			if o := p.find(s); o != nil {
+				o.Under = &under
+			}
+		}
+		p.merging = false
+	default:
+		return false
+	}
+	return true
+}
+
+// Estate is what the builder offers to the others. A secondhand orphan is only listed, since its giver sends it to them.
+func (p *Pool) Estate() (estate []bequest.Asset) {
+	for _, o := range p.orphans {
+		a := o.Asset
+		if o.Secondhand {
+			a.Under = nil
+		}
+		estate = append(estate, a)
+	}
+	return estate
+}
+
+// Proposable returns orphans under up to so many proofs, oldest first, whose names differ from each other's and from the live segments'.
+// The givers take turns for those proofs, so none keeps another's orphans out.
+func (p *Pool) Proposable(proofs int, fits func(*set.Segment) bool) (orphans []Orphan) {
+	lots := p.lots(func(o *Orphan) bool {
+		return p.mesh.Live(o.Name()) == nil && p.mesh.Pool().Current(o.Name().Row()) && fits(o.Segment)
+	})
+	turns, had := map[*Orphan]int{}, map[bequest.Giver]int{}
+	for _, lot := range lots {
+		if first := lot[0]; !first.Own() {
+			had[first.from]++
+			turns[first] = had[first.from]
+		}
+	}
+	slices.SortStableFunc(lots, func(a, b []*Orphan) int { return cmp.Compare(turns[a[0]], turns[b[0]]) })
+	named := map[set.Name]bool{}
+	for ; len(lots) > 0 && proofs > 0; lots = lots[1:] {
+		before := len(orphans)
+		for _, o := range lots[0] {
+			if !named[o.Name()] {
+				orphans, named[o.Name()] = append(orphans, *o), true
+			}
+		}
+		if len(orphans) > before {
+			proofs--
+		}
+	}
+	slices.SortFunc(orphans, func(a, b Orphan) int { return a.Name().Compare(b.Name()) })
+	return orphans
+}
+
+// Segments lists the orphans' segments.
+func (p *Pool) Segments() []*set.Segment { return segmentsOf(p.orphans) }
+
+// Named lists those that have a name.
+func (p *Pool) Named(name set.Name) []*set.Segment { return segmentsOf(p.byName[name]) }
+
+func segmentsOf(orphans []*Orphan) (segments []*set.Segment) {
+	for _, o := range orphans {
+		segments = append(segments, o.Segment)
+	}
+	return segments
+}
+
+// WithItem returns the first orphan that has an item, and the item.
+func (p *Pool) WithItem(id item.ID) (_ bequest.Asset, _ item.Body, ok bool) {
+	for _, o := range p.byItem[id] {
+		for _, body := range o.Items() {
+			if body.ID() == id {
+				return o.Asset, body, true
+			}
+		}
+	}
+	return bequest.Asset{}, nil, false
+}
