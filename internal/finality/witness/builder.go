@@ -58,7 +58,17 @@ func (t *Tally) NoteForgetful(forgetful bool) { t.forgetful = forgetful }
 // A jury is the relays whose pledges count, under the roster with so many amendments.
 type jury struct {
 	number uint32
-	keys   map[genesis.Node]item.Hash // nil until it is drawn
+	relays []genesis.Node // in order
+	keys   []item.Hash    // by relay, and zeros for one that is no juror; nil until it is drawn
+}
+
+// all yields each juror and its key. A builder walks thousands several times a tick, so no map is involved.
+func (j *jury) all(yield func(genesis.Node, item.Hash) bool) {
+	for _, relay := range j.relays {
+		if !yield(relay, j.keys[relay]) {
+			return
+		}
+	}
 }
 
 func (t *Tally) ownDate(genesis.Node) (life, clock uint64) { return t.life, t.ticks + t.missed }
@@ -72,8 +82,8 @@ func (t *Tally) draw(j *jury, number uint32) {
 	}
 	members := t.chain.Roster().Members(roster.Epoch{Relays: number, Builders: number})
 	seated := func(n genesis.Node) bool { return !members[n].Vacant() }
-	*j = jury{number, map[genesis.Node]item.Hash{}}
-	for _, relay := range t.layout.Placed(seated) {
+	*j = jury{number, t.layout.Placed(seated), make([]item.Hash, len(t.g.Relays))}
+	for _, relay := range j.relays {
 		j.keys[relay] = members[relay].MemberKey
 	}
 }
@@ -113,18 +123,18 @@ func term(r *roster.Roster, number uint32) (begins, ends uint64) {
 func (t *Tally) reached(j jury, excusing bool) uint64 {
 	var heights, sure []uint64
 	byAll := t.agreedByAll()
-	for relay, key := range j.keys {
-		w := t.words[relay]
-		if excusing && t.latest.keys[relay] != key {
-			w = word{reached: math.MaxUint64, sure: math.MaxUint64}
-		} else if w.memberKey != key {
-			w = word{}
+	for relay, key := range j.all {
+		var reached, surely uint64
+		if w := t.words.of(relay); excusing && t.latest.keys[relay] != key {
+			reached, surely = math.MaxUint64, math.MaxUint64
+		} else if w.memberKey == key {
+			reached, surely = w.reached, w.sure
 		}
-		if heights, sure = append(heights, w.reached), append(sure, w.sure); !slices.Contains(t.givenUp, relay) {
-			byAll = min(byAll, w.reached)
+		if heights, sure = append(heights, reached), append(sure, surely); !slices.Contains(t.givenUp, relay) {
+			byAll = min(byAll, reached)
 		}
 	}
-	all := len(j.keys)
+	all := len(j.relays)
 	return min(reachedBy(Quorum(all), heights), max(reachedBy(inEveryQuorum(all), sure), byAll))
 }
 
@@ -143,12 +153,12 @@ func (t *Tally) byOtherBuilders(count int) uint64 {
 // and the juries from before it have done their part. That is all it shows here: the builder still counts its own quorum.
 func (t *Tally) byFeeds() uint64 {
 	var heights []uint64
-	for relay, key := range t.latest.keys {
-		if w := t.words[relay]; w.memberKey == key && w.witnessed > 0 {
+	for relay, key := range t.latest.all {
+		if w := t.words.of(relay); w.memberKey == key && w.witnessed > 0 {
 			heights = append(heights, w.witnessed)
 		}
 	}
-	return reachedBy(len(t.latest.keys)/10+1, heights)
+	return reachedBy(len(t.latest.relays)/10+1, heights)
 }
 
 // Unsurveyed says why a batch that was witnessed before this builder started may be above its tip, or returns "".
@@ -165,8 +175,8 @@ func (t *Tally) Unsurveyed() string {
 	blank := 0
 	// A notice that is lower than the tip and later is of another chain: the tip may be one that was replaced.
 	ahead := func(m wire.Mark) bool { return m.Height > tip.Height() || m.Height > 0 && m.Time > tip.Head.Time }
-	for relay, key := range t.latest.keys {
-		switch w := t.words[relay]; {
+	for relay, key := range t.latest.all {
+		switch w := t.words.of(relay); {
 		case slices.Contains(t.givenUp, relay):
 		case w.memberKey != key || !w.surveyed, ahead(w.newest):
 			absent = append(absent, relay)
@@ -174,7 +184,7 @@ func (t *Tally) Unsurveyed() string {
 			blank++
 		}
 	}
-	all := len(t.latest.keys)
+	all := len(t.latest.relays)
 	confirmed := all - len(absent)
 	if !t.forgetful && confirmed-blank >= Quorum(all) {
 		return ""

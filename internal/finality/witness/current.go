@@ -93,14 +93,14 @@ func (t *Tally) hearing() uint64 {
 // As in a survey, a relay that has lost its disk counts only if there is nobody left to hear.
 func (t *Tally) noteJury() {
 	var answers, knowing []uint64
-	for relay, key := range t.latest.keys {
-		if w := t.words[relay]; slices.Contains(t.givenUp, relay) {
+	for relay, key := range t.latest.all {
+		if w := t.words.of(relay); slices.Contains(t.givenUp, relay) {
 			answers, knowing = append(answers, t.hearing()), append(knowing, t.hearing())
 		} else if w.memberKey == key {
 			answers, knowing = append(answers, w.answeredAt), append(knowing, w.knowingAt)
 		}
 	}
-	all := len(t.latest.keys)
+	all := len(t.latest.relays)
 	t.juryAt = max(t.juryAt, reachedBy(Quorum(all), knowing), reachedBy(all, answers))
 }
 

@@ -85,7 +85,7 @@ func (t *Tally) quorumOfBuilders() int { return chain.Quorum(t.chain.Roster().Bu
 // brackets yields those of the builders that have seats.
 func (t *Tally) brackets(yield func(bracket) bool) {
 	for n := len(t.g.Relays); n < t.g.Nodes(); n++ {
-		if w := t.words[n]; w.bracket.most != 0 && w.memberKey == t.chain.Roster().Latest(n).MemberKey && !yield(w.bracket) {
+		if w := t.words.of(n); w.bracket.most != 0 && w.memberKey == t.chain.Roster().Latest(n).MemberKey && !yield(w.bracket) {
 			return
 		}
 	}
@@ -153,7 +153,7 @@ func (t *Tally) dating(to genesis.Node) wire.Dating {
 	if t.asking {
 		return wire.Dating{Life: t.life, Age: t.clock.Steady().Truncate(time.Millisecond)}
 	}
-	q := t.words[to].question
+	q := t.words.of(to).question
 	if q.life == 0 || t.agreed.zero == 0 || t.agreed.asOf < q.heardAt {
 		return wire.Dating{}
 	}

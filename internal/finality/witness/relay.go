@@ -178,7 +178,7 @@ func (t *Tally) countBuilders() {
 	var heights []uint64
 	t.unfedFor++
 	for _, builder := range t.builders() {
-		if w := t.words[builder]; w.memberKey == t.chain.Roster().Latest(builder).MemberKey {
+		if w := t.words.of(builder); w.memberKey == t.chain.Roster().Latest(builder).MemberKey {
 			heights = append(heights, w.reached)
 		}
 		if t.links[builder] != nil {

@@ -115,8 +115,8 @@ func (t *Tally) Unsure() string {
 	next := max(t.witnessed.Height(), t.recalled) + 1
 	var absent []genesis.Node
 	pledged, sure := 0, 0
-	for relay, key := range t.latest.keys {
-		w := t.words[relay]
+	for relay, key := range t.latest.all {
+		w := t.words.of(relay)
 		if w.memberKey == key && w.reached >= next {
 			if pledged++; w.sure >= next {
 				sure++
@@ -130,7 +130,7 @@ func (t *Tally) Unsure() string {
 			absent = append(absent, builder)
 		}
 	}
-	if all := len(t.latest.keys); pledged < Quorum(all) || sure >= inEveryQuorum(all) || absent == nil {
+	if all := len(t.latest.relays); pledged < Quorum(all) || sure >= inEveryQuorum(all) || absent == nil {
 		return ""
 	}
 	return fmt.Sprintf("%d relays are new, or started on empty disks or copies, so no batch is final until every relay and builder has it%s", pledged-sure, t.awaiting(absent))

@@ -60,13 +60,34 @@ type Tally struct {
 
 	ticks     uint64
 	links     map[genesis.Node]*link
-	words     map[genesis.Node]word // by their makers, which are of the other role
+	words     words
 	marks     map[*chain.Notice]wire.Mark
 	witnessed *chain.Notice
 	firm      map[*chain.Notice]bool
 
 	counting // a builder's
 	saving   // a relay's
+}
+
+// words has the word of each node of the other role.
+type words struct {
+	first genesis.Node
+	list  []word
+}
+
+func newWords(g *genesis.Genesis, self genesis.Node) words {
+	if g.IsRelay(self) {
+		return words{len(g.Relays), make([]word, len(g.Builders))}
+	}
+	return words{0, make([]word, len(g.Relays))}
+}
+
+// of returns a blank for a node of this one's own role.
+func (ws words) of(maker genesis.Node) *word {
+	if i := maker - ws.first; 0 <= i && i < len(ws.list) {
+		return &ws.list[i]
+	}
+	return new(word)
 }
 
 // A word is the most that one key has pledged.
@@ -111,7 +132,7 @@ type link struct {
 func New(cfg core.Config, c Chain, clock boundary.Clock, keys boundary.Keys) *Tally {
 	t := &Tally{
 		g: cfg.Genesis, self: cfg.Self, term: cfg.Term, chain: c, clock: clock, keys: keys,
-		links: map[genesis.Node]*link{}, words: map[genesis.Node]word{}, marks: map[*chain.Notice]wire.Mark{}, firm: map[*chain.Notice]bool{},
+		links: map[genesis.Node]*link{}, words: newWords(cfg.Genesis, cfg.Self), marks: map[*chain.Notice]wire.Mark{}, firm: map[*chain.Notice]bool{},
 	}
 	life := sha256.Sum256(append(cfg.Random[:], "life"...))
 	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.GivenUp
@@ -130,7 +151,7 @@ func (t *Tally) Attest(passes func(wire.Mark) bool) bool {
 	count := 0
 	for _, builder := range t.builders() {
 		var named wire.Mark
-		if w := t.words[builder]; w.memberKey == t.chain.Roster().Latest(builder).MemberKey {
+		if w := t.words.of(builder); w.memberKey == t.chain.Roster().Latest(builder).MemberKey {
 			named = w.newest
 		} else if l := t.links[builder]; l != nil && !t.g.IsRelay(t.self) {
 			named = l.named
@@ -279,8 +300,8 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	}
 	sure := p.SureAt <= max(t.recalled, t.witnessed.Height())
 	t.told(p.From, p.Mark, sure)
-	w := t.words[p.From]
-	t.takeDating(&w, p)
+	w := t.words.of(p.From)
+	t.takeDating(w, p)
 	switch {
 	case t.g.IsRelay(t.self): // an old one, replayed, spoils only the link that it came by
 		if by.echoes[p.From].life != p.Life {
@@ -299,16 +320,15 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 			w.newest = p.Mark
 		}
 	}
-	t.words[p.From] = w
 }
 
 // Told takes a mark from one of the other role, once its tag has been checked.
 func (t *Tally) Told(from genesis.Node, m wire.Mark) { t.told(from, m, true) }
 
 func (t *Tally) told(from genesis.Node, m wire.Mark, sure bool) {
-	w := t.words[from]
+	w := t.words.of(from)
 	if key := t.keys.MemberKey(from); key != w.memberKey {
-		w = word{memberKey: key}
+		*w = word{memberKey: key}
 	}
 	w.reached = max(w.reached, t.place(m), t.place(w.early))
 	if sure {
@@ -323,7 +343,6 @@ func (t *Tally) told(from genesis.Node, m wire.Mark, sure bool) {
 	if t.g.IsRelay(t.self) && m.Height >= w.newest.Height {
 		w.newest = m
 	}
-	t.words[from] = w
 }
 
 // builders lists those that have seats.
