@@ -31,6 +31,7 @@ type Replicas struct {
 	last    uint64
 	through atomic.Uint64
 	pruning atomic.Bool
+	sound   bool // the writer's: its last group was synced, so the folder is there, and its name needs no sync
 
 	mu      sync.Mutex
 	waiting []replicaRequest // the machine bounds them
@@ -187,11 +188,15 @@ func (r *Replicas) commit(group []replicaRequest) {
 	for i, request := range group {
 		records[i] = replicaRecord(request.Replica)
 	}
-	err := r.journal.dir.make()
+	var err error
+	if !r.sound {
+		err = r.journal.dir.make()
+	}
 	if err == nil {
 		r.journal.number = group[0].Seq - 1 // in case this begins a file
 		err = r.journal.append(records)
 	}
+	r.sound = err == nil
 	for _, request := range group {
 		request.done(err)
 	}
