@@ -281,7 +281,7 @@ func (r role) CaughtUp() bool { return r.catchUp.Done() }
 
 func (r role) ReviewClock(o mesh.Opinions) { r.timekeeper.Review(o) }
 
-func (r role) Inputs() int { return r.cfg.Genesis.Inputs() }
+func (r role) Inputs() int { return r.outbox.Inputs() }
 
 // Wants is always true: a relay passes on all of its shard, as soon as it can.
 func (role) Wants(genesis.Node, set.RowID, set.Bitmap) bool { return true }

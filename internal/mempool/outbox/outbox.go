@@ -49,6 +49,8 @@ type Outbox struct {
 	owner     Owner
 	ownItems  int // in live segments of this relay's column
 
+	crowdedUntil time.Duration // see Inputs
+
 	lineup
 	aside
 	names

@@ -18,10 +18,6 @@ import (
 // process held up for a moment, this tick's proof would leave in that one.
 const lastWelcome set.Ticks = 0.25
 
-// A machine on which folds take crowdedAt times their price has more to do than cores to do it. Its relays then fold
-// fewer peers, though each could still fit them in: the first to miss its ticks would be the one with most items.
-const crowdedAt = 2.5
-
 // FoldTime leaves a proof time to cross a link before the relay's peers tick, half a tick later. In lockstep they tick a whole one later.
 func FoldTime(g *genesis.Genesis) time.Duration {
 	switch {
@@ -37,7 +33,7 @@ func FoldTime(g *genesis.Genesis) time.Duration {
 // own parts. The peers' come first, for up to half of the time. A machine that is merely busy keeps a
 // few of each whatever the time: leaving a peer out saves work, but parts that are left out must be bundled, which adds some.
 func (o *Outbox) inputShares() (leastPeers, mostParts int) {
-	const fewPeers, fewParts = 2, 8
+	const fewParts = 8
 	inputs, atBest := o.mesh.InputBudget()-1, o.mesh.Folder().BudgetAtBest()-1
 	return min(fewPeers, atBest/2), max(inputs-min(o.cfg.Genesis.Inputs(), inputs/2), min(fewParts, atBest/2))
 }
@@ -52,7 +48,6 @@ func (o *Outbox) mostParts() int {
 // result at once, so that peers pull its bodies while it is being proven.
 func (o *Outbox) foldAndOffer(own *proof.Own) {
 	var segment *set.Segment
-	leastPeers, _ := o.inputShares()
 	inputs := o.mesh.InputBudget() - 1
 	if own != nil {
 		segment, inputs = own.Segment, inputs-len(own.Parts)
@@ -66,10 +61,7 @@ func (o *Outbox) foldAndOffer(own *proof.Own) {
 	rewrites := o.mesh.Folder().Ration(wire.SetBudget(o.cfg.Genesis)*5/8, ours, func(_ *pool.Row, added, dropped set.Bitmap) int {
 		return wire.ChangeBytes + wire.RowBytes(added, dropped)
 	})
-	if slowdown := o.mesh.Folder().Slowdown(); slowdown > crowdedAt {
-		inputs = min(inputs, int(float64(o.cfg.Genesis.Inputs())*crowdedAt/slowdown))
-	}
-	inputs = max(inputs, leastPeers)
+	inputs = o.peersToFold(inputs)
 	next, _ := o.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: rewrites})
 	o.publisher.Publish(next(), segment, o.mesh.Peers().Linked())
 	o.exportColumns()
