@@ -60,7 +60,7 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 // It takes that head's cleared time too, if it has one: see [Watch]. A roster, if there is one, says which segments are void.
 func (l *Ledger) DraftWith(claimed Head, seats *roster.Roster, network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
 	at := cmp.Or(claimed.Cleared(), a.Cutoff)
-	items, err := l.measure(limits, at, a)
+	items, err := l.measure(seats, limits, at, a)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (l *Ledger) includedAt(id item.ID, expiry item.Time) uint64 {
 }
 
 // measure counts an aggregate's items, and checks it against a batch's limits.
-func (l *Ledger) measure(limits Limits, at item.Time, a proof.Aggregate) (items int, err error) {
+func (l *Ledger) measure(seats *roster.Roster, limits Limits, at item.Time, a proof.Aggregate) (items int, err error) {
 	if at < l.tip.Cleared().Add(minGap) || at > a.Cutoff {
 		return 0, fmt.Errorf("%w: time %d is not after the last batch's, %d, or is after its date, %d", ErrUnfit, at, l.tip.Cleared(), a.Cutoff)
 	}
@@ -145,7 +145,9 @@ func (l *Ledger) measure(limits Limits, at item.Time, a proof.Aggregate) (items 
 		if !Fits(s, a.Cutoff) {
 			return 0, fmt.Errorf("%w: segment %v has no bodies, or outlives the horizon of %v", ErrUnfit, s.Name(), Horizon)
 		}
-		segments, items = segments+1, items+s.Len()
+		if segments, items = segments+1, items+s.Len(); seats != nil && seats.Void(s) {
+			segments++
+		}
 	}
 	if segments > limits.Segments || items > limits.Items {
 		return 0, fmt.Errorf("%w: %d items in %d segments, at most %d in %d", ErrUnfit, items, segments, limits.Items, limits.Segments)

@@ -17,15 +17,16 @@ const (
 
 	// signatureBytes is one ML-DSA-65 precommit in a commit, rounded up.
 	signatureBytes = 3400
-	// settledBytes is the most that a segment adds to a settlement: its origin, its print, and its digest if it is void. rowBytes is the rest of a row.
-	settledBytes, rowBytes = 2 + printBytes + voidBytes, 13
+	// settledBytes is the most that a segment adds to a settlement: its print, and a row of its own.
+	settledBytes = 17
 )
 
 // Limits bounds a network's blocks.
 type Limits struct {
-	// Items counts those in a batch's segments, included or not.
+	// Items counts those in a batch's segments, included or not. A void segment counts as two of the Segments, since a settlement has its digest.
 	Items, Segments int
 	// NoticeBytes holds the largest batch's settlement, with a tag or a repeat for each of its items, its commit and an amendment.
+	// The engine's headers bind it, so it must never change for an existing genesis.
 	NoticeBytes int
 	// CommitBytes is the part of that for the commit.
 	CommitBytes int
@@ -43,7 +44,7 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
 	l.Segments = min(l.Items, max(cells, quickSegments))
 	l.CommitBytes = signatureBytes*len(g.Builders) + 4<<10
-	l.NoticeBytes = settledBytes*l.Segments + rowBytes*min(l.Segments, maxRows*g.ShardCount()) + max(tagBytes, repeatBytes)*l.Items + l.CertificateBytes()
+	l.NoticeBytes = settledBytes*l.Segments + max(tagBytes, repeatBytes)*l.Items + l.CertificateBytes()
 	l.BatchBytes = (item.MaxSize+1)*l.Items + 48*l.Segments + 1<<20
 	return l
 }

@@ -92,6 +92,7 @@ func (b *Builder) propose(e core.Propose) {
 		return chain.Fits(s, now) && !slices.ContainsFunc(deferring, func(n *chain.Notice) bool { return n.Settlement.Defers(s.Name()) })
 	}
 	orphans := b.orphans.Proposable(min(orphanInputs, max(1, b.mesh.InputBudget()-len(gathering.Inputs))), fits)
+	limits.Segments -= min(len(orphans), (limits.Segments+1)/2) // a void segment counts twice
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
 		candidates := slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool { return !gathering.Reaches(s.Name()) || !fits(s.Segment) })
 		for _, o := range orphans {
