@@ -19,8 +19,8 @@ type Profile struct {
 	ProofBytes int // what a genesis should name as the size of its proofs
 }
 
-// ProfileNamed returns one of the five profiles. "core", "laptop" and "flock" are
-// published timings; for the last two, a core is a whole laptop. "rated" is "core" with
+// ProfileNamed returns one of the six profiles. "core", "laptop", "flock" and "leanvm" are
+// published timings; for the last three, a core is a whole laptop. "rated" is "core" with
 // proving 200 times and checking 10 times faster, which no real prover is. "free" is for tests.
 //
 // It also knows the provers between "rated" and "laptop": "rated*4" proves four
@@ -34,6 +34,8 @@ func ProfileNamed(name string) (Profile, error) {
 		return Profile{name, 9 * ms, 26 * ms, 108 * ms, 1700 * time.Nanosecond, 303 * ms, Size}, nil
 	case "flock":
 		return Profile{name, 8500 * time.Microsecond, 0, 89 * ms, 1700 * time.Nanosecond, 0, 255 << 10}, nil
+	case "leanvm":
+		return Profile{name, 13100 * time.Microsecond, 76 * ms, 29 * ms, 1150 * time.Nanosecond, 0, 296 << 10}, nil
 	case "rated":
 		return Profile{name, ms, 1250 * time.Microsecond, 5 * ms, 75 * time.Nanosecond, 0, Size}, nil
 	case "free":
@@ -44,7 +46,7 @@ func ProfileNamed(name string) (Profile, error) {
 			return slower(name, time.Duration(n)), nil
 		}
 	}
-	return Profile{}, fmt.Errorf("prover: %q is none of free, rated, flock, laptop, core and rated*2 to rated*%d", name, maxFactor)
+	return Profile{}, fmt.Errorf("prover: %q is none of free, rated, leanvm, flock, laptop, core and rated*2 to rated*%d", name, maxFactor)
 }
 
 // maxFactor is the last whole multiple of "rated" that is faster than "laptop".

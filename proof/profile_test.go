@@ -32,6 +32,8 @@ func TestProfilesCostWhatIsPublished(t *testing.T) {
 		{"laptop", 9, 60_000, 9 * ms, 1100 * ms},
 		{"laptop", 2, 0, 9 * ms, 303 * ms},
 		{"laptop", 1, 0, 9 * ms, 134 * ms},
+		{"leanvm", 2, 0, 13100 * time.Microsecond, 134 * ms},
+		{"leanvm", 16, 0, 13100 * time.Microsecond, 540 * ms},
 		{"flock", 2, 0, 8500 * time.Microsecond, 178 * ms},
 		{"flock", 9, 60_000, 8500 * time.Microsecond, 903 * ms},
 		{"rated", 9, 60_000, ms, 50_750 * time.Microsecond},

@@ -29,7 +29,7 @@ type genesisCmd struct {
 	Dir     string   `default:"." placeholder:"DIR" help:"Where to write genesis.json."`
 
 	Name          string        `default:"tidewater" help:"The network's name."`
-	Prover        string        `default:"rated" enum:"free,rated,flock,laptop,core" help:"The stand-in prover's cost profile: ${enum}."`
+	Prover        string        `default:"rated" enum:"free,rated,leanvm,flock,laptop,core" help:"The stand-in prover's cost profile: ${enum}."`
 	ProofSystem   string        `placeholder:"NAME" help:"The proof system, if it is not the stand-in. Nodes then need --prover-socket, and --prover is only a first guess at its speed."`
 	MaxProofBytes int           `placeholder:"N" help:"The size of its largest proof; by default, the profile's."`
 	MinProofBytes int           `placeholder:"N" help:"The size of its smallest, if they vary."`
