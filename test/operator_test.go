@@ -19,12 +19,18 @@ func TestAlertsDashboardAndGuideNameOnlyRealMetrics(t *testing.T) {
 	tidewater(ctx, t, nil, "submit", "--relay", devnet.Relays[2], "--wait") // so that the relay has done one of everything
 	served, err := relay(2).Metrics(ctx)
 	check(t, err)
+	builders, err := builder(0).Metrics(ctx)
+	check(t, err)
 	for _, path := range []string{"../deploy/alerts.yml", "../deploy/dashboard.json", "../docs/operations.md"} {
 		text, err := os.ReadFile(path)
 		check(t, err)
 		for _, name := range regexp.MustCompile(`tidewater_\w+`).FindAll(text, -1) {
+			role, served := "relay", served
+			if bytes.Contains(text, []byte(string(name)+"` | at a builder")) {
+				role, served = "builder", builders
+			}
 			if !regexp.MustCompile(`(?m)^(# TYPE )?` + string(name) + `[ {]`).Match(served) {
-				t.Errorf("%s names %s, which a relay does not serve", path, name)
+				t.Errorf("%s names %s, which a %s does not serve", path, name, role)
 			}
 		}
 	}
