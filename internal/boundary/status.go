@@ -2,6 +2,7 @@ package boundary
 
 import (
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -50,4 +51,31 @@ type Progress interface {
 	GiveUp([]item.ID)
 	// Decided reports whether the chain has settled the fates of all of some items.
 	Decided([]item.ID) bool
+}
+
+// Stories is items' status, as the keeper of a relay's disk sees it. A checkpoint saves stories and segments
+// together, so that no segment leaves the disk before its items' endings are there.
+type Stories interface {
+	Progress
+	Standing(item.ID) Standing
+	Story(item.ID) (core.Story, bool)
+
+	// Start takes what the disk seems to hold, and Reconcile what it holds after all, if that is less. Recovered follows.
+	Start(core.Recovered)
+	Reconcile(core.Recovered)
+	Recovered()
+
+	// Returned reports a live segment that an earlier life made. Forgotten says that some item in it had no story.
+	Returned(*set.Segment) (forgotten bool)
+	// Resume reports an item that is live again, and Dropped a segment that may no longer be.
+	Resume(item.ID)
+	Dropped(*set.Segment)
+	// Committed reports an item that a batch includes through a twin's segment.
+	Committed(item.ID, *chain.Notice)
+
+	// Changed reports whether BeginSave would return any story.
+	Changed() bool
+	// BeginSave also returns the time by which the disk may forget old stories. EndSave follows.
+	BeginSave() (changed []core.Story, forgetBy item.Time)
+	EndSave(written []core.Story, synced bool)
 }

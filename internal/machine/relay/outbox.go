@@ -16,12 +16,12 @@ import (
 type sender struct{ *Relay }
 
 func (r sender) Demand() uint16                 { return r.ingress.Gate().Declare() }
-func (r sender) Folding()                       { r.strand() }
+func (r sender) Folding()                       { r.custody.Folding() }
 func (r sender) Vouchers(s *set.Segment) int    { return r.vouchersFor(s) }
 func (r sender) Replicated(s *set.Segment) bool { return r.enoughVouchers(s) }
 func (r sender) BehindTheChain() bool           { return r.behindTheChain() }
 func (r sender) StartedAt() time.Duration       { return r.startedAt }
-func (r sender) CheckpointPeriod() uint64       { return r.checkpointPeriod() }
+func (r sender) CheckpointPeriod() uint64       { return r.custody.CheckpointPeriod() }
 
 func (r role) Folded() { r.outbox.Folded() }
 

@@ -1,15 +1,15 @@
-// Package relay is the protocol of a relay, as a state machine.
+// Package relay joins the parts of a relay into one state machine. It decides the order in which they run, and whether the relay is ready.
 //
-// An item goes: screened, checked, logged, and held
-// on the way if there is no room for it yet (package ingress); bundled if the
-// relay is busy, closed into a segment, folded (package outbox); answered, once other nodes have synced it; and checkpointed,
-// after which its own proof is no longer needed (checkpoint.go). A start takes
-// back what the disk and the peers still have (recover.go), and asks builders about
-// the rest (package status). Package mesh takes in what peers have, and the outbox passes it on.
-// What the mesh will not carry in one segment goes into another (salvage.go).
+//	ingress    checks, admits and logs items, and answers their clients
+//	outbox     closes items into segments, proves those, and sends them on
+//	mesh       takes in what peers have
+//	custody    keeps the relay's own segments on its disk
+//	readiness  confirms the relay's clock, and tells when it has caught up
+//	finality   follows the chain
+//	status     tells clients what has become of their items
 //
 // From its logging until it has certainly expired or is in a witnessed batch, an item is on disk
-// with a proof: its own in the log, or a checkpoint's (custody.go).
+// with a proof: its own in the log, or a checkpoint's.
 package relay
 
 import (
@@ -23,8 +23,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/status"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
-	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
+	"github.com/tidewater-chain/tidewater/internal/mempool/custody"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
@@ -41,6 +41,7 @@ type Relay struct {
 	mesh       *mesh.Mesh
 	finality   finality.Client
 	outbox     *outbox.Outbox
+	custody    *custody.Custody
 	seat       genesis.Seat
 	ledger     *credit.Ledger
 	ingress    *ingress.Ingress
@@ -53,13 +54,7 @@ type Relay struct {
 	started    bool
 	startedAt  time.Duration
 
-	custody
-	lapses
-	checkpoints
-	recovery
-
 	vouchers *vouchers
-	will     *bequest.Will
 }
 
 // New returns a relay that carries on from what its disk held.
@@ -79,8 +74,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.ingress = ingress.New(cfg, ingress.Relay{
 		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.timekeeper.Corroborated,
 	})
-	r.recovering = &recovered
-	r.will = bequest.NewWill(cfg, r.mesh.Emit)
+	r.custody = custody.New(cfg, custody.Relay{Mesh: r.mesh, Outbox: r.outbox, Status: r.status, Replicated: r.enoughVouchers, NotReady: r.notReady}, recovered)
 	return r
 }
 
@@ -89,9 +83,9 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 	r.advance(now)
 	if !r.started {
 		r.started, r.startedAt = true, now.Steady
-		r.recover()
+		r.custody.Start()
 	}
-	if !r.ingress.Handle(event) && !r.outbox.Handle(event) {
+	if !r.ingress.Handle(event) && !r.outbox.Handle(event) && !r.custody.Handle(event) {
 		r.handle(event)
 	}
 	r.ingress.EndStep()
@@ -100,14 +94,6 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 
 func (r *Relay) handle(event core.Event) {
 	switch e := event.(type) {
-	case recovered:
-		r.recovered(e)
-	case columnProven:
-		r.columnProven(e)
-	case core.Checkpointed:
-		r.checkpointed(e)
-	case bequest.Offered:
-		r.will.Offered(e)
 	case follower.Checked:
 		r.followered(e)
 	case core.Wake:
@@ -123,7 +109,7 @@ func (r *Relay) followered(e follower.Checked) {
 	outcome := r.finality.Checked(e)
 	r.status.Heed(outcome)
 	if outcome.Notice != nil {
-		r.salvageOwn(outcome.Notice)
+		r.custody.SalvageRivalled(outcome.Notice)
 	} else if outcome.Findings != nil {
 		r.ingress.Resume()
 	}
@@ -155,7 +141,7 @@ func (r *Relay) Screen(now core.Now, from fair.Source, sent item.Time, body item
 func (r *Relay) Status() core.Status {
 	s := r.mesh.Status(r.notReady())
 	s.Role, s.Index, s.Shard = "relay", r.cfg.Self, new(r.seat.Shard)
-	s.Allowance, s.Damage, s.Lost = r.ingress.Gate().Allowance(), r.damage, r.status.LostItems()
+	s.Allowance, s.Damage, s.Lost = r.ingress.Gate().Allowance(), r.custody.Damage(), r.status.LostItems()
 	return s
 }
 
@@ -194,13 +180,13 @@ func (r *Relay) Drained() bool { return r.outbox.Backlog().Unfolded == 0 && r.in
 
 // Delivered reports whether a builder has also had the last of them, so that a short absence delays none.
 func (r *Relay) Delivered() bool {
-	return r.Drained() && r.recovering == nil && r.outbox.Delivered()
+	return r.Drained() && !r.custody.Recovering() && r.outbox.Delivered()
 }
 
 // HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
 // Nothing less will do: the builders' replicas may be missing, or be the only ones left.
 func (r *Relay) HandedOn() bool {
-	return r.Drained() && r.recovering == nil && !r.status.MayBeAlive()
+	return r.Drained() && !r.custody.Recovering() && !r.status.MayBeAlive()
 }
 
 func (r *Relay) notReady() string {
@@ -215,7 +201,7 @@ func (r *Relay) notReady() string {
 		return why
 	case !r.mesh.Roster().Latest(r.cfg.Self).Holds(r.cfg.Term):
 		return "its key is leaving the roster"
-	case r.recovering != nil || r.outbox.Recovering():
+	case r.custody.Recovering() || r.outbox.Recovering():
 		return "it is proving again the items in its log"
 	case r.behindTheChain():
 		return "its clock is behind the time of the last batch"
@@ -234,25 +220,24 @@ type role struct{ *Relay }
 
 func (r role) Tick() {
 	r.ingress.Tick(r.mesh.Roster().Builders(), r.outbox.WatchBuilders())
-	r.tendCustody()
+	r.custody.Tick()
 	r.status.Tick()
 	r.ingress.Resume()
 	r.status.Search()
 	r.status.LoseUnsignable()
-	r.salvageAhead()
-	r.will.Tick(r.estate(), r.mesh.Roster())
+	r.custody.Rescue()
 	if r.mesh.MayFold() {
 		r.outbox.Fold()
 	}
-	r.loseUnkept()
+	r.custody.LoseUnkept()
 	r.outbox.Bundle()
-	r.checkpoint()
+	r.custody.Checkpoint()
 }
 
 func (r role) Proven(_ fold.Claim, segments []*set.Segment) {
 	for _, s := range segments {
 		if s.Name().Origin == r.seat.Origin && r.outbox.Proven(s) {
-			r.returned(s)
+			r.custody.Returned(s)
 		}
 	}
 }
@@ -261,9 +246,7 @@ func (r role) Dropped(segments []*set.Segment) {
 	for _, s := range segments {
 		if s.Name().Origin == r.seat.Origin {
 			r.outbox.Dropped(s)
-			r.status.Dropped(s)
-			r.holdDropped(s)
-			r.loseIfVoid(s)
+			r.custody.Dropped(s)
 		}
 	}
 }
@@ -280,6 +263,11 @@ func (r role) Wake() {
 func (r role) CaughtUp() bool { return r.catchUp.Done() }
 
 func (r role) ReviewClock(o mesh.Opinions) { r.timekeeper.Review(o) }
+
+func (r role) ClockSet() {
+	r.custody.ClockSet()
+	r.outbox.ClockSet()
+}
 
 func (r role) Inputs() int { return r.outbox.Inputs() }
 

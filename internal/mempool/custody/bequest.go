@@ -1,4 +1,4 @@
-package relay
+package custody
 
 import (
 	"slices"
@@ -10,14 +10,14 @@ import (
 
 // estate is what a relay whose term is over hands to the builders: its pending segments for which too few of them have vouched.
 // No peer takes those from it any more. They wait for no checkpoint, since their items are in the log until then.
-func (r *Relay) estate() (estate []bequest.Asset) {
-	if !r.mesh.TermIsOver() {
+func (c *Custody) estate() (estate []bequest.Asset) {
+	if !c.mesh.TermIsOver() {
 		return nil
 	}
-	for _, a := range slices.Concat([]proof.Aggregate{r.saved.Column, r.mesh.Aggregate()}, r.stranded) {
+	for _, a := range slices.Concat([]proof.Aggregate{c.saved.Column, c.mesh.Aggregate()}, c.stranded) {
 		var pending []*set.Segment
-		for s := range r.ownIn(a.Set) {
-			if safe := r.enoughVouchers(s) || r.mesh.Chain().Settling(s) != nil; !safe && s.Expiry() > r.mesh.Time() {
+		for s := range c.ownIn(a.Set) {
+			if safe := c.replicated(s) || c.mesh.Chain().Settling(s) != nil; !safe && s.Expiry() > c.mesh.Time() {
 				pending = append(pending, s)
 			}
 		}

@@ -1,4 +1,4 @@
-package relay
+package custody
 
 import (
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -15,13 +15,13 @@ type recovery struct {
 
 type recovered struct{ core.Recovered }
 
-// recover checks the disk's proofs like anyone else's, so that no fold can fail
+// Start checks the disk's proofs like anyone else's, so that no fold can fail
 // on them. Stories go meanwhile by what the disk seems to hold.
-func (r *Relay) recover() {
-	disk := *r.recovering
-	r.damage = disk.Damage
-	r.status.Start(disk)
-	r.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
+func (c *Custody) Start() {
+	disk := *c.recovering
+	c.damage = disk.Damage
+	c.status.Start(disk)
+	c.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
 		valid, err := verified(disk, system)
 		return recovered{valid}, err
 	}))
@@ -51,46 +51,46 @@ func verified(disk core.Recovered, system proof.System) (core.Recovered, error) 
 	return valid, nil
 }
 
-func (r *Relay) recovered(e recovered) {
-	if e.Damage > r.recovering.Damage {
-		r.damage = max(r.damage, e.Damage)
-		r.status.Reconcile(e.Recovered)
+func (c *Custody) recovered(e recovered) {
+	if e.Damage > c.recovering.Damage {
+		c.damage = max(c.damage, e.Damage)
+		c.status.Reconcile(e.Recovered)
 	}
-	r.status.Recovered()
-	r.recovering = nil
-	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Lapsed: e.Lapsed}
-	r.resumeLapses()
+	c.status.Recovered()
+	c.recovering = nil
+	c.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Lapsed: e.Lapsed}
+	c.resumeLapses()
 	for s := range e.Column.Set.Segments() {
-		if r.loseIfVoid(s) {
+		if c.loseIfVoid(s) {
 			continue
 		}
 		for _, body := range s.Items() {
-			if body.Expiry() >= r.cfg.Genesis.Tick().Start(s.Name().Tick+1) { // or else it is late for that row, and the log has it for another
-				r.status.Accepted(body.ID(), body.Expiry())
+			if body.Expiry() >= c.cfg.Genesis.Tick().Start(s.Name().Tick+1) { // or else it is late for that row, and the log has it for another
+				c.status.Accepted(body.ID(), body.Expiry())
 			}
 		}
-		r.status.Dropped(s) // its notice may have come while the disk was being checked
-		if r.mesh.Roster().Void(s) {
-			r.salvage(s, e.Column.Input(), func(_ int, id item.ID, _ item.Body) bool { return r.onlyIn(s, id) })
+		c.status.Dropped(s) // its notice may have come while the disk was being checked
+		if c.mesh.Roster().Void(s) {
+			c.salvage(s, e.Column.Input(), func(_ int, id item.ID, _ item.Body) bool { return c.onlyIn(s, id) })
 		}
 	}
-	r.adopt(e.Column)
-	for _, n := range r.mesh.Chain().AllKept() {
-		r.salvageOwn(n)
+	c.adopt(e.Column)
+	for _, n := range c.mesh.Chain().AllKept() {
+		c.SalvageRivalled(n)
 	}
 	var unsaved []core.Log
 	seen := make(map[item.ID]bool) // a late item may have been logged again
 	for _, logged := range e.Items {
-		if id := logged.Body.ID(); !r.status.Standing(id).Saved && !seen[id] {
+		if id := logged.Body.ID(); !c.status.Standing(id).Saved && !seen[id] {
 			seen[id], unsaved = true, append(unsaved, logged)
 		}
 	}
-	r.outbox.Recover(unsaved)
+	c.outbox.Recover(unsaved)
 }
 
-// returned takes up a segment of this relay's column that this life did not make. The disk should have known its items.
-func (r *Relay) returned(s *set.Segment) {
-	if forgotten := r.status.Returned(s); forgotten {
-		r.damage = max(r.damage, 1)
+// Returned takes up a segment of this relay's column that this life did not make. The disk should have known its items.
+func (c *Custody) Returned(s *set.Segment) {
+	if forgotten := c.status.Returned(s); forgotten {
+		c.damage = max(c.damage, 1)
 	}
 }

@@ -1,4 +1,4 @@
-package relay
+package custody
 
 import (
 	"github.com/tidewater-chain/tidewater/set"
@@ -10,22 +10,22 @@ import (
 // or of any other item. So it tells no story that has not ended, and clients send their items elsewhere.
 
 // loseIfVoid reports whether one of the relay's segments is from beyond its key's term. An earlier key's can be salvaged, while this one signs.
-func (r *Relay) loseIfVoid(s *set.Segment) bool {
-	if !r.mesh.Roster().Void(s) || s.Term() != r.cfg.Term && !r.mesh.TermIsOver() {
+func (c *Custody) loseIfVoid(s *set.Segment) bool {
+	if !c.mesh.Roster().Void(s) || s.Term() != c.cfg.Term && !c.mesh.TermIsOver() {
 		return false
 	}
-	r.status.Lost(s.IDs())
+	c.status.Lost(s.IDs())
 	return true
 }
 
-// loseUnkept is for a relay whose term is over. Nobody takes its older segments from it, so those that too few builders have may be gone.
-func (r *Relay) loseUnkept() {
-	if !r.mesh.TermIsOver() {
+// LoseUnkept is for a relay whose term is over. Nobody takes its older segments from it, so those that too few builders have may be gone.
+func (c *Custody) LoseUnkept() {
+	if !c.mesh.TermIsOver() {
 		return
 	}
-	for _, cells := range r.mesh.Pool().Column(r.seat) {
-		if s := r.mesh.Live(cells.Cell(r.seat.Origin)); !r.enoughVouchers(s) {
-			r.status.Lost(s.IDs())
+	for _, cells := range c.mesh.Pool().Column(c.seat) {
+		if s := c.mesh.Live(cells.Cell(c.seat.Origin)); !c.replicated(s) {
+			c.status.Lost(s.IDs())
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package relay
+package custody
 
 import (
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -15,7 +15,7 @@ import (
 // stay on the disk in the old one meanwhile, so a restart only does it again. The ledger includes none twice.
 
 // salvage lines up those items of a segment that a test picks. They go in no log.
-func (r *Relay) salvage(s *set.Segment, under proof.Input, picks func(position int, id item.ID, body item.Body) bool) {
+func (c *Custody) salvage(s *set.Segment, under proof.Input, picks func(position int, id item.ID, body item.Body) bool) {
 	part, bodies := under.Excerpt(s), []item.Body(nil)
 	part.IDs = nil
 	for position, body := range s.Items() {
@@ -24,44 +24,44 @@ func (r *Relay) salvage(s *set.Segment, under proof.Input, picks func(position i
 		}
 	}
 	if len(part.IDs) > 0 {
-		r.outbox.Requeue(part, bodies)
+		c.outbox.Requeue(part, bodies)
 	}
 }
 
-// salvageOwn is for a notice that may have given the names of this relay's segments to a twin's. Their items have had their credit.
-func (r *Relay) salvageOwn(n *chain.Notice) {
+// SalvageRivalled is for a notice that may have given the names of this relay's segments to a twin's. Their items have had their credit.
+func (c *Custody) SalvageRivalled(n *chain.Notice) {
 	for _, row := range n.Settlement.Rows() {
-		if row.Shard != r.seat.Shard || !row.Origins.Has(r.seat.Origin) {
+		if row.Shard != c.seat.Shard || !row.Origins.Has(c.seat.Origin) {
 			continue
 		}
-		s, under := r.ownSegment(row.Cell(r.seat.Origin), n.Settlement.HasRival)
+		s, under := c.ownSegment(row.Cell(c.seat.Origin), n.Settlement.HasRival)
 		if s == nil {
 			continue
 		}
-		r.salvage(s, under, func(_ int, id item.ID, _ item.Body) bool {
+		c.salvage(s, under, func(_ int, id item.ID, _ item.Body) bool {
 			if n.Settlement.Tags(row.RowID, id) { // its client has tried both
-				r.status.Committed(id, n)
+				c.status.Committed(id, n)
 			}
-			return r.onlyIn(s, id)
+			return c.onlyIn(s, id)
 		})
 	}
 }
 
 // onlyIn reports whether an item is pending, and in no later segment of the relay's than one.
-func (r *Relay) onlyIn(s *set.Segment, id item.ID) bool {
-	story, _ := r.status.Story(id)
+func (c *Custody) onlyIn(s *set.Segment, id item.ID) bool {
+	story, _ := c.status.Story(id)
 	return story.State == core.StateCovered && story.Segment == s.Name()
 }
 
 // ownSegment returns the version of a name that passes a test, from the checkpoint or the pool, and a proof that it is under; or nil.
-func (r *Relay) ownSegment(name set.Name, passes func(*set.Segment) bool) (*set.Segment, proof.Input) {
-	if s := r.saved.Column.Set.Segment(name); s != nil && passes(s) {
-		return s, r.saved.Column.Input()
+func (c *Custody) ownSegment(name set.Name, passes func(*set.Segment) bool) (*set.Segment, proof.Input) {
+	if s := c.saved.Column.Set.Segment(name); s != nil && passes(s) {
+		return s, c.saved.Column.Input()
 	}
-	if s := r.mesh.Live(name); s != nil && passes(s) {
-		if c, ok := r.mesh.Folder().Coverage(s); ok {
-			open, _ := set.FromRows([]*set.Row{c.Row}) // one row is in order
-			return s, proof.Input{Proof: c.Proof, Cutoff: c.Cutoff, Heads: c.Heads, Open: open}
+	if s := c.mesh.Live(name); s != nil && passes(s) {
+		if cover, ok := c.mesh.Folder().Coverage(s); ok {
+			open, _ := set.FromRows([]*set.Row{cover.Row}) // one row is in order
+			return s, proof.Input{Proof: cover.Proof, Cutoff: cover.Cutoff, Heads: cover.Heads, Open: open}
 		}
 	}
 	return nil, proof.Input{}
@@ -69,26 +69,26 @@ func (r *Relay) ownSegment(name set.Name, passes func(*set.Segment) bool) (*set.
 
 // salvageAhead is for each tick. A segment that was named before the clock was set back waits for its row, and its items
 // need not. Each gets another as soon as a row may have it. They have had their credit.
-func (r *Relay) salvageAhead() {
-	if r.notReady() != "" || !r.mesh.Clock().Trusted() || r.mesh.InDoubt() {
+func (c *Custody) salvageAhead() {
+	if c.notReady() != "" || !c.mesh.Clock().Trusted() || c.mesh.InDoubt() {
 		return
 	}
-	_, newest := r.mesh.Pool().Young()
-	horizon, moved := r.cfg.Genesis.Tick().Horizon(r.mesh.Row()), r.movedUp
-	r.movedUp = nil
-	for _, a := range append([]proof.Aggregate{r.saved.Column}, r.stranded...) {
-		for s := range r.ownIn(a.Set) {
+	_, newest := c.mesh.Pool().Young()
+	horizon, moved := c.cfg.Genesis.Tick().Horizon(c.mesh.Row()), c.movedUp
+	c.movedUp = nil
+	for _, a := range append([]proof.Aggregate{c.saved.Column}, c.stranded...) {
+		for s := range c.ownIn(a.Set) {
 			if s.Name().Tick <= newest {
 				continue
 			}
-			r.salvage(s, a.Input(), func(_ int, id item.ID, body item.Body) bool {
-				if body.Expiry() > horizon || !r.onlyIn(s, id) || r.movedUp[id] {
+			c.salvage(s, a.Input(), func(_ int, id item.ID, body item.Body) bool {
+				if body.Expiry() > horizon || !c.onlyIn(s, id) || c.movedUp[id] {
 					return false
 				}
-				if r.movedUp == nil {
-					r.movedUp = map[item.ID]bool{}
+				if c.movedUp == nil {
+					c.movedUp = map[item.ID]bool{}
 				}
-				r.movedUp[id] = true
+				c.movedUp[id] = true
 				return !moved[id]
 			})
 		}

@@ -1,4 +1,4 @@
-package relay
+package custody
 
 import (
 	"slices"
@@ -18,62 +18,62 @@ type lapses struct {
 }
 
 // resumeLapses takes the counts that came with the saved column.
-func (r *Relay) resumeLapses() {
-	disk := r.saved
-	r.lapsedAt = make(map[item.Hash]time.Duration)
+func (c *Custody) resumeLapses() {
+	disk := c.saved
+	c.lapsedAt = make(map[item.Hash]time.Duration)
 	segments := slices.Collect(disk.Column.Set.Segments())
-	if r.resumed = len(segments) > 0; len(disk.Lapsed) == len(segments) {
+	if c.resumed = len(segments) > 0; len(disk.Lapsed) == len(segments) {
 		for i, s := range segments {
-			r.lapsedAt[s.Digest()] = r.mesh.Steady() - disk.Lapsed[i]
+			c.lapsedAt[s.Digest()] = c.mesh.Steady() - disk.Lapsed[i]
 		}
 	}
-	r.countLapses()
+	c.countLapses()
 }
 
 // countLapses is for each tick.
-func (r *Relay) countLapses() {
-	if r.recovering != nil {
+func (c *Custody) countLapses() {
+	if c.recovering != nil {
 		return
 	}
-	was := r.lapsedAt
-	r.lapsedAt = make(map[item.Hash]time.Duration, len(was))
-	for s := range r.saved.Column.Set.Segments() {
-		if s.Expiry() > r.mesh.Time() {
+	was := c.lapsedAt
+	c.lapsedAt = make(map[item.Hash]time.Duration, len(was))
+	for s := range c.saved.Column.Set.Segments() {
+		if s.Expiry() > c.mesh.Time() {
 			continue
 		}
 		at, counting := was[s.Digest()]
 		if !counting {
-			at = r.mesh.Steady()
+			at = c.mesh.Steady()
 		}
-		r.lapsedAt[s.Digest()] = at
+		c.lapsedAt[s.Digest()] = at
 	}
 }
 
-func (r *Relay) lapsed(s *set.Segment) time.Duration {
-	if at, counting := r.lapsedAt[s.Digest()]; counting {
-		return r.mesh.Steady() - at
+func (c *Custody) lapsed(s *set.Segment) time.Duration {
+	if at, counting := c.lapsedAt[s.Digest()]; counting {
+		return c.mesh.Steady() - at
 	}
 	return 0
 }
 
 // lapsesOf is for a checkpoint of some column.
-func (r *Relay) lapsesOf(column set.Set) (counts []time.Duration) {
-	if len(r.lapsedAt) == 0 {
+func (c *Custody) lapsesOf(column set.Set) (counts []time.Duration) {
+	if len(c.lapsedAt) == 0 {
 		return nil
 	}
 	for s := range column.Segments() {
-		counts = append(counts, r.lapsed(s))
+		counts = append(counts, c.lapsed(s))
 	}
 	return counts
 }
 
 // owesLapses reports whether the counts alone are worth a checkpoint: the last life left segments, and this one may be as short.
 // So is taking them back.
-func (r *Relay) owesLapses() bool {
-	return (r.resumed && len(r.lapsedAt) > 0 || r.saved.Lapsed != nil) && !r.outbox.Outlived()
+func (c *Custody) owesLapses() bool {
+	return (c.resumed && len(c.lapsedAt) > 0 || c.saved.Lapsed != nil) && !c.outbox.Outlived()
 }
 
 // outlasted is outlived, for one segment. One that a fast clock accepted may be alive all the same.
-func (r *Relay) outlasted(s *set.Segment) bool {
-	return s.Expiry() <= r.mesh.Time() && (r.outbox.Outlived() || r.lapsed(s) >= item.MaxLifetime)
+func (c *Custody) outlasted(s *set.Segment) bool {
+	return s.Expiry() <= c.mesh.Time() && (c.outbox.Outlived() || c.lapsed(s) >= item.MaxLifetime)
 }

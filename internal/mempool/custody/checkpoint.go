@@ -1,0 +1,129 @@
+package custody
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/outbox"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// checkpointTicks bounds the log, and the proving after a restart, at a few
+	// seconds of items. A slow prover checkpoints less often: at most one part in checkpointShare of its time.
+	checkpointTicks = 6
+	checkpointShare = 20
+	// storyWait bounds the time for which an ending waits to be on the disk, and so final, however long the tick or slow the prover.
+	storyWait = 2 * checkpointTicks * set.DefaultTick
+)
+
+// checkpoints is the state of the relay's disk, beyond its log.
+type checkpoints struct {
+	saved   core.Checkpoint
+	saving  *core.Checkpoint
+	savedAt uint64
+	toldAt  uint64 // when the stories were last saved, with or without a new column
+}
+
+type columnProven struct{ proof proof.Proof }
+
+// CheckpointPeriod is the least ticks from one checkpoint to the next.
+func (c *Custody) CheckpointPeriod() uint64 {
+	return max(checkpointTicks, uint64(checkpointShare*c.mesh.FoldTime(2)/c.cfg.Genesis.Tick().Length()))
+}
+
+// Checkpoint saves the relay's own column under one proof, if that is due and
+// would let the log shrink or a story stand.
+func (c *Custody) Checkpoint() {
+	period := c.CheckpointPeriod()
+	if c.outbox.NextSeq()-c.saved.Through <= outbox.ShortLog { // a restart would prove it again in one fold
+		period *= 2
+	}
+	if c.recovering != nil || c.saving != nil {
+		return
+	}
+	if c.mesh.Ticks()-c.savedAt < period {
+		if c.status.Changed() && c.cfg.Genesis.Tick().Of(set.Ticks(c.mesh.Ticks()-c.toldAt)) >= storyWait {
+			c.beginSave(core.Checkpoint{Column: c.saved.Column, Through: c.saved.Through})
+			c.saveOldColumn()
+		}
+		return
+	}
+	column, grown := c.column()
+	next := core.Checkpoint{Column: c.saved.Column, Through: c.outbox.FoldedThrough()}
+	if len(column.Rows()) == 0 {
+		next.Column = proof.Aggregate{}
+	}
+	emptied := len(next.Column.Set.Rows()) < len(c.saved.Column.Set.Rows())
+	if !grown && !emptied && next.Through == c.saved.Through && !c.status.Changed() && !c.owesLapses() {
+		return
+	}
+	c.beginSave(next)
+	if c.savedAt = c.mesh.Ticks(); !grown {
+		c.saveOldColumn()
+		return
+	}
+	c.saving.Column = proof.Aggregate{Set: column, Cutoff: c.mesh.Aggregate().Cutoff}
+	c.saving.Lapsed = c.lapsesOf(column)
+	witness := proof.Fold{Inputs: []proof.Input{c.mesh.Aggregate().Input()}, Output: column, Cutoff: c.saving.Column.Cutoff}
+	if last := c.saved.Column; last.Proof != nil { // its rows are whole, so only the new ones need opening
+		witness.Inputs = append(witness.Inputs, last.Input())
+	}
+	for _, a := range c.stranded {
+		witness.Inputs = append(witness.Inputs, a.Input())
+	}
+	c.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
+		p, err := system.Fold(witness)
+		return columnProven{p}, err
+	}))
+}
+
+func (c *Custody) beginSave(next core.Checkpoint) {
+	next.Stories, next.Now = c.status.BeginSave()
+	next.Names = c.outbox.UsedNames()
+	c.saving, c.toldAt = &next, c.mesh.Ticks()
+}
+
+// saveOldColumn ends a save that needs no new proof.
+func (c *Custody) saveOldColumn() {
+	c.saving.Lapsed = c.lapsesOf(c.saving.Column.Set)
+	c.mesh.Emit(*c.saving)
+}
+
+// column returns the segments that the relay keeps, of those in the last checkpoint
+// and in its aggregates, and whether any of them is not in that checkpoint.
+func (c *Custody) column() (column set.Set, grown bool) {
+	var segments []*set.Segment
+	for s := range c.saved.Column.Set.Segments() {
+		if c.keeps(s) {
+			segments = append(segments, s)
+		}
+	}
+	saved := len(segments)
+	add := func(a proof.Aggregate) (added bool) {
+		for s := range c.ownIn(a.Set) {
+			if s.Term() == c.cfg.Term && c.saved.Column.Set.Segment(s.Name()) == nil && c.keeps(s) {
+				segments, added = append(segments, s), true
+			}
+		}
+		return added
+	}
+	c.stranded = slices.DeleteFunc(c.stranded, func(a proof.Aggregate) bool { return !add(a) })
+	add(c.mesh.Aggregate())
+	column, _ = set.Of(segments...) // they come from sets, so their origins are in range
+	return column, len(segments) > saved
+}
+
+func (c *Custody) columnProven(e columnProven) {
+	c.saving.Column.Proof = e.proof
+	c.mesh.Emit(*c.saving)
+}
+
+func (c *Custody) checkpointed(e core.Checkpointed) {
+	c.status.EndSave(c.saving.Stories, e.Err == nil)
+	if e.Err == nil {
+		c.saved = core.Checkpoint{Column: c.saving.Column, Through: c.saving.Through, Lapsed: c.saving.Lapsed}
+	}
+	c.saving = nil
+}
