@@ -30,12 +30,19 @@ Now the cap counts only segments that no quorum has said it holds. The answers t
 
 | who | gains | bound |
 | --- | --- | --- |
-| a thief with a removed key | valid items in blocks, with no application asked. Before, an heir's application was asked, and the thief could take half of any relay's rate | what one relay can accept in 120 s, once for each start of a builder; then a relay's equal share of the rating |
-| a hostile proposer with a removed key | the same in its own blocks | it could already, with any hostile relay |
+| a thief with a removed key | valid items in blocks, with no application asked. Before, an heir's application was asked, and the thief could take half of any relay's rate | what one relay can accept in 120 s, once for each start of a builder; then a relay's equal share of the rating; nothing after a trusting period |
+| a hostile proposer with a removed key | the same in its own blocks | a trusting period. It could already, with any hostile relay |
 | a hostile builder | a hostile relay's items in honest blocks, past that relay's credit | 2,048 a block, or 16,384 if it gives them to a quorum; 128 MiB at each builder |
 | relays that sign rivals | builders pass their versions to each other | 4 MB/s, and a call to each other builder in 2 s |
 
-The first row can't be avoided: [the network can't tell that thief from a relay that was cut off](bug-38-removed-while-cut-off.md).
+[The network can't tell that thief from a relay that was cut off](bug-38-removed-while-cut-off.md), so the first row can only be bounded. At first it had no end.
+
+| way to end it | verdict |
+| --- | --- |
+| A relay stops accepting after some minutes with no block | Not built. Each side of a cut owes 90% of the rating however long that lasts. And after a long outage the chain waits for an item, which no relay would accept. |
+| The inheriting builder asks its application | Not built. The application may now decline an item that it let in at the relay, so a `logged` item would be lost, with the rest of its segment. A builder's application need not check items at all. |
+| Nothing that expires over 130 s after the key's first bequest | Not built. A removed relay's twin that hears later would lose its items, and a builder would need a new record on its disk. |
+| **Nothing beyond a trusting period after the removal** | Kept. Relays already stop accepting then, so it refuses and loses nothing. Voters enforce it. The default period is 14 days, and genesis can set a shorter one. |
 
 In the simulator, once each, `private-blocks` kept its p99 of 2.05 ticks, and a builder took 0.060 core where it had taken 0.027. `membership` did not change.
 

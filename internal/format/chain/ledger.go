@@ -145,6 +145,9 @@ func (l *Ledger) measure(seats *roster.Roster, limits Limits, at item.Time, a pr
 		if !Fits(s, a.Cutoff) {
 			return 0, fmt.Errorf("%w: segment %v has no bodies, or outlives the horizon of %v", ErrUnfit, s.Name(), Horizon)
 		}
+		if seats != nil && seats.Lapsed(s, l.tip.Height+1) {
+			return 0, fmt.Errorf("%w: segment %v is signed by a key that left the roster over a trusting period before", ErrUnfit, s.Name())
+		}
 		if segments, items = segments+1, items+s.Len(); seats != nil && seats.Void(s) {
 			segments++
 		}

@@ -243,6 +243,24 @@ func (r *Roster) Former(s *set.Segment) bool {
 	return r.Latest(r.g.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})).Follows(s.Term())
 }
 
+// Lapsed reports whether a whole segment is too long after its key's term for the batch of a height.
+//
+// A relay accepts nothing once its trust has expired, so an honest one stops within a trusting period of the block that removed it.
+// After a halt that long, operators renew the trust, and a locked block may be decided only then. So some blocks must have followed too.
+func (r *Roster) Lapsed(s *set.Segment, height uint64) bool {
+	const slack = 2 * item.MaxLifetime // an item's life, and as much for clocks and for blocks that come early
+	period := r.g.TrustingPeriod()
+	if len(r.history) == 0 || period == 0 {
+		return false
+	}
+	for _, h := range r.history[r.g.RelayAt(genesis.Seat{Shard: s.Name().Shard, Origin: s.Name().Origin})] {
+		if a := r.amendments[h.Since-1]; h.Follows(s.Term()) {
+			return s.Expiry() > a.Time.Add(period+slack) && height > a.Height+uint64(slack/r.g.BlockInterval())
+		}
+	}
+	return false
+}
+
 // Contested reports whether the seat of a void segment was another key's in its tick, and not vacant.
 func (r *Roster) Contested(s *set.Segment) bool {
 	name := s.Name()

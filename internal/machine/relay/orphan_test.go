@@ -403,6 +403,45 @@ func TestAFormerKeyGivesWhatOneRelayCanHoldAndThenItsEqualShare(t *testing.T) {
 	}
 }
 
+func TestNoBatchHasWhatARemovedKeySignsAfterATrustingPeriod(t *testing.T) {
+	t.Parallel()
+	const period = 20 * time.Second
+	network := fixture.NewChain(3, 1, time.Second)
+	network.Genesis.TimeMs, network.Genesis.TrustingPeriodMs, network.Genesis.MaxProofBytes = int64(fixture.Now), period.Milliseconds(), 4<<10
+	s := sagaOf(t, network)
+	s.Kill(0)
+	seats, limits := roster.New(s.Genesis), chain.LimitsOf(s.Genesis)
+	d := fixture.Must(s.ledger.Draft(s.ID, limits, 0, proof.Aggregate{Cutoff: s.Time()}))
+	if err := d.Grant(seats, s.ID, roster.AppendRequests(nil, s.Request(seats, 0, genesis.Member{}, fixture.Key(sagaBuilder)))); err != nil {
+		t.Fatal(err)
+	}
+	n := chaintest.Commits{}.Sign(&d.Block)
+	s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
+	s.Ticks(1)
+	for _, seconds := range []int{20, 240} {
+		s.blocks(seconds)
+		assets := forge(s.Stage, ripeName(s.Stage, 0), 1, func() item.Body { return lasting(s.Stage, 110*time.Second) })
+		_, err := s.ledger.DraftWith(chain.Head{}, n.Amend(seats), s.ID, limits, 0, proof.Aggregate{Set: assets[0].Under.Open, Cutoff: s.Time()})
+		if taken, owed := give(s.Stage, 0, assets), seconds == 20; taken != owed || (err == nil) != owed {
+			t.Errorf("after %d s more, the builder takes a segment: %v; and a block with it gives %v", seconds, taken, err)
+		}
+	}
+}
+
+// That is why such a segment can't be an honest relay's.
+func TestARelayThatHearsOfNoBlockForATrustingPeriodAcceptsNothing(t *testing.T) {
+	const period = 20 * time.Second
+	network := fixture.NewChain(3, 1, time.Second)
+	network.Genesis.TimeMs, network.Genesis.TrustingPeriodMs = int64(fixture.Now), period.Milliseconds()
+	s := sagaOf(t, network)
+	s.Ticks(ticksIn(period) - 8)
+	accept(t, s.Stage, 0, lasting(s.Stage, time.Minute))
+	s.Ticks(8)
+	if code := answer(t)(s.Submit(0, lasting(s.Stage, time.Minute))); code != core.CodeNotReady {
+		t.Errorf("it answers %q", code)
+	}
+}
+
 // Three twins signed each of 20 names. Every builder had other versions, and the twins are gone.
 func TestEachBlockTakesAnotherTwinsSegmentsWhoeverProposes(t *testing.T) {
 	t.Parallel()

@@ -13,7 +13,7 @@ import (
 // No builder can tell a removed relay that was cut off from a thief that has its key, so what the first is owed, the second gets too.
 //
 // Invariant: a key that has left the roster gives a builder at most what one relay can hold, once. After that,
-// all builders together take from it no more than a relay's equal share of the rating.
+// all builders together take from it no more than a relay's equal share of the rating, and after a trusting period nothing.
 const (
 	// inheritedBytes bounds what all givers have at one builder.
 	inheritedBytes = 128 << 20
@@ -89,7 +89,7 @@ func (p *Pool) inherit(e bequest.Received) {
 	seats, from := p.mesh.Roster(), p.giver(e.From)
 	former, settled := p.former(e.From), p.settlements()
 	segments := slices.DeleteFunc(e.Segments(), func(s *set.Segment) bool {
-		if !p.lacks(e.From, s, settled) || s.Expiry() <= p.mesh.Time() || p.spent(from) || p.cfg.Genesis.IsRelay(e.From.Seat) && !seats.Former(s) {
+		if !p.lacks(e.From, s, settled) || s.Expiry() <= p.mesh.Time() || p.lapsed(s) || p.spent(from) || p.cfg.Genesis.IsRelay(e.From.Seat) && !seats.Former(s) {
 			return true
 		}
 		if former {

@@ -78,6 +78,10 @@ func (ss settlements) settle(s *set.Segment) bool {
 	return slices.ContainsFunc(ss.notices, func(n *chain.Notice) bool { return n.Head.Time >= since && n.Settlement.Settles(s) })
 }
 
+func (p *Pool) lapsed(s *set.Segment) bool {
+	return p.mesh.Roster().Lapsed(s, p.mesh.Chain().Tip().Height()+1)
+}
+
 func (p *Pool) find(s *set.Segment) *Orphan {
 	for _, o := range p.byName[s.Name()] {
 		if o.Digest() == s.Digest() {
@@ -241,7 +245,7 @@ func (p *Pool) Estate() (estate []bequest.Asset) {
 // The givers take turns for those proofs, so none keeps another's orphans out.
 func (p *Pool) Proposable(proofs int, fits func(*set.Segment) bool) (orphans []Orphan) {
 	lots := p.lots(func(o *Orphan) bool {
-		return p.mesh.Live(o.Name()) == nil && p.mesh.Pool().Current(o.Name().Row()) && fits(o.Segment)
+		return p.mesh.Live(o.Name()) == nil && p.mesh.Pool().Current(o.Name().Row()) && !p.lapsed(o.Segment) && fits(o.Segment)
 	})
 	turns, had := map[*Orphan]int{}, map[bequest.Giver]int{}
 	for _, lot := range lots {
