@@ -142,4 +142,5 @@ With an error of over 130 s that batches had taken, they ended as `lost` or `exp
 So after an error of over about 11 minutes, pending items still end as `expired` early, and never falsely: no batch includes them. `TestTheEndOfAFalseTimeThatWasAnHourAheadClosesTheExpiriesThatItIncluded` holds that edge. It takes a quorum of the builders with one wrong time.
 
 **Left to try.** A head could name the run's heights, and builders keep and fetch only those beside the last horizon. That would end the bound, but the keeper and the backfill all assume one unbroken run.
-And an item that a busy relay had bundled, and not yet closed into a segment, when its clock was set back is still `lost`, if it then expires over 4 minutes ahead. Its own proof is only in the log, which could not shrink for as long. It was never `replicated`.
+An item that a busy relay had bundled, and not yet closed into a segment, when its clock was set back was at first still `lost`, if it then expired over 4 minutes ahead. `TestBundledItemsOutliveTheSettingBackOfTheirRelaysClock` confirmed that.
+Keeping the bundle would hold the whole log for as long, and keeping its items' own proofs would take 128 KB of memory for each. So the relay closes the bundle under a name that is yet to come (`outbox/ahead.go`), and its checkpoint keeps the segment.

@@ -17,6 +17,7 @@ type sender struct{ *Relay }
 
 func (r sender) Demand() uint16                 { return r.ingress.Gate().Declare() }
 func (r sender) Folding()                       { r.custody.Folding() }
+func (r sender) Hold(a proof.Aggregate)         { r.custody.Hold(a) }
 func (r sender) Vouchers(s *set.Segment) int    { return r.vouchersFor(s) }
 func (r sender) Replicated(s *set.Segment) bool { return r.enoughVouchers(s) }
 func (r sender) BehindTheChain() bool           { return r.behindTheChain() }

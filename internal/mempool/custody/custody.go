@@ -110,6 +110,9 @@ func (c *Custody) Folding() {
 	}
 }
 
+// Hold keeps a segment whose row has yet to come, until a checkpoint has it.
+func (c *Custody) Hold(a proof.Aggregate) { c.stranded = append(c.stranded, a) }
+
 // holdDropped keeps a proof of a segment that has just been dropped, since the next fold leaves it out. The batch that settled
 // or voided it may yet be replaced, and the clock by which it expired may be fast.
 func (c *Custody) holdDropped(s *set.Segment) {

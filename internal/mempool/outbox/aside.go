@@ -39,10 +39,9 @@ func (o *Outbox) LetGo(s *set.Segment) {
 // Outlived reports whether anything that was accepted before the clock was last set must have expired.
 func (o *Outbox) Outlived() bool { return o.mesh.Kept() >= item.MaxLifetime }
 
-// letsGo gives up a run that is set aside, if it may, and reports whether it did. An item that a fast clock accepted stays
-// until its expiry, unless it is bundled: its own proof is then only in the log, which could not shrink for as long.
+// letsGo gives up a run that is set aside, if it may, and reports whether it did. An item that a fast clock accepted stays until its expiry.
 func (o *Outbox) letsGo(w run) bool {
-	stays := len(w.seqs) <= 1 && slices.ContainsFunc(w.bodies, func(body item.Body) bool { return body.Expiry() > o.mesh.Time() })
+	stays := slices.ContainsFunc(w.bodies, func(body item.Body) bool { return body.Expiry() > o.mesh.Time() })
 	if !o.status.Decided(w.IDs) && (stays || !o.Outlived() || !o.waitedALifetime(w)) {
 		return false
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/publish"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -27,6 +28,8 @@ type Owner interface {
 	Demand() uint16
 	// Folding comes before each fold, which replaces the aggregate.
 	Folding()
+	// Hold takes an aggregate of a segment whose row has yet to come, for the checkpoint.
+	Hold(proof.Aggregate)
 	// Vouchers counts the builders that have synced a live segment, and Replicated says whether they are enough.
 	Vouchers(*set.Segment) int
 	Replicated(*set.Segment) bool
@@ -74,6 +77,8 @@ func (o *Outbox) Handle(event core.Event) bool {
 		o.tookRelogged(e)
 	case bundled:
 		o.bundled(e)
+	case closedAhead:
+		o.closedAhead(e)
 	case columnExported:
 		o.publisher.Export(e.column, e.aggregate)
 	default:

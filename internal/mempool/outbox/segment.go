@@ -214,28 +214,39 @@ func (o *Outbox) closeSegment() *proof.Own {
 	if !fresh || !o.mesh.Roster().MaySign(o.cfg.Self, o.cfg.Term, name.Tick) && !o.mesh.TermIsOver() {
 		return nil
 	}
-	if o.setAsideEarly(name.Tick); len(o.waiting) == 0 {
+	o.setAsideEarly(name.Tick)
+	if o.early = slices.DeleteFunc(o.early, o.closesAhead); len(o.waiting) == 0 {
 		return nil
 	}
 	o.sortOldestFirst()
 	var parts []proof.Part
 	o.closedName = name
 	parts, o.closed = o.takeWaiting(o.mostParts(), o.cfg.Genesis.SegmentCeiling())
+	own := o.sign(name, o.owner.Demand(), parts, o.closed.bodies)
+	o.useName(name.Tick)
+	o.noteClosed(name)
+	return own
+}
+
+func (o *Outbox) sign(name set.Name, demand uint16, parts []proof.Part, bodies []item.Body) *proof.Own {
 	title := set.TitleOf(o.cfg.Term, o.mesh.Roster().Title(o.cfg.Self, o.cfg.Term))
-	segment, err := set.NewTitledSegment(name, title, o.owner.Demand(), slices.Concat(o.closed.bodies...))
+	segment, err := set.NewTitledSegment(name, title, demand, slices.Concat(bodies...))
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}
-	o.useName(name.Tick)
-	o.noteClosed(name)
 	return &proof.Own{Segment: segment, Parts: parts, Signature: o.cfg.Sign(segment)}
 }
 
-func (o *Outbox) segmentFolded() {
-	for _, seq := range o.closed.seqs {
+// covered lets the log go of a run whose segment is under a proof.
+func (o *Outbox) covered(w run, name set.Name) {
+	for _, seq := range w.seqs {
 		delete(o.unfolded, seq)
 	}
-	o.status.Covered(o.closed.IDs, o.closedName)
+	o.status.Covered(w.IDs, name)
+}
+
+func (o *Outbox) segmentFolded() {
+	o.covered(o.closed, o.closedName)
 	if !o.mesh.Roster().MaySign(o.cfg.Self, o.cfg.Term, o.closedName.Tick) {
 		o.status.Lost(o.closed.IDs)
 	}
