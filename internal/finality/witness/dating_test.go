@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/boundary"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
@@ -151,4 +152,17 @@ func TestNoPledgeHasADatingOnceARelaysClockIsBorneOut(t *testing.T) {
 		}
 	}
 	c.tick(4 * roundTicks)
+}
+
+func TestAClockThatIsSetBackMakesNoOldBatchRecent(t *testing.T) {
+	c := newTimedCourt(0, 0, 0, 0)
+	c.give(&chain.Notice{Head: chain.Head{Height: 1, Time: fixture.Now}}, c.all()...)
+	if c.tick(roundTicks); !c.nodes[0].Recent() {
+		t.Error("a new batch is not recent")
+	}
+	c.setDown(true, c.builders...)
+	c.elapsed, c.nodes[0].off = c.elapsed+chain.Horizon, -chain.Horizon
+	if c.tick(1); c.nodes[0].Recent() {
+		t.Error("an old batch is recent")
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
@@ -96,6 +97,11 @@ func (vs *vouchers) enough(s *set.Segment) bool {
 	return vs.tally(s).builders.Len() >= vouch.Enough(vs.mesh.Roster().Builders())
 }
 
+// seated reports whether those who have vouched for a segment can't all have left long ago. Former builders short of a quorum may lie, and isolate the relay.
+func (vs *vouchers) seated(s *set.Segment) bool {
+	return !vs.mesh.Chain().Stale() || vs.tally(s).builders.Len() >= chain.Quorum(vs.mesh.Roster().Builders())
+}
+
 func (vs *vouchers) tally(s *set.Segment) *tally {
 	vs.forgetFormerBuilders()
 	version := wire.VersionOf(s)
@@ -151,7 +157,7 @@ func (vs *vouchers) take(from *peers.Peer, list []wire.Voucher) {
 
 // tell reports whether a segment has enough vouchers, and tells the clients if that is news.
 func (vs *vouchers) tell(s *set.Segment) bool {
-	t, enough := vs.tally(s), vs.enough(s)
+	t, enough := vs.tally(s), vs.enough(s) && vs.seated(s)
 	news := enough && !t.told
 	if t.told = enough; news {
 		vs.clients.vouched(s)
