@@ -86,7 +86,7 @@ func (t *Tracker) seeksPeak() bool {
 }
 
 func (t *Tracker) sealedSinceStart(n *chain.Notice) bool {
-	return n != nil && n.Head.SealedAfter(t.mempool.TimeAt(t.startedAt).Add(t.cadence.Of(chain.MaxAge)))
+	return n.SealedSince(t.tally.Latest(t.startedAt), t.cadence)
 }
 
 // predates reports whether an earlier life began an item's story. It is then no new item, and can wait for a search.

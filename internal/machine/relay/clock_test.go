@@ -168,3 +168,35 @@ func TestHalfOfTheBuildersClocksMakeARelayRejectNoValidItem(t *testing.T) {
 		}
 	}
 }
+
+// Its peers are as slow, and have only the first batch, which so seems to have been sealed since its start.
+func TestASlowClockDoesNotMakeAWipedRelayCallAnIncludedItemPending(t *testing.T) {
+	s := newTimed(4, 4)
+	for s.last.Notice == nil {
+		s.seconds(1)
+	}
+	s.Ticks(4)
+	first := s.Relay(1).Follower().Kept(1)
+	s.seconds(4)
+	body := lasting(s.Stage, 50*time.Second)
+	accept(t, s.Stage, 0, body)
+	if s.seconds(6); !s.included[body.ID()] {
+		t.Fatal("it is in no batch")
+	}
+	for n := range s.Nodes {
+		s.Kill(n)
+	}
+	skewAll(s.Stage, first.Head.Date().Sub(s.Time())-4*time.Second)
+	for relay := range s.Genesis.Relays {
+		s.Nodes[relay].Disk = core.Recovered{}
+		if s.Start(relay); relay > 0 {
+			s.Relay(relay).Follower().Recall(first)
+		}
+	}
+	if s.Ticks(30); s.Relay(0).Status().Height != 1 {
+		t.Fatal("it has not had the first batch")
+	}
+	if a, _ := s.Submit(0, body); a.Story.State != core.StateUndecided {
+		t.Errorf("the item is included, and the answer is %+v, %v", a.Story, a.Refusal)
+	}
+}
