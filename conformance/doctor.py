@@ -471,6 +471,15 @@ def replicated_at_no_builder(record, facts):
     record.lives = [life._replace(ready=life.start, end=NEVER) for life in record.lives]
 
 
+@caught_by(replicas.replicated_is_true)
+def replicated_by_a_batch_that_is_only_decided(record, facts):
+    item = _calm_item(facts)
+    record.announcements = [a for a in record.announcements if item.id not in a.items]
+    record.listings = [listing._replace(at=min(listing.at, item.sent)) for listing in record.listings]
+    record.faults, record.hostile = [], []
+    record.lives = [life._replace(start=0, ready=0, end=NEVER) for life in record.lives]
+
+
 def _unconfirm(record, facts, count):
     """They come long after the last repair."""
     item = _calm_item(facts)._replace(id="00" * 32, ack="replicated", status=503, answer={"code": "unconfirmed"})

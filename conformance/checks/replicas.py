@@ -7,12 +7,10 @@ from .facts import FAILING_DISK, SIX_TICKS
 
 
 def replicated_is_true(facts):
-    """a 200 comes only once over a third of the builders have the item, or a batch has"""
+    """a 200 comes only once over a third of the builders have the item, or with the story of a final inclusion"""
     for s in facts.accepted:
         if s.replicated and s.answer["state"] != "included" and sum(_may_have(facts, s, b) for b in facts.record.builders) < facts.replicas_needed:
-            batch = facts.settlement.get(s.id)
-            if facts.finalized.get(batch.height if batch else facts.unseen.get(s.id), NEVER) > s.answered + acks.STREAM_LAG:
-                yield facts.describe(s)
+            yield facts.describe(s)
 
 
 def _may_have(facts, s, builder):

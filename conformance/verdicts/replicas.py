@@ -17,7 +17,7 @@ def replicas(j):
         if story.get("replicated") and (a.node, item) not in believed:
             j.seen[9] += 1
             believed.add((a.node, item))
-            if sum(_may_have(j, item, a, b) for b in j.builders) < j.replicas_needed and j.ended(ack) > a.answered + acks.STREAM_LAG:
+            if sum(_may_have(j, item, a, b) for b in j.builders) < j.replicas_needed and ack.expiry > a.answered + acks.STREAM_LAG:
                 yield Miss(9, "`replicated` before the builders had it", what, j.starved(a.answered - SIX, a.answered + TICK))
         elif not story.get("replicated") and getattr(a, "replicated", False):
             yield Miss(9, "a 200 whose story is not replicated", what)

@@ -189,10 +189,10 @@ func (a *audit) mayHaveVouched(s *send, by record.Time) (builders []int) {
 	return builders
 }
 
-// checkReplicas judges a relay's word, at some time, that an item is replicated. A batch that has been decided is on enough disks too.
+// checkReplicas judges a relay's word, at some time, that an item is replicated. A batch counts only once it is witnessed, since builders delete one that is replaced.
 func (a *audit) checkReplicas(s *send, said record.Time) {
-	decided := a.ledger.items[s.item].included <= said+a.tick
-	if had := len(a.mayHaveVouched(s, said)); !decided && had < a.world.replicasNeeded(s.sent, said) && said+a.tick <= a.seen.Machine.End {
+	witnessed := a.ledger.items[s.item].witnessed <= said+a.tick
+	if had := len(a.mayHaveVouched(s, said)); !witnessed && had < a.world.replicasNeeded(s.sent, said) && said+a.tick <= a.seen.Machine.End {
 		a.found.add(Durable, falselyReplicated, "item %d, by relay %d at %v, when %d had", s.item, s.relay, said, had)
 	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -156,6 +157,23 @@ func TestReplicatedIsFalseUntilOverAThirdOfTheBuildersHaveTheItem(t *testing.T) 
 	s = r.accepted(1, 20*second)
 	r.Stories = []record.Story{{Seq: s.Seq, Asked: 20 * second, State: record.Pending, Replicated: true}}
 	r.breaks(Durable, "called replicated before")
+}
+
+func TestOnlyAWitnessedBatchStandsInForVouchers(t *testing.T) {
+	told := func(listed, witnessed record.Time) []Violation {
+		r := flawless(t, "10s")
+		s := r.accepted(1, 20*second)
+		b := r.seal(1, 20*second, s)
+		b.Listed, b.Witnessed = listed, witnessed
+		r.Stories = []record.Story{{Seq: s.Seq, Asked: 20 * second, State: record.Pending, Replicated: true}}
+		return slices.DeleteFunc(r.check().Violations, func(v Violation) bool { return v.What != falselyReplicated })
+	}
+	if found := told(20*second, 0); len(found) > 0 {
+		t.Errorf("its batch was witnessed, and the audit finds %v", found)
+	}
+	if len(told(22*second, 0)) == 0 || len(told(0, 22*second)) == 0 || len(told(0, record.Never)) == 0 {
+		t.Error("a batch that was only decided excuses it")
+	}
 }
 
 func TestAStoryTellsOfReplicasATickAfterTheDeadline(t *testing.T) {

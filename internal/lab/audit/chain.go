@@ -51,12 +51,7 @@ const keptBack = "a batch was decided, and long kept from clients"
 
 // checkBatchesAreServed bounds the wait for witnesses: to a client, the chain stands still while that lasts.
 func (a *audit) checkBatchesAreServed() {
-	listed := map[uint64]record.Time{}
-	for _, b := range a.seen.Batches {
-		if at, ok := listed[b.Height]; b.Final && (!ok || b.Listed < at) {
-			listed[b.Height] = b.Listed
-		}
-	}
+	listed := earliestFinal(a.seen.Batches, func(b record.Batch) record.Time { return b.Listed })
 	decided := firstSeenFinal(a.seen.Batches)
 	for _, b := range a.seen.Batches {
 		// A builder that has stopped since may have come back without it. One that was away announces it on a notice alone.

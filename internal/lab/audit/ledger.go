@@ -59,6 +59,7 @@ func (s *send) meant(e *entry) record.Time {
 type entry struct {
 	intended, expiry record.Time
 	included         record.Time // when a finalized batch with it was first seen, or never
+	witnessed        record.Time // when that batch was first seen to be, or never
 	height           uint64
 	first            int32 // its first send; a duplicate follows it
 	copies           uint8
@@ -70,7 +71,7 @@ func newLedger(plan *scenario.Plan) *ledger {
 	for s := range plan.Sends() {
 		l.sends = append(l.sends, send{item: s.Item, relay: s.Relay, ack: s.Ack})
 		if !s.Duplicate {
-			l.items = append(l.items, entry{intended: record.At(s.At), expiry: record.At(s.Expiry), included: never, first: s.Seq, defect: s.Defect})
+			l.items = append(l.items, entry{intended: record.At(s.At), expiry: record.At(s.Expiry), included: never, witnessed: never, first: s.Seq, defect: s.Defect})
 		}
 		l.items[s.Item].copies++
 	}
@@ -105,13 +106,14 @@ func (l *ledger) enter(r *record.Record) {
 		}
 	}
 	firstSeen := firstSeenFinal(r.Batches)
+	witnessed := earliestFinal(r.Batches, func(b record.Batch) record.Time { return max(b.Seen, b.Listed, b.Witnessed) })
 	for _, b := range r.Batches {
 		if !b.Final {
 			continue
 		}
 		for _, item := range b.Items {
 			if e := &l.items[item]; e.included == never || b.Height <= e.height {
-				e.included, e.height = firstSeen[b.Height], b.Height
+				e.included, e.witnessed, e.height = firstSeen[b.Height], witnessed[b.Height], b.Height
 			}
 		}
 	}
@@ -119,10 +121,15 @@ func (l *ledger) enter(r *record.Record) {
 
 // firstSeenFinal gives, by height, when any builder first announced a finalized batch.
 func firstSeenFinal(batches []record.Batch) map[uint64]record.Time {
+	return earliestFinal(batches, func(b record.Batch) record.Time { return b.Seen })
+}
+
+// earliestFinal gives, by height, the earliest of some time of the finalized batches.
+func earliestFinal(batches []record.Batch, when func(record.Batch) record.Time) map[uint64]record.Time {
 	first := map[uint64]record.Time{}
 	for _, b := range batches {
-		if seen, ok := first[b.Height]; b.Final && (!ok || b.Seen < seen) {
-			first[b.Height] = b.Seen
+		if at, ok := first[b.Height]; b.Final && (!ok || when(b) < at) {
+			first[b.Height] = when(b)
 		}
 	}
 	return first

@@ -261,6 +261,8 @@ type Batch struct {
 	Seen Time
 	// Listed is when it was first served to a client, which waits for relays to witness it. The simulator leaves it 0.
 	Listed Time
+	// Witnessed is the simulator's instead: when some builder first took it as witnessed, or Never.
+	Witnessed Time
 
 	// Opened says that the lab verified the batch and filled in the rest.
 	Opened   bool

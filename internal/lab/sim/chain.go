@@ -205,7 +205,7 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 
 	entry := c.open(draft.Batch)
 	entry.Builder, entry.Height, entry.Final = c.builder(int(head.Builder)), head.Height, true
-	entry.Sealed, entry.Seen = record.At(sealed), record.At(c.now)
+	entry.Sealed, entry.Seen, entry.Witnessed = record.At(sealed), record.At(c.now), record.Never
 	c.recorder.Batch(entry)
 
 	c.chargeAgreement(int(head.Items))

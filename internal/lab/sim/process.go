@@ -45,6 +45,7 @@ type process struct {
 
 	started                 time.Duration
 	launched, paused, ended bool
+	witnessed               uint64 // the height, as last recorded
 
 	loop
 	tenant     tenant
