@@ -24,9 +24,11 @@ And after so long a halt, every item from before it has expired.
 **Why it holds after that.** Former builders short of a quorum can make no batch, so the relay's newest one is from no later than their leaving. Its age is taken by [a quorum's time](bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md),
 so a slow clock does not prolong it. One of a quorum is honest, and hands the item on.
 
+**Two more answers rested on that third.** A relay took a denial, and so gave a 404 or ended a story, and took a batch as final, on the word of over a third of the builders that it knew.
+Both now follow the same rule. `TestNorDoTheyMakeARelayDenyAnItem` and `TestAnOldBatchIsFinalAtARelayOnlyOnAQuorumsWord` fail without it.
+
 **Cost.** No byte and no wait in a healthy network: one comparison for each segment that has enough vouchers.
 
 **What is left.** Both promises are narrowed. For 130 s a former builder must count as a present one, and a relay whose machine was suspended with both clocks stopped adds that time.
 A relay that no quorum has answered since its start goes by its own clock, and so adds that clock's error. A first version had it need a quorum of vouchers. Four tests then failed, rightly: a relay that starts with half of the builders up owes `replicated`, and the two worlds above look alike to it too.
-After 130 s, a relay that reaches between a third and two thirds of the builders says `unconfirmed`. The audit does not excuse that.
-A relay also takes `final` and a 404 on the word of over a third of the builders that it knows. Whether former builders can misuse that was not tested.
+After 130 s, a relay that reaches between a third and two thirds of the builders says `unconfirmed`, and learns of no more final batches. The audit does not excuse that.

@@ -52,6 +52,14 @@ func (h *Follower) TagWith(keys boundary.Keys) { h.keys = keys }
 
 func (h *Follower) oneIsHonest() int { return (h.Roster().Builders()-1)/3 + 1 }
 
+// deniers is how many builders must deny an item. Over a third of a stale roster's may have left, and lie.
+func (h *Follower) deniers() int {
+	if h.jury != nil && !h.jury.Recent() {
+		return chain.Quorum(h.Roster().Builders())
+	}
+	return h.oneIsHonest()
+}
+
 // deny adds this builder's denial to a reply, if it has one. It reports whether the asker needs others too.
 func (d *desk) deny(c *consultation) bool {
 	found := c.lookup
@@ -67,7 +75,7 @@ func (d *desk) deny(c *consultation) bool {
 	if denial.Tag = tag; ok {
 		c.reply.Denials = []wire.Denial{denial}
 	}
-	return d.follower.genesis.IsRelay(c.from.node) && d.follower.oneIsHonest() > 1 && (denial.Absent|denial.Never != 0 || denial.Heights != nil || len(c.asked.IDs) == 0)
+	return d.follower.genesis.IsRelay(c.from.node) && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Heights != nil || len(c.asked.IDs) == 0)
 }
 
 // addTraced speaks only as far as the chain is witnessed, since that ends stories. But it always says how far the tags reach.
@@ -143,7 +151,7 @@ func (h *Follower) valid(asked *wire.Inquiry, denials []wire.Denial) (valid []wi
 
 // fate returns what enough builders say for good of an item.
 func (h *Follower) fate(asked *wire.Inquiry, valid []wire.Denial) func(item.ID, item.Time) (uint64, bool) {
-	needed := h.oneIsHonest()
+	needed := h.deniers()
 	return func(id item.ID, expiry item.Time) (height uint64, known bool) {
 		i, said := slices.Index(asked.IDs, id), map[uint64]int{}
 		if i < 0 {
@@ -168,7 +176,7 @@ func (h *Follower) fate(asked *wire.Inquiry, valid []wire.Denial) func(item.ID, 
 
 // absence returns what enough builders deny, or nil if too few have answered.
 func (h *Follower) absence(asked *wire.Inquiry, valid []wire.Denial) *chain.Absence {
-	needed := h.oneIsHonest()
+	needed := h.deniers()
 	if len(valid) < needed {
 		return nil
 	}

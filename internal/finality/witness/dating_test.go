@@ -17,11 +17,18 @@ import (
 type watch struct {
 	boundary.Clock
 	elapsed        *time.Duration // the court's
+	timed          *bool          // likewise; if not, the time stays at that of the notices
 	startedAt, off time.Duration
 }
 
 func (w *watch) Steady() time.Duration { return *w.elapsed - w.startedAt }
-func (w *watch) Time() item.Time       { return fixture.Now.Add(*w.elapsed + w.off) }
+
+func (w *watch) Time() item.Time {
+	if !*w.timed {
+		return 0
+	}
+	return fixture.Now.Add(*w.elapsed + w.off)
+}
 
 // newTimedCourt has one relay, which feeds only the first builder. Its Beats tell the time.
 func newTimedCourt(buildersOff ...time.Duration) *court {
@@ -164,5 +171,19 @@ func TestAClockThatIsSetBackMakesNoOldBatchRecent(t *testing.T) {
 	c.elapsed, c.nodes[0].off = c.elapsed+chain.Horizon, -chain.Horizon
 	if c.tick(1); c.nodes[0].Recent() {
 		t.Error("an old batch is recent")
+	}
+}
+
+// Half of the builders that the relay knows call a batch witnessed. They may have left since it was replaced.
+func TestAnOldBatchIsFinalAtARelayOnlyOnAQuorumsWord(t *testing.T) {
+	for age, want := range map[time.Duration]uint64{0: 1, chain.Horizon: 0} {
+		c := newTimedCourt(0, 0, 0, 0)
+		c.setDown(true, c.builders[2:]...)
+		c.give(&chain.Notice{Head: chain.Head{Height: 1, Time: fixture.Now.Add(-age)}}, c.all()...)
+		c.tick(roundTicks)
+		c.wantWitnessed(t, want, 0)
+		c.setDown(false, c.builders[2])
+		c.tick(roundTicks)
+		c.wantWitnessed(t, 1, 0)
 	}
 }

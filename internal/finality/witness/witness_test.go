@@ -108,7 +108,7 @@ func (c *court) start(self genesis.Node, givenUp ...genesis.Node) *node {
 	}
 	derive, _ := keys.Refresh(c.roster, roster.Epoch{Relays: c.roster.Number(), Builders: c.roster.Number()})
 	keys.Derived(derive.Run(nil).(vouch.Derived))
-	n := &node{roster: c.roster, kept: map[uint64]*chain.Notice{}, watch: watch{elapsed: &c.elapsed, startedAt: c.elapsed}}
+	n := &node{roster: c.roster, kept: map[uint64]*chain.Notice{}, watch: watch{elapsed: &c.elapsed, timed: &c.timed, startedAt: c.elapsed}}
 	n.Tally, c.nodes[self] = witness.New(cfg, n, &n.watch, keys), n
 	for _, peer := range c.links[self] {
 		c.nodes[peer].Forget(self)
