@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,10 +18,13 @@ const dir = "node/data"
 // beforeEachWrite calls hook before every operation that changes the disk,
 // syncs included. An error from hook fails that operation.
 func beforeEachWrite(disk vfs.FS, hook func(errorfs.Op) error) vfs.FS {
+	var hooked sync.Mutex // a file and its name are synced at once
 	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
 			return nil
 		}
+		hooked.Lock()
+		defer hooked.Unlock()
 		return hook(op)
 	}))
 }
