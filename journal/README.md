@@ -6,7 +6,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | | the question |
 | --- | --- |
 | [bugs-by-number](bugs-by-number.md), [suspicions](suspicions.md), [cost-of-corrections](cost-of-corrections.md), [the tests that changed](changed-tests-of-the-corrections.md) and [later](changed-tests-of-the-later-corrections.md) | How did each bug show, what caused it, and what did its fix cost? |
-| [collapse](collapse.md), [real-machines-again](real-machines-again.md), [the-gap-to-ca3703d](the-gap-to-ca3703d.md) | Why did the main job fail at full size after the corrections, and how far is it mended? |
+| [collapse](collapse.md), [real-machines-again](real-machines-again.md), [the-gap-to-ca3703d](the-gap-to-ca3703d.md), [closing-the-gap](closing-the-gap.md) | Why did the main job fail at full size after the corrections, and how far is it mended? |
 | [replicas](replicas.md), [heirs](heirs.md) | Where is the second copy of a pending item, and who gets it included? These supersede the relays' copies of bug 25. |
 | [two-acknowledgements](two-acknowledgements.md), [voucher-routes](voucher-routes.md) | What is a client told, and how does the builders' word reach its relay in time? |
 | [secrets](secrets.md) | How do 4,000 relays and 40 builders share post-quantum secrets, with no new genesis? |
