@@ -77,5 +77,7 @@ type Stories interface {
 	Changed() bool
 	// BeginSave also returns the time by which the disk may forget old stories. EndSave follows.
 	BeginSave() (changed []core.Story, forgetBy item.Time)
+	// BeginSaveEndings returns only the stories that have ended since the last save began. If there are any, EndSave follows.
+	BeginSaveEndings() []core.Story
 	EndSave(written []core.Story, synced bool)
 }

@@ -212,6 +212,8 @@ type (
 		Lapsed []time.Duration
 		// Now is the time by which old stories may be deleted, or 0 if none may. It is not stored.
 		Now item.Time
+		// StoriesOnly says that all else is as in the last checkpoint, so that only the Stories need be written.
+		StoriesOnly bool
 	}
 	// Span is the ticks from First to Last.
 	Span struct{ First, Last set.Tick }

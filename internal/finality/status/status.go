@@ -104,5 +104,13 @@ func (t *Tracker) BeginSave() (changed []core.Story, forgetBy item.Time) {
 	return t.stories.beginSave(), min(t.forgetsBy(), t.stories.sweptBy)
 }
 
-// EndSave reports whether what BeginSave returned has been synced.
+// BeginSaveEndings returns the endings that are not on disk, if any is new. After a failure they wait for a checkpoint.
+func (t *Tracker) BeginSaveEndings() []core.Story {
+	if !t.stories.newEnding {
+		return nil
+	}
+	return t.stories.takeDirty(func(s *story) bool { return s.Final })
+}
+
+// EndSave reports whether what either returned has been synced.
 func (t *Tracker) EndSave(written []core.Story, synced bool) { t.stories.endSave(written, synced) }

@@ -24,6 +24,8 @@ type stories struct {
 	open    []*story // not ended, and not on the shelf
 	ended   []*story // in the order that they ended
 	dirty   []*story // changed since the last checkpoint began
+
+	newEnding bool // some story has ended since the last save began
 	shelf
 }
 
@@ -112,12 +114,18 @@ func (ss *stories) due(s *story) bool {
 
 // beginSave returns the stories that a checkpoint should carry.
 func (ss *stories) beginSave() []core.Story {
-	out := make([]core.Story, len(ss.dirty))
-	for i, s := range ss.dirty {
-		out[i], s.dirty = s.Story, false
-	}
-	ss.dirty = nil
-	return out
+	return ss.takeDirty(func(*story) bool { return true })
+}
+
+func (ss *stories) takeDirty(picks func(*story) bool) (taken []core.Story) {
+	ss.newEnding = false
+	ss.dirty = slices.DeleteFunc(ss.dirty, func(s *story) bool {
+		if picks(s) {
+			taken, s.dirty = append(taken, s.Story), false
+		}
+		return !s.dirty
+	})
+	return taken
 }
 
 func (ss *stories) endSave(written []core.Story, ok bool) {

@@ -67,6 +67,7 @@ func (ss *stories) apply(s *story, e event) bool {
 		s.Segment, s.carried = set.Name{}, false
 		ss.lost++
 	}
+	ss.newEnding = ss.newEnding || rule.ends
 	ss.touch(s)
 	return true
 }

@@ -14,8 +14,6 @@ const (
 	// seconds of items. A slow prover checkpoints less often: at most one part in checkpointShare of its time.
 	checkpointTicks = 6
 	checkpointShare = 20
-	// storyWait bounds the time for which an ending waits to be on the disk, and so final, however long the tick or slow the prover.
-	storyWait = 2 * checkpointTicks * set.DefaultTick
 )
 
 // checkpoints is the state of the relay's disk, beyond its log.
@@ -23,7 +21,6 @@ type checkpoints struct {
 	saved   core.Checkpoint
 	saving  *core.Checkpoint
 	savedAt uint64
-	toldAt  uint64 // when the stories were last saved, with or without a new column
 }
 
 type columnProven struct{ proof proof.Proof }
@@ -44,10 +41,7 @@ func (c *Custody) Checkpoint() {
 		return
 	}
 	if c.mesh.Ticks()-c.savedAt < period {
-		if c.status.Changed() && c.cfg.Genesis.Tick().Of(set.Ticks(c.mesh.Ticks()-c.toldAt)) >= storyWait {
-			c.beginSave(core.Checkpoint{Column: c.saved.Column, Through: c.saved.Through})
-			c.saveOldColumn()
-		}
+		c.saveEndings()
 		return
 	}
 	column, grown := c.column()
@@ -79,10 +73,19 @@ func (c *Custody) Checkpoint() {
 	}))
 }
 
+// saveEndings syncs the stories that have just ended, since their clients hear final only then.
+func (c *Custody) saveEndings() {
+	if endings := c.status.BeginSaveEndings(); len(endings) > 0 {
+		c.saving = new(c.saved)
+		c.saving.Stories, c.saving.StoriesOnly = endings, true
+		c.mesh.Emit(*c.saving)
+	}
+}
+
 func (c *Custody) beginSave(next core.Checkpoint) {
 	next.Stories, next.Now = c.status.BeginSave()
 	next.Names = c.outbox.UsedNames()
-	c.saving, c.toldAt = &next, c.mesh.Ticks()
+	c.saving = &next
 }
 
 // saveOldColumn ends a save that needs no new proof.
@@ -123,7 +126,7 @@ func (c *Custody) columnProven(e columnProven) {
 func (c *Custody) checkpointed(e core.Checkpointed) {
 	c.status.EndSave(c.saving.Stories, e.Err == nil)
 	if e.Err == nil {
-		c.saved = core.Checkpoint{Column: c.saving.Column, Through: c.saving.Through, Lapsed: c.saving.Lapsed}
+		c.saved = core.Checkpoint{Column: c.saving.Column, Through: c.saving.Through, Names: c.saving.Names, Lapsed: c.saving.Lapsed}
 	}
 	c.saving = nil
 }

@@ -58,7 +58,7 @@ func (c *Custody) recovered(e recovered) {
 	}
 	c.status.Recovered()
 	c.recovering = nil
-	c.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Lapsed: e.Lapsed}
+	c.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Names: e.Names, Lapsed: e.Lapsed}
 	c.resumeLapses()
 	for s := range e.Column.Set.Segments() {
 		if c.loseIfVoid(s) {

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -196,6 +197,9 @@ func (l *Log) commit(first appendRequest) {
 // checkpoint gives space back even when it fails. Or else a disk that the log
 // itself had filled would never have room for the checkpoint that empties it.
 func (l *Log) checkpoint(c core.Checkpoint, steady time.Duration) error {
+	if c.StoriesOnly {
+		return l.writeStories(c.Stories)
+	}
 	err := l.writeCheckpoint(c)
 	if err == nil {
 		err = l.prune(c.Through, c.Now)
@@ -264,21 +268,28 @@ func (s *stall) expiredThrough(through uint64, now time.Duration) (expired uint6
 // writeCheckpoint writes the stories first: once the checkpoint is in place,
 // they may be all that is left of an item that has been included.
 func (l *Log) writeCheckpoint(c core.Checkpoint) error {
+	if err := l.writeStories(c.Stories); err != nil {
+		return err
+	}
+	if err := l.dir.replace(checkpointFile, encodeCheckpoint(l.network, c)); err != nil {
+		return fmt.Errorf("write the checkpoint: %w", err)
+	}
+	_ = l.manifest.update(func() { l.manifest.checkpointed, l.manifest.damaged = true, false }) // prune commits it
+	return nil
+}
+
+func (l *Log) writeStories(stories []core.Story) error {
 	if err := l.manifest.ensure(); err != nil {
 		return err
 	}
-	if len(c.Stories) > 0 {
-		r := storiesRecord(c.Stories)
+	if len(stories) > 0 {
+		r := storiesRecord(stories)
 		l.storyRank = max(l.storyRank, r.rank)
 		r.rank = l.storyRank
 		if err := l.stories.append([]record{r}); err != nil {
 			return fmt.Errorf("log stories: %w", err)
 		}
 	}
-	if err := l.dir.replace(checkpointFile, encodeCheckpoint(l.network, c)); err != nil {
-		return fmt.Errorf("write the checkpoint: %w", err)
-	}
-	_ = l.manifest.update(func() { l.manifest.checkpointed, l.manifest.damaged = true, false }) // prune commits it
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
@@ -122,6 +123,22 @@ func TestACheckpointReplacesTheItemsBeforeIt(t *testing.T) {
 	_, got = reopen(t, l, disk)
 	if left := files(disk, ".items"); len(left) > 0 || got.Through != 7 || got.Column.Proof != nil {
 		t.Errorf("files %v, through %d, a proof of %d bytes", left, got.Through, len(got.Column.Proof))
+	}
+}
+
+func TestStoriesAloneOutliveAPowerCutAndLeaveTheRestAsItWas(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	l, _ := open(t, disk)
+	logItems(t, l, 1, 3)
+	ending := story(3, core.StateIncluded)
+	for _, c := range []core.Checkpoint{checkpointThrough(1), {Stories: []core.Story{ending}, StoriesOnly: true}} {
+		if err := logCheckpoint(l, c, fixture.Now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, got := reopen(t, l, disk.CrashClone(vfs.CrashCloneCfg{}))
+	if !slices.Contains(got.Stories, ending) || got.Through != 1 || !slices.Equal(seqs(got), []uint64{2, 3}) || got.Damage != 0 {
+		t.Errorf("stories %v, through %d, items %v, damage %d", got.Stories, got.Through, seqs(got), got.Damage)
 	}
 }
 
