@@ -6,8 +6,8 @@ import (
 )
 
 // Beat tells a feed what the builder has of it, and another builder whose pledges and vouchers this one passes on.
-// The vouchers that wait for the peer go with the beat.
 func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
+	b.courier.Beat(p, beat)
 	if !b.seconded {
 		beat.Lead = 0
 	}
@@ -19,11 +19,8 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 			beat.Anchored = watch.Vouches(tip.Head, beat.Time)
 			beat.Fresh = tip.Head.Date().Sub(watch.Since) < b.cfg.Genesis.Tick().Length() // Since moves as the clock slews
 		}
-		beat.Routes, beat.Express, beat.Unvouched = b.courier.routes, b.courier.express, b.courier.unvouched
-		b.issuer.send(p.Node)
 		return
 	}
-	b.courier.beating(p)
 	if _, behind := b.mesh.Behind(); !behind && b.mesh.Clock().Trusted() {
 		terms := b.budget.Terms()
 		beat.Report = &wire.Report{Reached: b.mesh.Reached(b.cfg.Genesis.Seat(p.Node)), Level: wire.Thousandths(terms.Level), Spare: wire.Thousandths(terms.Spare)}

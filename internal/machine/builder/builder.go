@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/backfill"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/internal/mempool/courier"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/export"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
@@ -56,8 +57,7 @@ type Builder struct {
 	exporter *export.Exporter
 	exchange *exchange
 	relief   *relief
-	issuer   *issuer
-	courier  *courier
+	courier  *courier.Courier
 	replicas *replica.Log
 	orphans  *orphan.Pool
 	will     *bequest.Will
@@ -85,8 +85,7 @@ func New(cfg core.Config) *Builder {
 	b.lender = credit.NewLender(b.budget)
 	keys := vouch.NewKeys(cfg, 0, len(g.Relays))
 	b.mesh = mesh.New(cfg, mesh.Duty{Vouching: keys, Finality: b.finality.Join, Ledgers: b.ledgers, Places: overlay.MaxFeeds(g), FoldTime: g.Tick().Of(foldTime)}, role{b})
-	b.courier = newCourier(cfg, b.mesh)
-	b.issuer = newIssuer(cfg, b.mesh, keys, b.courier)
+	b.courier = courier.New(cfg, b.mesh, keys)
 	b.index.pool = b.mesh.Pool()
 	b.finality.Follower.Consult(func(id item.ID) bool { story, _ := b.Story(id); return story.State == core.StateCovered })
 	b.backfill = backfill.New(g, cfg.Self, b.mesh.Pool(), func(id set.RowID) set.Bitmap { return b.ledgers[id.Shard].Waiting(id.Tick) })
@@ -94,7 +93,7 @@ func New(cfg core.Config) *Builder {
 	b.exchange = &exchange{cfg: cfg, mesh: b.mesh, backfill: b.backfill, relief: b.relief, load: b, partners: map[*peers.Peer]*partner{}}
 	b.exporter = export.New(g, cfg.Cores, role{b})
 	b.orphans, b.will = orphan.New(cfg, b.mesh), bequest.NewWill(cfg, b.mesh.Emit)
-	b.replicas = replica.New(cfg, b.mesh, b.orphans, b.vouchFor)
+	b.replicas = replica.New(cfg, b.mesh, b.orphans, b.courier.Synced)
 	return b
 }
 
@@ -141,7 +140,7 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 			b.mesh.Handle(e)
 		}
 	}
-	b.issuer.sendBatches()
+	b.courier.Flush()
 	return b.mesh.Effects()
 }
 
@@ -246,8 +245,7 @@ func (b role) Account() {
 	}
 	b.judgeRows()
 	b.listFeeds()
-	b.courier.tick()
-	b.issuer.tick(b.feeds)
+	b.courier.Tick()
 }
 
 func (b role) Tick() {
@@ -269,7 +267,7 @@ func (b role) Tick() {
 
 func (b role) Wake() {
 	b.exporter.Wake()
-	b.courier.wake()
+	b.courier.Wake()
 	b.ask()
 	b.serveWants(b.builders((*peers.Peer).Heard)...)
 	b.replicas.Gather(b.unexported)
@@ -278,7 +276,7 @@ func (b role) Wake() {
 }
 
 func (b role) Proven(c fold.Claim, segments []*set.Segment) {
-	b.issuer.covered(segments)
+	b.courier.Covered(segments)
 	if !b.mesh.Pool().Fresh(segments[len(segments)-1].Name().Row()) { // they come youngest first
 		b.oldAt = b.mesh.Steady()
 	}
@@ -293,7 +291,7 @@ func (role) Folded() {}
 func (b role) Heard(p *peers.Peer) {
 	if !p.IsRelay() {
 		b.backfill.Greet(p)
-		b.issuer.heard(p.Node, p.Beat)
+		b.courier.Heard(p)
 	}
 }
 

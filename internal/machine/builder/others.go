@@ -62,7 +62,7 @@ func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 		}
 	case *wire.Vouchers:
 		if !p.IsRelay() {
-			b.courier.take(p.Node, message.List)
+			b.courier.Take(p.Node, message.List)
 			return true, nil
 		}
 	case *wire.Want:

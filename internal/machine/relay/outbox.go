@@ -18,8 +18,8 @@ type sender struct{ *Relay }
 func (r sender) Demand() uint16                 { return r.ingress.Gate().Declare() }
 func (r sender) Folding()                       { r.custody.Folding() }
 func (r sender) Hold(a proof.Aggregate)         { r.custody.Hold(a) }
-func (r sender) Vouchers(s *set.Segment) int    { return r.vouchersFor(s) }
-func (r sender) Replicated(s *set.Segment) bool { return r.enoughVouchers(s) }
+func (r sender) Vouchers(s *set.Segment) int    { return r.vouchers.Count(s) }
+func (r sender) Replicated(s *set.Segment) bool { return r.vouchers.Enough(s) }
 func (r sender) BehindTheChain() bool           { return r.behindTheChain() }
 func (r sender) StartedAt() time.Duration       { return r.startedAt }
 func (r sender) CheckpointPeriod() uint64       { return r.custody.CheckpointPeriod() }
@@ -31,7 +31,7 @@ func (r role) Heard(p *peers.Peer) {
 		r.ingress.HeedBuilders()
 	}
 	r.outbox.Heard(p)
-	r.vouchers.passOn(p)
+	r.vouchers.Heard(p)
 }
 
 func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
@@ -40,7 +40,7 @@ func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 		r.outbox.Pull(p, message)
 		return true, nil
 	case *wire.Vouchers:
-		r.vouchers.take(p, message.List)
+		r.vouchers.Take(p, message.List)
 		return true, nil
 	case *wire.Loan:
 		if !p.IsRelay() {
@@ -64,7 +64,7 @@ func (r role) Vacated(name set.Name) { r.outbox.Vacated(name) }
 func (r role) Unlinked(p *peers.Peer) { r.outbox.Unlinked(p) }
 
 func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
-	r.vouchers.beat(p, beat)
+	r.vouchers.Beat(p, beat)
 	if p.IsRelay() && r.cfg.Genesis.ShardCount() > 1 {
 		beat.Hearsay = r.ingress.Hearsay()
 	}
@@ -74,7 +74,7 @@ func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
 func (r role) Account() {
 	r.ingress.HeedBuilders()
 	r.mesh.TickLedgers()
-	r.vouchers.tick()
+	r.vouchers.Tick()
 }
 
 // behindTheChain reports whether the chain's cleared time is ahead of the relay's clock. One of them is wrong.

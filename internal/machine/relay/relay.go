@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/status"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/mempool/courier"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/custody"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
@@ -54,7 +55,7 @@ type Relay struct {
 	started    bool
 	startedAt  time.Duration
 
-	vouchers *vouchers
+	vouchers *courier.Collector
 }
 
 // New returns a relay that carries on from what its disk held.
@@ -67,14 +68,14 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	duty.Ledgers[r.seat.Shard] = r.ledger
 	r.mesh = mesh.New(cfg, duty, role{r})
 	r.status = status.New(cfg, &r.finality, recovered.Stories)
-	r.vouchers = newVouchers(cfg, r.mesh, keys, r)
+	r.vouchers = courier.NewCollector(cfg, r.mesh, keys, clients{r})
 	r.outbox = outbox.New(cfg, r.mesh, r.ledger, r.status, sender{r}, recovered)
 	r.catchUp = readiness.NewCatchUp(cfg, r.mesh)
 	r.timekeeper = readiness.NewTimekeeper(cfg, r.mesh, func() bool { return r.outbox.HoldsLogged() && !r.outbox.Outlived() })
 	r.ingress = ingress.New(cfg, ingress.Relay{
 		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.timekeeper.Corroborated,
 	})
-	r.custody = custody.New(cfg, custody.Relay{Mesh: r.mesh, Outbox: r.outbox, Status: r.status, Replicated: r.enoughVouchers, NotReady: r.notReady}, recovered)
+	r.custody = custody.New(cfg, custody.Relay{Mesh: r.mesh, Outbox: r.outbox, Status: r.status, Replicated: r.vouchers.Enough, NotReady: r.notReady}, recovered)
 	return r
 }
 
@@ -115,8 +116,17 @@ func (r *Relay) followered(e follower.Checked) {
 	}
 }
 
-// vouched is for one of the relay's own segments, once enough builders have synced it.
-func (r *Relay) vouched(s *set.Segment) {
+// clients is the relay as its collector of vouchers sees it.
+type clients struct{ *Relay }
+
+func (r clients) Await(s *set.Segment) bool {
+	return r.ingress.Awaits(func(id item.ID) bool {
+		story, known := r.status.Story(id)
+		return known && story.Segment == s.Name()
+	})
+}
+
+func (r clients) Vouched(s *set.Segment) {
 	r.status.Replicated(s.IDs())
 	r.ingress.Confirm()
 }

@@ -1,4 +1,4 @@
-package builder
+package courier
 
 import (
 	"maps"
@@ -30,7 +30,7 @@ type issuer struct {
 	cfg     core.Config
 	mesh    *mesh.Mesh
 	keys    *vouch.Keys
-	courier *courier
+	courier *Courier
 
 	synced     map[set.RowID]set.Bitmap // of the rows that have live cells
 	recipients []recipient              // by builder, this one among them
@@ -46,15 +46,8 @@ type recipient struct {
 	dueAt                  time.Duration // its next batch, at the soonest, unless that goes early
 }
 
-func newIssuer(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c *courier) *issuer {
+func newIssuer(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c *Courier) *issuer {
 	return &issuer{cfg: cfg, mesh: m, keys: keys, courier: c, synced: map[set.RowID]set.Bitmap{}, recipients: make([]recipient, len(cfg.Genesis.Builders))}
-}
-
-// vouchFor takes segments that the builder has synced under a verified proof, in this life or an earlier one. It vouches for no others.
-func (b *Builder) vouchFor(segments []*set.Segment) {
-	for _, s := range segments {
-		b.issuer.add(s)
-	}
 }
 
 // add vouches at once for a fresh segment. Most old ones come after a restart, and their relays have long had enough.
@@ -131,13 +124,13 @@ func (is *issuer) find(u wire.Unvouched) *set.Segment {
 	return nil
 }
 
-// tick comes after the courier's.
-func (is *issuer) tick(feeds []genesis.Node) {
+// tick takes the builder's own routes.
+func (is *issuer) tick(own *wire.Beat) {
 	for i := range is.recipients {
 		is.recipients[i].early, is.recipients[i].answered = 0, 0
 	}
 	maps.DeleteFunc(is.synced, func(id set.RowID, _ set.Bitmap) bool { return is.mesh.Pool().Find(id).Live.Empty() })
-	is.heard(is.cfg.Self, &wire.Beat{Feeds: feeds, Routes: is.courier.routes, Express: is.courier.express, Unvouched: is.courier.unvouched})
+	is.heard(is.cfg.Self, own)
 	is.send(is.cfg.Self)
 }
 
@@ -162,7 +155,7 @@ func (is *issuer) send(builder genesis.Node) {
 	index := builder - len(is.cfg.Genesis.Relays)
 	to := &is.recipients[index]
 	if p := is.mesh.Peers().Find(builder); builder == is.cfg.Self {
-		is.courier.take(builder, to.unsent)
+		is.courier.Take(builder, to.unsent)
 	} else if p != nil && p.Heard() {
 		vouch.Send(p, to.unsent)
 	}

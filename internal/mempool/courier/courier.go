@@ -1,4 +1,10 @@
-package builder
+// Package courier brings a relay the builders' vouchers for its segments.
+//
+// Each builder makes them (issuer.go), and sends them to the builders that have a route to that relay. Those pass them to their feeds (courier.go).
+// A feed counts its own (collector.go), and holds those of its peers, whose own builders may fail them (forwarder.go).
+//
+// Invariant: no single builder or peer can stop a relay's vouchers, and lateness adds only a bounded number of messages.
+package courier
 
 import (
 	"cmp"
@@ -19,15 +25,16 @@ import (
 // readTicks is how many ticks' worth of one builder's vouchers are read in a tick. More come only after a stall, or from a liar.
 const readTicks = 4
 
-// A courier passes every builder's vouchers on to this one's feeds: each feed's own, and those of the feed's peers.
+// A Courier is a builder's part. It passes every builder's vouchers on to this one's feeds: each feed's own, and those of the feed's peers.
 // A message costs as much as hundreds of vouchers. So a feed is sent one as soon as its own may be enough, and the rest
 // ride with that message or with a beat. Only an express route's go sooner. The courier can't check a tag.
 //
 // Invariant: its routes follow from the links alone, and are used whether or not anything is late. It takes one voucher
 // from each builder for each fresh cell, and for each of a fixed number of others that are asked about in a tick.
-type courier struct {
-	cfg  core.Config
-	mesh *mesh.Mesh
+type Courier struct {
+	cfg    core.Config
+	mesh   *mesh.Mesh
+	issuer *issuer
 
 	// These are as of this tick.
 	feeds, routes set.Bitmap  // the routes are the feeds, and their peers
@@ -62,15 +69,34 @@ type askedCount struct {
 	until  uint64 // the tick after which it is forgotten
 }
 
-func newCourier(cfg core.Config, m *mesh.Mesh) *courier {
-	return &courier{
+// New returns a courier with no routes.
+func New(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys) *Courier {
+	c := &Courier{
 		cfg: cfg, mesh: m, via: make([][]*parcel, len(cfg.Genesis.Relays)), read: make([]int, len(cfg.Genesis.Builders)),
 		fresh: map[set.Tick]*rowCount{}, asked: map[wire.Unvouched]*askedCount{},
 	}
+	c.issuer = newIssuer(cfg, m, keys, c)
+	return c
 }
 
-// tick comes before the builder's beats, which list the routes.
-func (c *courier) tick() {
+// Covered is for segments that have just become live.
+func (c *Courier) Covered(segments []*set.Segment) { c.issuer.covered(segments) }
+
+// Synced takes segments that the builder has synced under a verified proof, in this life or an earlier one. It vouches for no others.
+func (c *Courier) Synced(segments []*set.Segment) {
+	for _, s := range segments {
+		c.issuer.add(s)
+	}
+}
+
+// Heard takes another builder's beat.
+func (c *Courier) Heard(builder *peers.Peer) { c.issuer.heard(builder.Node, builder.Beat) }
+
+// Flush is for the end of each step.
+func (c *Courier) Flush() { c.issuer.sendBatches() }
+
+// Tick comes before the builder's beats, which list the routes.
+func (c *Courier) Tick() {
 	first, last := c.mesh.Pool().Young()
 	maps.DeleteFunc(c.fresh, func(row set.Tick, _ *rowCount) bool { return row < first || row > last })
 	maps.DeleteFunc(c.asked, func(_ wire.Unvouched, a *askedCount) bool { return a.until < c.mesh.Ticks() })
@@ -80,10 +106,11 @@ func (c *courier) tick() {
 	for u := range c.asked {
 		c.askers.Add(u.Relay)
 	}
+	c.issuer.tick(&wire.Beat{Feeds: slices.Collect(c.feeds.All()), Routes: c.routes, Express: c.express, Unvouched: c.unvouched})
 }
 
 // reroute reads the feeds' last beats, and returns the parcels of the feeds that are heard.
-func (c *courier) reroute() (heard []*parcel) {
+func (c *Courier) reroute() (heard []*parcel) {
 	for relay := range c.routes.All() {
 		c.via[relay] = nil
 	}
@@ -115,7 +142,7 @@ func (c *courier) reroute() (heard []*parcel) {
 }
 
 // parcelFor returns nil for a peer that was no feed at the last tick.
-func (c *courier) parcelFor(feed *peers.Peer) *parcel {
+func (c *Courier) parcelFor(feed *peers.Peer) *parcel {
 	i, found := slices.BinarySearchFunc(c.parcels, feed.Node, func(p *parcel, n genesis.Node) int { return p.feed.Node - n })
 	if !found || c.parcels[i].feed != feed {
 		return nil
@@ -124,7 +151,7 @@ func (c *courier) parcelFor(feed *peers.Peer) *parcel {
 }
 
 // chooseUnvouched lets the feeds choose in turn, from a place that moves on with each tick.
-func (c *courier) chooseUnvouched(heard []*parcel) {
+func (c *Courier) chooseUnvouched(heard []*parcel) {
 	c.unvouched = nil
 	chosen, most := map[wire.Unvouched]bool{}, wire.MaxUnvouched(c.cfg.Genesis)
 	longest := 0
@@ -145,8 +172,8 @@ func (c *courier) chooseUnvouched(heard []*parcel) {
 	}
 }
 
-// take passes on the vouchers that a builder has made.
-func (c *courier) take(maker genesis.Node, list []wire.Voucher) {
+// Take passes on the vouchers that a builder has made.
+func (c *Courier) Take(maker genesis.Node, list []wire.Voucher) {
 	builders, index := c.mesh.Roster().Builders(), maker-len(c.cfg.Genesis.Relays)
 	enough, surely := vouch.Enough(builders), vouch.SurelyEnough(builders)
 	list = list[:min(len(list), readTicks*(c.routes.Len()+wire.MaxUnvouched(c.cfg.Genesis))-c.read[index])]
@@ -179,7 +206,7 @@ func (c *courier) take(maker genesis.Node, list []wire.Voucher) {
 }
 
 // freshRow returns nil for a tick that is not fresh.
-func (c *courier) freshRow(tick set.Tick) *rowCount {
+func (c *Courier) freshRow(tick set.Tick) *rowCount {
 	if first, last := c.mesh.Pool().Young(); tick < first || tick > last {
 		return nil
 	}
@@ -190,7 +217,7 @@ func (c *courier) freshRow(tick set.Tick) *rowCount {
 }
 
 // count returns how many vouchers a segment has with this one, or 0 if it is a repeat or is not expected.
-func (c *courier) count(builder int, v wire.Voucher, row *rowCount) (count int, asked bool) {
+func (c *Courier) count(builder int, v wire.Voucher, row *rowCount) (count int, asked bool) {
 	if c.askers.Has(v.Relay) {
 		if a := c.asked[wire.Unvouched{Relay: v.Relay, Row: v.Row}]; a != nil {
 			if a.makers.Has(builder) {
@@ -218,8 +245,8 @@ func (p *parcel) send() {
 	p.list = p.list[:0]
 }
 
-// wake sends the express routes' vouchers.
-func (c *courier) wake() {
+// Wake sends the express routes' vouchers.
+func (c *Courier) Wake() {
 	for _, p := range c.parcels {
 		if p.due {
 			p.send()
@@ -227,9 +254,12 @@ func (c *courier) wake() {
 	}
 }
 
-// beating is for just before a beat to a feed, so that one write takes both.
-func (c *courier) beating(feed *peers.Peer) {
-	if p := c.parcelFor(feed); p != nil {
+// Beat tells another builder of the routes. It first sends any peer the vouchers that wait for it, so that one write takes both.
+func (c *Courier) Beat(to *peers.Peer, beat *wire.Beat) {
+	if !to.IsRelay() {
+		beat.Routes, beat.Express, beat.Unvouched = c.routes, c.express, c.unvouched
+		c.issuer.send(to.Node)
+	} else if p := c.parcelFor(to); p != nil {
 		p.send()
 	}
 }

@@ -1,0 +1,200 @@
+package courier
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// awaitAfter is the age in ticks by which a segment's vouchers have usually come from the relay's own builder. It then wants those that its peers hold.
+	awaitAfter = 2
+	// askAfter is the age in ticks by which a segment's vouchers have come unasked, if they ever will.
+	askAfter = 3
+	// A relay asks about mostAsked segments in a tick. Its builder has room for firstAsked of each feed's, and for more while other feeds ask about less.
+	firstAsked, mostAsked = 2, 64
+)
+
+// A Collector is a relay's part. It counts the builders that have vouched for the relay's live segments.
+//
+// Invariant: a builder counts for a segment only if it has a seat, and its tag is right for that segment's digest.
+// The relay asks again about at most mostAsked segments in each tick, however many lack vouchers.
+type Collector struct {
+	cfg       core.Config
+	mesh      *mesh.Mesh
+	keys      *vouch.Keys
+	clients   Clients
+	forwarder *forwarder
+
+	tallies   map[wire.Version]*tally
+	roster    *roster.Roster   // by which the builders in the tallies have seats
+	unvouched []wire.Unvouched // to be asked about in this tick, the most urgent first
+
+	// Of the last segment to get enough vouchers.
+	bringer *peers.Peer // of the voucher that made them enough
+	spoilt  bool        // see tally
+
+	late bool // some segment has lacked them for awaitAfter
+}
+
+// Clients are those that wait for vouchers.
+type Clients interface {
+	// Await reports whether any waits for a segment's.
+	Await(*set.Segment) bool
+	// Vouched reports that over a third of the builders have synced a segment.
+	Vouched(*set.Segment)
+}
+
+type tally struct {
+	builders set.Bitmap
+	askedAt  uint64 // in ticks
+	told     bool   // the clients, that there are enough
+	spoilt   bool   // a builder has sent a voucher that did not count
+}
+
+// NewCollector returns a collector that has no vouchers.
+func NewCollector(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, clients Clients) *Collector {
+	return &Collector{cfg: cfg, mesh: m, keys: keys, clients: clients, forwarder: newForwarder(cfg, m), tallies: map[wire.Version]*tally{}, roster: m.Roster()}
+}
+
+// Count counts the builders that have synced one of the relay's live segments.
+func (c *Collector) Count(s *set.Segment) int { return c.tally(s).builders.Len() }
+
+// Enough reports whether those are over a third of all. It is false of nil.
+func (c *Collector) Enough(s *set.Segment) bool {
+	return s != nil && c.Count(s) >= vouch.Enough(c.mesh.Roster().Builders())
+}
+
+// seated reports whether those who have vouched for a segment can't all have left long ago. Former builders short of a quorum may lie, and isolate the relay.
+func (c *Collector) seated(s *set.Segment) bool {
+	return !c.mesh.Chain().Stale() || c.Count(s) >= chain.Quorum(c.mesh.Roster().Builders())
+}
+
+func (c *Collector) tally(s *set.Segment) *tally {
+	c.forgetFormerBuilders()
+	version := wire.VersionOf(s)
+	if c.tallies[version] == nil {
+		c.tallies[version] = new(tally)
+	}
+	return c.tallies[version]
+}
+
+func (c *Collector) forgetFormerBuilders() {
+	was, is := c.roster, c.mesh.Roster()
+	if c.roster = is; was == is {
+		return
+	}
+	for index := range c.cfg.Genesis.Builders {
+		if n := len(c.cfg.Genesis.Relays) + index; was.Latest(n).MemberKey != is.Latest(n).MemberKey {
+			for _, t := range c.tallies {
+				t.builders.Remove(index)
+			}
+		}
+	}
+}
+
+// own returns the relay's live segment of a tick, or nil.
+func (c *Collector) own(tick set.Tick) *set.Segment {
+	seat := c.cfg.Genesis.Seat(c.cfg.Self)
+	return c.mesh.Live(set.Name{Tick: tick, Shard: seat.Shard, Origin: seat.Origin})
+}
+
+// Take counts the relay's own vouchers, and passes on those that a builder has sent for its peers.
+func (c *Collector) Take(from *peers.Peer, list []wire.Voucher) {
+	c.forwarder.hold(from, list)
+	for _, v := range list {
+		if v.Relay != c.cfg.Self || c.cfg.Genesis.IsRelay(v.Builder) {
+			continue
+		}
+		s, index := c.own(v.Row), v.Builder-len(c.cfg.Genesis.Relays)
+		if s == nil || c.tally(s).builders.Has(index) {
+			continue
+		}
+		if tag, ok := c.keys.VoucherTag(v.Builder, s.Digest()); !ok || tag != v.Tag || c.keys.MemberKey(v.Builder) != c.roster.Latest(v.Builder).MemberKey {
+			c.tally(s).spoilt = c.tally(s).spoilt || !from.IsRelay()
+			continue
+		}
+		t := c.tally(s)
+		if t.builders.Add(index); !t.told && c.tell(s) {
+			c.bringer, c.spoilt = from, t.spoilt
+		}
+	}
+}
+
+// tell reports whether a segment has enough vouchers, and tells the clients if that is news.
+func (c *Collector) tell(s *set.Segment) bool {
+	t, enough := c.tally(s), c.Enough(s) && c.seated(s)
+	news := enough && !t.told
+	if t.told = enough; news {
+		c.clients.Vouched(s)
+	}
+	return enough
+}
+
+// Heard takes a peer's beat.
+func (c *Collector) Heard(p *peers.Peer) { c.forwarder.passOn(p) }
+
+// Tick chooses what to ask about, before the beats: what clients wait for, and then the rest in turn, from the youngest.
+func (c *Collector) Tick() {
+	c.forwarder.tick()
+	c.late = false
+	maps.DeleteFunc(c.tallies, func(v wire.Version, _ *tally) bool { return c.own(v.Tick) == nil })
+	var urgent, others []*set.Segment
+	for _, cells := range slices.Backward(c.mesh.Pool().Column(c.cfg.Genesis.Seat(c.cfg.Self))) {
+		switch s := c.own(cells.Tick); {
+		case c.tell(s): // fewer will do once builders have left
+		case s.Term() != c.cfg.Term:
+		case c.mesh.Row()-cells.Tick < askAfter:
+			c.late = c.late || c.mesh.Row()-cells.Tick >= awaitAfter
+		case c.clients.Await(s):
+			urgent = append(urgent, s)
+		default:
+			others = append(others, s)
+		}
+	}
+	c.unvouched = nil
+	for _, lacking := range [][]*set.Segment{urgent, others} {
+		slices.SortStableFunc(lacking, func(s, t *set.Segment) int { return cmp.Compare(c.tally(s).askedAt, c.tally(t).askedAt) })
+		for _, s := range lacking[:min(len(lacking), mostAsked-len(c.unvouched))] {
+			if c.unvouched = append(c.unvouched, wire.Unvouched{Relay: c.cfg.Self, Row: s.Name().Tick}); len(c.unvouched) <= firstAsked {
+				c.tally(s).askedAt = c.mesh.Ticks()
+			}
+		}
+	}
+}
+
+// express reports whether the relay's vouchers should come by way of a peer with no wait for a ride.
+// One route that works is enough, and none is needed while the first message of its own builder is.
+func (c *Collector) express(by *peers.Peer) bool {
+	if c.bringer == nil || !c.bringer.Live() || c.bringer.Quiet() {
+		return true
+	}
+	return by == c.bringer && by.IsRelay() || c.spoilt && !by.IsRelay()
+}
+
+// Beat asks each peer about one segment, and a builder about all. What the relay's peers ask about goes after the first of those.
+func (c *Collector) Beat(to *peers.Peer, beat *wire.Beat) {
+	first, express := min(len(c.unvouched), firstAsked), c.express(to)
+	if express {
+		beat.Express.Add(c.cfg.Self)
+	}
+	if !to.IsRelay() {
+		beat.Unvouched = slices.Clone(c.unvouched[:first])
+		c.forwarder.beatToBuilder(beat)
+		beat.Unvouched = append(beat.Unvouched, c.unvouched[first:]...)
+		return
+	}
+	if beat.Awaits = express || c.late || first > 0; first > 0 {
+		turn := slices.Index(c.mesh.Peers().Linked(), to) + int(c.mesh.Ticks())
+		beat.Unvouched = []wire.Unvouched{c.unvouched[turn%first]}
+	}
+}
