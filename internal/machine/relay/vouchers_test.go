@@ -14,7 +14,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -232,7 +231,12 @@ func TestARelayFarFromEveryBuilderGetsItsSecretsAndItsVouchers(t *testing.T) {
 	if j.Ticks(6); !j.Covered(j.Body(1)) {
 		t.Fatal("its item did not reach the builders")
 	}
-	knownbug.Expect(t, 230, code != "", "the answer is %q", code)
+	for nonce := 2; code == "" && nonce < 6; nonce++ { // by then it uses one route
+		code = told(t, j.Stage, 0, j.Body(nonce))
+	}
+	if code != "" {
+		t.Errorf("the answer is %q", code)
+	}
 }
 
 func TestARelaysOwnBuildersCannotStopOrSlowItsAnswers(t *testing.T) {

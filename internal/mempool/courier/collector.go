@@ -175,10 +175,12 @@ func (c *Collector) Tick() {
 // express reports whether the relay's vouchers should come by way of a peer with no wait for a ride.
 // One route that works is enough, and none is needed while the first message of its own builder is.
 func (c *Collector) express(by *peers.Peer) bool {
-	if c.bringer == nil || !c.bringer.Live() || c.bringer.Quiet() {
-		return true
-	}
-	return by == c.bringer && by.IsRelay() || c.spoilt && !by.IsRelay()
+	return c.unserved() || by == c.bringer && by.IsRelay() || c.spoilt && !by.IsRelay()
+}
+
+// unserved reports whether no route is known to work.
+func (c *Collector) unserved() bool {
+	return c.bringer == nil || !c.bringer.Live() || c.bringer.Quiet()
 }
 
 // Beat asks each peer about one segment, and a builder about all. What the relay's peers ask about goes after the first of those.
@@ -197,4 +199,8 @@ func (c *Collector) Beat(to *peers.Peer, beat *wire.Beat) {
 		turn := slices.Index(c.mesh.Peers().Linked(), to) + int(c.mesh.Ticks())
 		beat.Unvouched = []wire.Unvouched{c.unvouched[turn%first]}
 	}
+	if !c.forwarder.fed() && (first > 0 || c.unserved() || c.bringer.Beat.Routes.Has(c.cfg.Self)) {
+		beat.Routes.Add(c.cfg.Self)
+	}
+	c.forwarder.beatToRelay(beat)
 }

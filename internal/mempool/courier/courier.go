@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
@@ -131,7 +130,7 @@ func (c *Courier) reroute() (heard []*parcel) {
 		if beat.Express.Has(p.feed.Node) {
 			c.express.Add(p.feed.Node)
 		}
-		for relay := range beat.Routes.First(overlay.MaxRelayLinks).Minus(c.feeds).All() {
+		for relay := range beat.Routes.First(mostRoutes).Minus(c.feeds).All() {
 			c.routes.Add(relay)
 			if c.via[relay] = append(c.via[relay], p); beat.Express.Has(relay) {
 				c.express.Add(relay)
@@ -193,7 +192,7 @@ func (c *Courier) Take(maker genesis.Node, list []wire.Voucher) {
 		}
 		telling := count == enough || express && count == surely
 		for _, p := range c.via[v.Relay] {
-			p.list, p.due = append(p.list, v), p.due || express && telling
+			p.list, p.due = append(p.list, v), p.due || express && (telling || own && count > enough)
 			if own && row != nil && telling { // a client may be waiting
 				c.ready = append(c.ready, p)
 			}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
@@ -15,7 +16,14 @@ import (
 // An honest builder sends up to six batches in a tick, with one segment's vouchers between them and those that were asked for.
 const passedInTick = 8
 
+// mostRoutes bounds one feed's routes: its peers, and far relays behind those. No builder can check them,
+// so a hostile tenth of the feeds adds about two fifths to a builder's vouchers.
+const mostRoutes = 4 * overlay.MaxRelayLinks
+
 // A forwarder holds the vouchers of a relay's peers, and passes them on to a peer that awaits them. One whose own builder serves it seldom does.
+//
+// A relay with no builder is far unless a feed brings its vouchers, and then names itself as a route to its peers. Those that have
+// no builder either name it to theirs, so its vouchers come from any feed within two links.
 type forwarder struct {
 	cfg  core.Config
 	mesh *mesh.Mesh
@@ -49,18 +57,27 @@ func (f *forwarder) relays(yield func(*peers.Peer) bool) {
 	}
 }
 
-// hold takes from a message the vouchers that are for the relay's peers.
+func (f *forwarder) fed() bool {
+	return slices.ContainsFunc(f.mesh.Peers().Linked(), func(p *peers.Peer) bool { return !p.IsRelay() && p.Live() })
+}
+
+func far(p *peers.Peer) bool { return p.Beat.Routes.Has(p.Node) }
+
+// hold takes from a message the vouchers that are for the relay's peers, and from a builder's those for the far relays behind them.
 func (f *forwarder) hold(from *peers.Peer, list []wire.Voucher) {
-	if from.IsRelay() {
+	if from.IsRelay() && f.fed() {
 		return
 	}
 	builders := len(f.cfg.Genesis.Builders)
 	for p := range f.relays {
+		if p == from || from.IsRelay() && !far(p) {
+			continue
+		}
 		var theirs []wire.Voucher
 		route := [2]genesis.Node{from.Node, p.Node}
 		room := min(passedInTick*builders-f.passed[route], wire.MaxVouchers)
 		for _, v := range list {
-			if v.Relay == p.Node && len(theirs) < room {
+			if (v.Relay == p.Node || !from.IsRelay() && p.Beat.Routes.Has(v.Relay)) && len(theirs) < room {
 				theirs = append(theirs, v)
 			}
 		}
@@ -91,6 +108,25 @@ func (f *forwarder) passOn(p *peers.Peer) {
 func (f *forwarder) beatToBuilder(beat *wire.Beat) {
 	for p := range f.relays {
 		addRoute(beat, p, p.Node)
+	}
+	for turn := 1; turn <= overlay.MaxRelayLinks; turn++ { // so that liars crowd out nobody
+		for p := range f.relays {
+			for relay := range p.Beat.Routes.First(turn).Minus(beat.Routes).All() {
+				if beat.Routes.Len() < mostRoutes && relay != f.cfg.Self {
+					addRoute(beat, p, relay)
+				}
+			}
+		}
+	}
+}
+
+// beatToRelay lists the far peers of a relay that has no builder. One that finds itself there knows that no feed brings its vouchers.
+func (f *forwarder) beatToRelay(beat *wire.Beat) {
+	for p := range f.relays {
+		if far(p) && !f.fed() {
+			addRoute(beat, p, p.Node)
+			beat.Awaits = true
+		}
 	}
 }
 
