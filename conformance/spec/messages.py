@@ -78,7 +78,7 @@ class Speaker:
             reader.uint()
         reader.bitmap(), reader.bitmap(), reader.flag()  # routes, express, awaits
         for _ in range(reader.uint()):  # unvouched
-            reader.uint(), reader.int()
+            reader.uint(), reader.int(), reader.uint()
         return 0, 0
 
     def _vouchers(self, reader):

@@ -29,6 +29,20 @@ type Vouchers struct{ List []Voucher }
 type Unvouched struct {
 	Relay genesis.Node
 	Row   set.Tick
+	// Earlier has bit i set if the segment of i+1 rows before is asked about too. One voucher then answers for that whole run.
+	Earlier uint8
+}
+
+// RunRows is how many rows before its own an Unvouched can name.
+const RunRows = 8
+
+// Rows yields the rows that are asked about, from the youngest.
+func (u Unvouched) Rows(yield func(set.Tick) bool) {
+	for row, bits := u.Row, uint(u.Earlier)<<1|1; bits != 0; row, bits = row-1, bits>>1 {
+		if bits&1 != 0 && !yield(row) {
+			return
+		}
+	}
 }
 
 // MaxUnvouched bounds those in a Beat, and so what a builder answers for another in a tick. It is two for each of its places.
@@ -68,6 +82,7 @@ func (m *Beat) encodeRoutes(w *codec.Writer) {
 	for _, u := range m.Unvouched {
 		w.Count(u.Relay)
 		w.Tick(u.Row, &last)
+		w.Count(int(u.Earlier))
 	}
 }
 
@@ -75,6 +90,6 @@ func (d *Decoder) routes(r *codec.Reader, m *Beat) {
 	m.Routes, m.Express, m.Awaits = r.Bitmap(d.nodes-d.builders), r.Bitmap(d.nodes-d.builders), r.Bool()
 	var last set.Tick
 	for range r.Count("unvouched segments", d.unvouched, 2) {
-		m.Unvouched = append(m.Unvouched, Unvouched{r.Index("node", d.nodes), r.Tick(&last)})
+		m.Unvouched = append(m.Unvouched, Unvouched{r.Index("node", d.nodes), r.Tick(&last), uint8(r.Index("earlier rows", 1<<RunRows))})
 	}
 }

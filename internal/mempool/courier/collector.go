@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -20,14 +21,18 @@ const (
 	awaitAfter = 2
 	// askAfter is the age in ticks by which a segment's vouchers have come unasked, if they ever will.
 	askAfter = 3
-	// A relay asks about mostAsked segments in a tick. Its builder has room for firstAsked of each feed's, and for more while other feeds ask about less.
+	// A relay asks mostAsked questions in a tick. Its builder has room for firstAsked of each feed's, and for more while other feeds ask less.
 	firstAsked, mostAsked = 2, 64
+	// One segment that builders lack spoils its whole run. So the room that runs leave goes to single segments, and in one tick of singlyEvery all of it does.
+	singlyEvery = 4
+	// answerTicks is how long the answer for a run is expected.
+	answerTicks = 6
 )
 
 // A Collector is a relay's part. It counts the builders that have vouched for the relay's live segments.
 //
 // Invariant: a builder counts for a segment only if it has a seat, and its tag is right for that segment's digest.
-// The relay asks again about at most mostAsked segments in each tick, however many lack vouchers.
+// The relay asks at most mostAsked questions in each tick, however many segments lack vouchers.
 type Collector struct {
 	cfg       core.Config
 	mesh      *mesh.Mesh
@@ -36,12 +41,13 @@ type Collector struct {
 	forwarder *forwarder
 
 	tallies   map[wire.Version]*tally
-	roster    *roster.Roster   // by which the builders in the tallies have seats
-	unvouched []wire.Unvouched // to be asked about in this tick, the most urgent first
+	roster    *roster.Roster     // by which the builders in the tallies have seats
+	unvouched []wire.Unvouched   // to be asked about in this tick, the most urgent first
+	runs      map[set.Tick][]run // that have lately been asked about, by their youngest rows
 
 	// Of the last segment to get enough vouchers.
 	bringer *peers.Peer // of the voucher that made them enough
-	spoilt  bool        // see tally
+	spoilt  bool        // a builder's first message may not have been enough
 
 	late bool // some segment has lacked them for awaitAfter
 }
@@ -54,6 +60,13 @@ type Clients interface {
 	Vouched(*set.Segment)
 }
 
+// A run is several segments that one voucher can be for.
+type run struct {
+	segments []*set.Segment
+	digest   item.Hash
+	askedAt  uint64 // in ticks
+}
+
 type tally struct {
 	builders set.Bitmap
 	askedAt  uint64 // in ticks
@@ -63,7 +76,7 @@ type tally struct {
 
 // NewCollector returns a collector that has no vouchers.
 func NewCollector(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, clients Clients) *Collector {
-	return &Collector{cfg: cfg, mesh: m, keys: keys, clients: clients, forwarder: newForwarder(cfg, m), tallies: map[wire.Version]*tally{}, roster: m.Roster()}
+	return &Collector{cfg: cfg, mesh: m, keys: keys, clients: clients, forwarder: newForwarder(cfg, m), tallies: map[wire.Version]*tally{}, runs: map[set.Tick][]run{}, roster: m.Roster()}
 }
 
 // Count counts the builders that have synced one of the relay's live segments.
@@ -112,21 +125,39 @@ func (c *Collector) own(tick set.Tick) *set.Segment {
 func (c *Collector) Take(from *peers.Peer, list []wire.Voucher) {
 	c.forwarder.hold(from, list)
 	for _, v := range list {
-		if v.Relay != c.cfg.Self || c.cfg.Genesis.IsRelay(v.Builder) {
-			continue
+		if v.Relay == c.cfg.Self && !c.cfg.Genesis.IsRelay(v.Builder) {
+			c.take(from, v)
 		}
-		s, index := c.own(v.Row), v.Builder-len(c.cfg.Genesis.Relays)
-		if s == nil || c.tally(s).builders.Has(index) {
-			continue
+	}
+}
+
+func (c *Collector) take(from *peers.Peer, v wire.Voucher) {
+	covers := func(digest item.Hash) bool {
+		tag, ok := c.keys.VoucherTag(v.Builder, digest)
+		return ok && tag == v.Tag && c.keys.MemberKey(v.Builder) == c.mesh.Roster().Latest(v.Builder).MemberKey
+	}
+	index, runs := v.Builder-len(c.cfg.Genesis.Relays), c.runs[v.Row]
+	if i := slices.IndexFunc(runs, func(r run) bool { return covers(r.digest) }); i >= 0 {
+		for _, s := range runs[i].segments {
+			if c.own(s.Name().Tick) == s {
+				c.count(from, index, s)
+			}
 		}
-		if tag, ok := c.keys.VoucherTag(v.Builder, s.Digest()); !ok || tag != v.Tag || c.keys.MemberKey(v.Builder) != c.roster.Latest(v.Builder).MemberKey {
-			c.tally(s).spoilt = c.tally(s).spoilt || !from.IsRelay()
-			continue
-		}
-		t := c.tally(s)
-		if t.builders.Add(index); !t.told && c.tell(s) {
-			c.bringer, c.spoilt = from, t.spoilt
-		}
+		return
+	}
+	switch s := c.own(v.Row); {
+	case s == nil || c.tally(s).builders.Has(index):
+	case covers(s.Digest()):
+		c.count(from, index, s)
+	case !from.IsRelay():
+		c.tally(s).spoilt = true
+	}
+}
+
+func (c *Collector) count(from *peers.Peer, builder int, s *set.Segment) {
+	t := c.tally(s)
+	if t.builders.Add(builder); !t.told && c.tell(s) {
+		c.bringer, c.spoilt = from, t.spoilt || c.Count(s) > vouch.Enough(c.mesh.Roster().Builders())
 	}
 }
 
@@ -161,15 +192,46 @@ func (c *Collector) Tick() {
 			others = append(others, s)
 		}
 	}
+	for row, runs := range c.runs {
+		if c.runs[row] = slices.DeleteFunc(runs, func(r run) bool { return r.askedAt+answerTicks < c.mesh.Ticks() }); len(c.runs[row]) == 0 {
+			delete(c.runs, row)
+		}
+	}
 	c.unvouched = nil
-	for _, lacking := range [][]*set.Segment{urgent, others} {
-		slices.SortStableFunc(lacking, func(s, t *set.Segment) int { return cmp.Compare(c.tally(s).askedAt, c.tally(t).askedAt) })
-		for _, s := range lacking[:min(len(lacking), mostAsked-len(c.unvouched))] {
-			if c.unvouched = append(c.unvouched, wire.Unvouched{Relay: c.cfg.Self, Row: s.Name().Tick}); len(c.unvouched) <= firstAsked {
+	c.ask(urgent, false)
+	if c.mesh.Ticks()%singlyEvery != 0 {
+		others = c.ask(others, true)
+	}
+	c.ask(others, false)
+}
+
+// ask adds questions about some segments, given from the youngest, while there is room. Those that have waited longest to be among the first go first.
+// It returns the segments that follow another in a run.
+func (c *Collector) ask(lacking []*set.Segment, inRuns bool) (followers []*set.Segment) {
+	var runs [][]*set.Segment
+	for len(lacking) > 0 {
+		n := 1
+		for inRuns && n < len(lacking) && lacking[0].Name().Tick-lacking[n].Name().Tick <= wire.RunRows {
+			n++
+		}
+		runs, followers, lacking = append(runs, lacking[:n]), append(followers, lacking[1:n]...), lacking[n:]
+	}
+	slices.SortStableFunc(runs, func(a, b []*set.Segment) int { return cmp.Compare(c.tally(a[0]).askedAt, c.tally(b[0]).askedAt) })
+	for _, segments := range runs[:min(len(runs), mostAsked-len(c.unvouched))] {
+		u := wire.Unvouched{Relay: c.cfg.Self, Row: segments[0].Name().Tick}
+		for i, s := range segments {
+			if i > 0 {
+				u.Earlier |= 1 << (u.Row - 1 - s.Name().Tick)
+			}
+			if len(c.unvouched) < firstAsked {
 				c.tally(s).askedAt = c.mesh.Ticks()
 			}
 		}
+		if c.unvouched = append(c.unvouched, u); len(segments) > 1 {
+			c.runs[u.Row] = append(c.runs[u.Row], run{segments, vouch.RunDigest(segments), c.mesh.Ticks()})
+		}
 	}
+	return followers
 }
 
 // express reports whether the relay's vouchers should come by way of a peer with no wait for a ride.

@@ -165,7 +165,7 @@ func (c *Courier) chooseUnvouched(heard []*parcel) {
 			}
 			if u := p.feed.Beat.Unvouched[turn]; !chosen[u] && c.routes.Has(u.Relay) && slices.Contains(c.via[u.Relay], p) {
 				chosen[u], c.unvouched = true, append(c.unvouched, u)
-				c.asked[u] = &askedCount{until: c.mesh.Ticks() + pool.FreshTicks + 2} // it outlasts its row's freshness
+				c.asked[wire.Unvouched{Relay: u.Relay, Row: u.Row}] = &askedCount{until: c.mesh.Ticks() + pool.FreshTicks + 2} // it outlasts its row's freshness
 			}
 		}
 	}

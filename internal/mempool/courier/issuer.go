@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -61,7 +62,7 @@ func (is *issuer) add(s *set.Segment) {
 	if is.synced[name.Row()] = origins; !is.mesh.Pool().Fresh(name.Row()) {
 		return
 	}
-	v, ok := is.voucher(s)
+	v, ok := is.voucher(name, s.Digest())
 	for i := range is.recipients {
 		to := &is.recipients[i]
 		if !ok || !to.routes.Has(v.Relay) {
@@ -83,10 +84,9 @@ func (is *issuer) covered(segments []*set.Segment) {
 	}
 }
 
-func (is *issuer) voucher(s *set.Segment) (v wire.Voucher, ok bool) {
-	name := s.Name()
+func (is *issuer) voucher(name set.Name, digest item.Hash) (v wire.Voucher, ok bool) {
 	v = wire.Voucher{Builder: is.cfg.Self, Relay: is.cfg.Genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin}), Row: name.Tick}
-	v.Tag, ok = is.keys.VoucherTag(v.Relay, s.Digest())
+	v.Tag, ok = is.keys.VoucherTag(v.Relay, digest)
 	return v, ok
 }
 
@@ -102,9 +102,10 @@ func (is *issuer) heard(from genesis.Node, beat *wire.Beat) {
 		return
 	}
 	to.answered++
+	run := make([]*set.Segment, 0, 1+wire.RunRows)
 	for _, u := range beat.Unvouched {
-		if s := is.find(u); s != nil {
-			if v, ok := is.voucher(s); ok {
+		if run = is.find(run[:0], u); len(run) > 0 {
+			if v, ok := is.voucher(run[0].Name(), vouch.RunDigest(run)); ok {
 				to.unsent = append(to.unsent, v)
 				is.pressing.Add(index)
 			}
@@ -112,16 +113,20 @@ func (is *issuer) heard(from genesis.Node, beat *wire.Beat) {
 	}
 }
 
-// find returns a segment that is live and synced, or nil.
-func (is *issuer) find(u wire.Unvouched) *set.Segment {
+// find fills an empty list with the segments that are asked about, if all are live and synced. Otherwise it takes only the youngest, if that one is.
+func (is *issuer) find(run []*set.Segment, u wire.Unvouched) []*set.Segment {
 	if !is.cfg.Genesis.IsRelay(u.Relay) {
-		return nil
+		return run
 	}
 	seat := is.cfg.Genesis.Seat(u.Relay)
-	if id := (set.RowID{Tick: u.Row, Shard: seat.Shard}); is.synced[id].Has(seat.Origin) {
-		return is.mesh.Live(id.Cell(seat.Origin))
+	for row := range u.Rows {
+		id := set.RowID{Tick: row, Shard: seat.Shard}
+		if !is.synced[id].Has(seat.Origin) || is.mesh.Live(id.Cell(seat.Origin)) == nil {
+			return run[:min(1, len(run))]
+		}
+		run = append(run, is.mesh.Live(id.Cell(seat.Origin)))
 	}
-	return nil
+	return run
 }
 
 // tick takes the builder's own routes.

@@ -121,6 +121,20 @@ func (k *Keys) VoucherTag(n genesis.Node, digest item.Hash) (tag wire.Tag, ok bo
 	return wire.Tag(sum[:]), true
 }
 
+// RunDigest is what one voucher for some segments covers. For a single segment that is its digest, which begins with another letter.
+func RunDigest(run []*set.Segment) item.Hash {
+	if len(run) == 1 {
+		return run[0].Digest()
+	}
+	var buffer [1 + (1+wire.RunRows)*len(item.Hash{})]byte
+	digests := append(buffer[:0], 'U')
+	for _, s := range run {
+		digest := s.Digest()
+		digests = append(digests, digest[:]...)
+	}
+	return sha256.Sum256(digests)
+}
+
 // PledgeTag returns that of a pledge to or from a node, if there is one.
 func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag wire.Tag, ok bool) {
 	if !k.shared(n) {
