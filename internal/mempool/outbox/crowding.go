@@ -5,7 +5,7 @@ import "github.com/tidewater-chain/tidewater/set"
 const (
 	// A machine on which folds take crowdedAt times their price has more to do than cores to do it. Its relays then fold
 	// fewer peers, though each could still fit them in: the first to miss its ticks would be the one with most items.
-	crowdedAt = 2.5
+	crowdedAt = 2
 	// fewPeers are taken whatever happens: one may be dead.
 	fewPeers = 2
 	// crowdedFor is how long a relay goes without the others' proofs. A peer that is taken again must describe its whole set.
