@@ -78,3 +78,5 @@ Someone else ran the ledger's random tests of leaps, gaps and censuses with only
 **Left to try.** Trace the 3, in `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. Then: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes.
 
 **Attacked** by a tester who did not write it. On real processes three relays of six were cut off twice, for 85 and 90 s, under a load of a few dozen items a second; the second time all builders and the cut-off relays also restarted just after the heal. Every acknowledged long-lived item was included, and no answer was wrong. That is far below full size, and lateness and memory were not measured.
+
+**On thin lines a backlog now gives way** to new items: see [full lines](full-lines.md). The backlog itself is still late, in `scenarios/open/a-backlog-on-thin-lines.toml` too.

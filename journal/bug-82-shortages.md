@@ -35,3 +35,5 @@ Muting for 8 ticks only: each return to exports fills the line again, and shows 
 **Left to try.** Return to exports with one builder at a time. Take new feeds a few in each tick after shedding. Have a builder's operator say what its line carries, so that it need not find out by filling it.
 
 **Since then,** with faster vouchers and [tries](repair-budget.md), `builders-short-upwards-for-longer` passes on 8 seeds and `starved-relays-are-a-little-late` on 13. Both are in `scenarios/regressions`. Relays no longer leave their builders in either, which is the likely cause; we did not trace it. The two thin lines still fail.
+
+**Both thin lines are mended** by [flow control for proofs](full-lines.md), and are in `scenarios/regressions`. One seed in nine of each still has up to five late pairs, at the moment that the line fills. `scenarios/open/a-full-line-shows-late.toml` is one of those.

@@ -83,7 +83,7 @@ func (x *exchange) patchTime() time.Duration {
 func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
 	var due []*peers.Peer
 	for _, p := range builders {
-		if to := x.partner(p); !to.proving && x.mesh.Steady() >= to.nextProof {
+		if to := x.partner(p); !to.proving && x.mesh.Steady() >= to.nextProof+p.Pause() {
 			due = append(due, p)
 		} else if export.Proof != nil { // too soon after one that was late, so it goes with the next
 			x.backfill.Owe(p, export.Set)

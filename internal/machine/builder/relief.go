@@ -15,9 +15,7 @@ import (
 
 const (
 	// A builder is short of time if a check that costs nothing waits longer than this, or most peers' beats do.
-	longestWait set.Ticks = 0.3
-	// A line that is offered a fiftieth more than it carries has a queue that grows by leastGrowth in a tick.
-	leastGrowth set.Ticks = 0.02
+	longestWait = peers.LongestWait
 	// It sheds after shortTicks in a row, since on a shared machine any one may be, and takes more on after calmTicks.
 	// It then goes on as fast as it shed, since the others do its work meanwhile.
 	shortTicks, calmTicks = 2, 8
@@ -146,7 +144,7 @@ func (r *relief) backlogged() bool {
 		if p.IsRelay() {
 			lead = &feeds
 		}
-		if p.Heard() && r.queueing(p.In) {
+		if p.Heard() && p.In.Full(r.cfg.Genesis.Tick()) {
 			*lead++
 		} else if p.Heard() {
 			*lead--
@@ -163,7 +161,7 @@ func (r *relief) uplinkFull() bool {
 	for _, p := range builders(r.mesh, (*peers.Peer).Heard) {
 		q := p.Out
 		standing := min(q.Wait, q.Wait-q.Growth) >= tick.Length()
-		if standing || q.Wait > tick.Of(longestWait) && min(q.Growth, q.Grew) > tick.Of(leastGrowth) {
+		if standing || q.Wait > tick.Of(longestWait) && min(q.Growth, q.Grew) > tick.Of(peers.LeastGrowth) {
 			lead++
 		} else {
 			lead--
@@ -181,13 +179,6 @@ func (r *relief) medianWait() time.Duration {
 		return 0
 	}
 	return waits[(len(waits)-1)/2]
-}
-
-// queueing tells a queue, which grows while there is too much, from a route that has got longer, which shedding
-// would not shorten. One of a tick or more is as good as a cut, whichever it is.
-func (r *relief) queueing(q peers.Queue) bool {
-	tick := r.cfg.Genesis.Tick()
-	return q.Wait >= tick.Length() || q.Wait > tick.Of(longestWait) && q.Growth > tick.Of(leastGrowth)
 }
 
 func (r *relief) probed() {

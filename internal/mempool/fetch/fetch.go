@@ -47,6 +47,8 @@ type Link interface {
 	Room() int
 	// Quiet reports whether the peer's next message is overdue.
 	Quiet() bool
+	// Distance is the round trip with no queue on the way.
+	Distance() time.Duration
 }
 
 // Owner is the node that a fetcher works for.
@@ -90,8 +92,7 @@ type Fetcher struct {
 	linked   map[genesis.Node]*source
 	sources  []*source // the least asked first, as of the last Chase
 	wishes   map[set.RowID]*wish
-	old      int // pulls of old rows that are not late
-	mostOld  int
+	backlog  backlogWindow
 	lot      float64       // the last that was drawn for whose oldest row to pull, below 1
 	median   time.Duration // of the sources' reply times
 	offences []Offence
@@ -149,7 +150,7 @@ type source struct {
 // New returns a fetcher of so many shards, with no sources and places for so many.
 func New(g *genesis.Genesis, p *pool.Pool, shards, places int, owner Owner) *Fetcher {
 	return &Fetcher{
-		g: g, pool: p, mostOld: mostOldPulls(g, shards, places), owner: owner, share: workShare(g, places),
+		g: g, pool: p, backlog: newBacklogWindow(g, shards, places), owner: owner, share: workShare(g, places),
 		records: map[genesis.Node]*record{}, linked: map[genesis.Node]*source{}, wishes: map[set.RowID]*wish{},
 	}
 }

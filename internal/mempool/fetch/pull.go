@@ -93,7 +93,7 @@ func (f *Fetcher) mayPull(s *source, fresh bool) bool {
 		return true
 	}
 	if s.quick {
-		most = max(oldPulls, f.mostOld/backlogLinks)
+		most = max(oldPulls, f.backlog.most/backlogLinks)
 	}
 	if old >= most || old > 0 && s.replyTime > longRoundTrip || 4*s.pulls >= 3*wire.MaxPullsPerTick {
 		return false
@@ -101,12 +101,7 @@ func (f *Fetcher) mayPull(s *source, fresh bool) bool {
 	if len(s.view.rows) == 0 || f.pool.Fresh(s.view.rows[0].RowID) {
 		return false
 	}
-	return f.old < f.mostOld
-}
-
-// mostOldPulls is for a node of so many shards, and places for sources.
-func mostOldPulls(g *genesis.Genesis, shards, places int) int {
-	return max(leastOldPulls, shards*oldPulls, min(places, backlogBytes/wire.AnswerBytes(g)))
+	return f.backlog.open()
 }
 
 func (s *source) oldPulls() (n int) {
@@ -225,7 +220,7 @@ func (f *Fetcher) pick(vr *viewRow, free set.Bitmap, most int) (row wire.RowPull
 
 func (f *Fetcher) reserve(p *pull) {
 	if !p.fresh {
-		f.old++
+		f.backlog.pulls++
 	}
 	for _, row := range p.shared {
 		w, cells := f.wish(row.RowID), row.Origins
@@ -241,7 +236,7 @@ func (f *Fetcher) release(p *pull) {
 		return
 	}
 	if p.late = true; !p.fresh {
-		f.old--
+		f.backlog.pulls--
 	}
 	for _, row := range p.shared {
 		w, cells := f.wish(row.RowID), row.Origins
@@ -268,6 +263,9 @@ func (f *Fetcher) Segments(peer genesis.Node, answer *wire.Segments) error {
 		s.replyTime = max(1, (3*cmp.Or(s.replyTime, took)+took)/4)
 	} else {
 		s.quick = took <= longRoundTrip
+		if p.firm && !p.late { // a peer that holds its answers back says nothing of this node's line
+			f.backlog.answered(took - min(s.link.Distance(), longRoundTrip))
+		}
 	}
 	f.release(p)
 	if err := f.hold(s, answer.Segments, true); err != nil {

@@ -163,6 +163,8 @@ func (p *peer) offer(segments []*set.Segment, proves bool) {
 	}
 }
 
+func (p *peer) Distance() time.Duration { return 0 }
+
 func (p *peer) Quiet() bool { return p.quiet }
 
 func (p *peer) Room() int { return wire.SetBudget(network.Genesis) }

@@ -95,23 +95,6 @@ type Link struct {
 	neededUntil time.Duration // see Need
 }
 
-// Queue is what holds up beats on their way, in one direction.
-type Queue struct {
-	Wait   time.Duration // how much longer the last beat took than the quickest
-	Growth time.Duration // of that, since the beat before
-	Grew   time.Duration // and in the step before that
-
-	quickest time.Duration // by the two ends' clocks
-	timed    bool
-}
-
-func (q *Queue) note(took time.Duration, sure bool) {
-	if q.quickest += quickestAges; !q.timed || took < q.quickest || !sure {
-		q.quickest, q.timed = took, true
-	}
-	q.Wait, q.Growth, q.Grew = took-q.quickest, took-q.quickest-q.Wait, q.Growth
-}
-
 // Health says how a linked peer is doing.
 func (p *Peer) Health() Health {
 	switch now := p.table.now; {

@@ -128,6 +128,9 @@ func (p *Publisher) offer(peer *peers.Peer, own *set.Segment) {
 	if peer.Beat == nil || !peer.Beat.Subscribed || o.round == p.round || o.lags(peer) {
 		return
 	}
+	if !peer.IsRelay() && p.g.Tick().Of(set.Ticks(p.round-o.round-1)) < peer.Pause() {
+		return
+	}
 	if o.sender != nil && o.sender.Current(a.Set) && o.cutoff <= a.Cutoff && (peer.IsRelay() || len(p.untold(o)) == 0) {
 		return
 	}

@@ -1,0 +1,76 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// LongestWait is how long a beat may wait behind one tick's proofs, on a line that carries its load.
+	LongestWait set.Ticks = 0.3
+	// A line that is offered a fiftieth more than it carries has a queue that grows by LeastGrowth in a tick.
+	LeastGrowth set.Ticks = 0.02
+	// longestPause leaves what was held back half of its six ticks.
+	longestPause set.Ticks = 3
+)
+
+// Queue is what holds up beats on their way, in one direction.
+type Queue struct {
+	Wait   time.Duration // how much longer the last beat took than the quickest
+	Growth time.Duration // of that, since the beat before
+	Grew   time.Duration // and in the step before that
+
+	quickest time.Duration // by the two ends' clocks
+	timed    bool
+}
+
+func (q *Queue) note(took time.Duration, sure bool) {
+	if q.quickest += quickestAges; !q.timed || took < q.quickest || !sure {
+		q.quickest, q.timed = took, true
+	}
+	q.Wait, q.Growth, q.Grew = took-q.quickest, took-q.quickest-q.Wait, q.Growth
+}
+
+// Full tells a queue, which grows while there is too much, from a route that has got longer, which sending
+// less would not shorten. One of a tick or more is as good as a cut, whichever it is.
+func (q Queue) Full(tick set.Cadence) bool {
+	return q.Wait >= tick.Length() || q.Wait > tick.Of(LongestWait) && q.Growth > tick.Of(LeastGrowth)
+}
+
+// ahead is the queue on the way to the peer. If its beat echoes one of ours that is over a tick old, then the next is still waiting.
+func (p *Peer) ahead() Queue {
+	q := p.Out
+	if overdue := p.Beat.Held - p.table.cadence.Length(); overdue > 0 {
+		q.Wait, q.Growth = q.Wait+overdue, overdue
+	}
+	return q
+}
+
+// Pause is how much longer than a tick to leave between two proofs for a peer whose line is full. A proof is as large for
+// several ticks' items as for one's, so the items arrive sooner if they wait here for a later proof than if they join that queue.
+// If most links show a queue, it is this node's own, and to single out a peer would not help.
+func (p *Peer) Pause() time.Duration {
+	tick := p.table.cadence
+	if !p.Heard() || !p.ahead().Full(tick) {
+		return 0
+	}
+	free := 0 // less the others
+	for _, other := range p.table.linked {
+		if other == p || !other.Heard() {
+			continue
+		}
+		if other.ahead().Wait > tick.Of(LongestWait) {
+			free--
+		} else {
+			free++
+		}
+	}
+	if free <= 0 {
+		return 0
+	}
+	return min(tick.Length()+p.ahead().Wait, tick.Of(longestPause))
+}
+
+// Distance is the round trip to a linked peer, less the queues on the way.
+func (p *Peer) Distance() time.Duration { return max(0, p.RoundTrip-p.In.Wait-p.Out.Wait) }
