@@ -66,6 +66,9 @@ func (c *Config) place() (*place.Layout, error) {
 		return nil, errors.New("a process can't cut its machine's power: run the scenario with --simulate, " +
 			"or on several --hosts with --outside power-loss, and cut it yourself")
 	}
+	if c.Plan.Network.SlowStart && !c.Outside.Has(labnode.RoundTrips) {
+		return nil, errors.New("TCP does not feel the round trips that the lab adds: run a scenario with slow_start with --simulate, or with --outside round-trip")
+	}
 	layout, err := place.New(c.Plan, hosts, c.outsideOutages())
 	if err != nil {
 		return nil, err

@@ -47,9 +47,12 @@ type Network struct {
 	Tick           Duration   `toml:"tick"`           // zero: 500 ms
 	BlockInterval  Duration   `toml:"block_interval"` // zero: no chain
 	RoundTrip      []Duration `toml:"round_trip"`     // empty, or least and most
-	PoolItems      int        `toml:"pool_items"`     // zero: the nodes' default
-	KeepBatches    int        `toml:"keep_batches"`   // zero: builders keep them all
-	ProofKiB       []int      `toml:"proof_kib"`      // least and most; empty: the profile's size
+	// SlowStart has the simulator model TCP's congestion window. It is off since the lab's real processes have their
+	// distance added above TCP, and the two must agree. Turn it on to predict a wide-area network. See journal/slow-start.md.
+	SlowStart   bool  `toml:"slow_start"`
+	PoolItems   int   `toml:"pool_items"`   // zero: the nodes' default
+	KeepBatches int   `toml:"keep_batches"` // zero: builders keep them all
+	ProofKiB    []int `toml:"proof_kib"`    // least and most; empty: the profile's size
 	// ProverSocket gives each node's prover a process of its own. The simulator has none.
 	ProverSocket      bool     `toml:"prover_socket"`
 	ProverKilledEvery Duration `toml:"prover_killed_every"` // on average; zero: never

@@ -86,6 +86,7 @@ type outflow struct {
 	opened      int           // times that the far end has said so
 	early       *frame        // a proof that came too soon after others
 	lastLands   time.Duration // when the last bytes sent reach the other end
+	congestion  congestion
 }
 
 // inflow is the receiving half of a socket.
@@ -216,7 +217,13 @@ func (s *socket) holdBack(f frame) {
 // in order. A cut stalls them, as it does on a stream; it loses nothing.
 func (s *socket) transmit(bytes int, arrive func()) {
 	from, to := s.host, s.other.host
-	lands := from.plan.Arrival(from.node, to.node, from.now)
+	leaves := from.now
+	if c := &s.congestion; from.plan.Network.SlowStart {
+		c.roundTrip = from.plan.RoundTrip(from.node, to.node)
+		c.fillerEvery = p2p.FillerEvery(c.roundTrip)
+		leaves = c.leaves(leaves, bytes)
+	}
+	lands := from.plan.Arrival(from.node, to.node, leaves)
 	if s.lastLands = max(s.lastLands, lands, from.now+from.actor.engine.lookahead); s.lastLands != scenario.Never {
 		from.countOut(to, bytes)
 		from.post(to.actor, s.lastLands-from.now, arrive)

@@ -54,12 +54,14 @@ type Link struct {
 	spacing  *spacing                         // the peer's, or nil for none
 	early    *wire.Proof
 	earlyDue <-chan time.Time
+	warmth   warmth
 
 	queue sendQueue
 }
 
 func newLink(ctx context.Context, c *conn, decoder *wire.Decoder, traffic *Traffic) *Link {
 	l := &Link{conn: c, decoder: decoder, traffic: traffic, since: time.Now(), counted: c.socket.read, ended: make(chan struct{}), wake: make(chan struct{}, 1)}
+	l.warmth.every = FillerEvery(c.socket.roundTrip)
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	return l
 }
@@ -104,12 +106,15 @@ func (l *Link) run(deliver func(Event)) {
 			l.cancel(err)
 			break
 		}
-		deliver(Event{Kind: Received, Peer: l.conn.peer, Link: l, Message: m})
+		if m != nil {
+			deliver(Event{Kind: Received, Peer: l.conn.peer, Link: l, Message: m})
+		}
 	}
 	helpers.Wait()
 	deliver(Event{Kind: Down, Peer: l.conn.peer, Link: l, Err: context.Cause(l.ctx)})
 }
 
+// read returns no message for a filler, which the peer's quota pays for all the same.
 func (l *Link) read() (wire.Message, error) {
 	var prefix [prefixBytes]byte
 	if _, err := io.ReadFull(charged{l}, prefix[:]); err != nil {
@@ -125,6 +130,9 @@ func (l *Link) read() (wire.Message, error) {
 	}
 	if early := l.quota.Take(time.Now(), wire.Kind(kind[0]), int(size)); early > 0 && !l.spacing.isLifted() && !wait.For(l.ctx, early) {
 		return nil, context.Cause(l.ctx)
+	}
+	if size == 1 && wire.Kind(kind[0]) == fillerKind {
+		return nil, nil
 	}
 	frame := pool.Get(int(size))
 	defer pool.Put(frame)
@@ -161,6 +169,10 @@ func (l *Link) write() error {
 		case <-l.ctx.Done():
 			return context.Cause(l.ctx)
 		case <-l.wake:
+		case <-l.warmth.due:
+			if err := l.writeFiller(); err != nil {
+				return err
+			}
 		case <-l.earlyDue:
 			l.requeueEarly()
 		}
@@ -199,8 +211,7 @@ func (l *Link) writeRun(run []queued, size int) error {
 		binary.BigEndian.PutUint32(buf[start:], uint32(len(buf)-start-prefixBytes))
 		l.traffic.Out.count(q.message)
 	}
-	_ = l.conn.stream.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only if the write will
-	_, err := l.conn.stream.Write(buf)
+	err := l.writeBytes(buf)
 	if err == nil && l.wrote != nil {
 		for _, q := range written {
 			l.wrote(l.conn.peer, q.message)
@@ -210,6 +221,13 @@ func (l *Link) writeRun(run []queued, size int) error {
 		l.spacing.left(time.Now())
 	}
 	l.queue.done(size)
+	return err
+}
+
+func (l *Link) writeBytes(frames []byte) error {
+	_ = l.conn.stream.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only if the write will
+	_, err := l.conn.stream.Write(frames)
+	l.warmth.wrote(len(frames))
 	return err
 }
 

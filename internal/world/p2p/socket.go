@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sys/unix"
@@ -30,14 +31,17 @@ const (
 // KeepUnsentSmall has a TCP connection's writes wait while the kernel has unsentBytes
 // still to send. Whoever hands the host a wrapped connection should call it on the bare one.
 func KeepUnsentSmall(c net.Conn) {
+	onTCP(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
+}
+
+// onTCP tunes a connection if it can. Without that, a link is only slower.
+func onTCP(c net.Conn, tune func(fd int)) {
 	tcp, ok := c.(*net.TCPConn)
 	if !ok {
 		return
 	}
-	if raw, err := tcp.SyscallConn(); err == nil { // without it, a link is only slower to reorder
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-		})
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { tune(int(fd)) })
 	}
 }
 
@@ -48,6 +52,8 @@ type socket struct {
 	ration io.LimitedReader // the source, until the handshake has ended
 	read   int              // bytes, for the one reader
 	meter  atomic.Pointer[Meter]
+	// roundTrip is by the kernel, or 0.
+	roundTrip time.Duration
 
 	// mu orders writes: TLS also writes, on its own account, while it reads.
 	mu sync.Mutex
@@ -57,8 +63,8 @@ type socket struct {
 
 func newSocket(raw net.Conn, meter *Meter) *socket {
 	KeepUnsentSmall(raw)
-	raw = quiet.Conn(raw)
-	s := &socket{Conn: raw, ration: io.LimitedReader{R: raw, N: maxHandshakeBytes}}
+	s := &socket{Conn: quiet.Conn(raw), roundTrip: roundTrip(raw)}
+	s.ration = io.LimitedReader{R: s.Conn, N: maxHandshakeBytes}
 	s.source = &s.ration
 	s.meter.Store(meter)
 	return s
