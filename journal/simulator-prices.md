@@ -67,6 +67,26 @@ So 40% more CPU for all but proving turns hundreds of late pairs into tens of th
 **Neither passes.** Of 32 machines with the real spread of stolen time, about five are short at some time, which puts 13 to 25% of the pairs apart. Then only a run that needs no excuse counts.
 The real `sharded-quarter` was void for the same reason, with 16%. We did not look for a seed that puts the bad machines where they do least harm.
 
+### Why `sharded-quarter` was still void at f369974
+
+By then `stolen` passed, with 9.5% of its pairs apart. `sharded-quarter` had 17.6%, and broke no bound. It could have counted in either of two ways.
+
+- **With under a tenth apart.** One builder of the ten is 10 of those points by itself. Its machine lost 30% of its time, and all else there used 3.7 cores, which left it less than its bound of 2.
+- **With nothing apart.** Only the worst machine stood in the way. It lost 39% of its time and was 98% busy. Its 35 relays made 3,039 of the 3,134 refusals, and 0.9% were refused where 0.1% may be. 89 pairs were late.
+
+We checked the model against the real runs made since it was priced.
+
+| stolen time over busy time, % | the median machine | the worst tenth begins at | about the worst in 64 | pairs apart, % | the median machine's worst second, over its mean |
+| --- | --- | --- | --- | --- | --- |
+| `sharded-14`, 128 machines | 3.2 | 10 | 18 | 3.1 | 6.3 |
+| `sharded-16`, 128 | 4.4 | 14 | 21 | 8.8 | 7.1 |
+| `sharded-quarter-1`, 32 | 7.7 | 31 | 54 | 16.2 | 3.9 |
+| `stolen-1`, 32 | 16.0 | 53 | 60 | 60.7 | 3.0 |
+| simulated, 32 | 6.5 | 20 | 40 | 17.6 | 1.7 |
+
+The simulated machines lie between the real sets, so we changed nothing. They depart in one way, which flatters the system: real hosts steal in far sharper bursts.
+The reports keep only each machine's mean and worst second, which is too little to price those from.
+
 ## What we got wrong
 
 - **One thread for all of a node's links.** At the new prices a full-size builder's needed more than a core, and ca3703d collapsed with nine million late pairs. Real links have their own goroutines.
