@@ -7,3 +7,6 @@ Since then vouchers take far fewer messages, a builder's loop no longer walks al
 2. What do `sharded-faults`, `sharded-hostile` and `sharded-hostile-builders` do there? They have not run on real machines since the builders took the second copy.
 
 A quarter can't tell, since a builder's loop has half the work there. The order is this commit, ca3703d, this commit, and then the three others, which are left out if the healthy runs collapse.
+
+**A second question, also written first.** The last schedule that won in the simulator collapsed on real machines. Does the aligned one hold there, with builders under 4 cores and shedding nothing, and is its p99 near the simulator's?
+That needs 100 real feeds at a builder with a machine of its own, so `sharded-quarter --target fast` on 40 machines, with the unaligned commit beside it.
