@@ -317,6 +317,9 @@ func (g *Genesis) SegmentCeiling() int {
 	return max(64, min(wholeRating, bySize, 1024))
 }
 
+// MaxBundle is the most items that this network's relays take under one proof. A bundle can't be split, so it must fit a segment.
+func (g *Genesis) MaxBundle() int { return min(item.MaxBundle, g.SegmentCeiling()) }
+
 // PoolLimit is the number of pending items at which relays refuse. By default
 // it lets the rating live as long as any item can, up to about 400 MB of bodies.
 func (g *Genesis) PoolLimit() int {

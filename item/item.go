@@ -21,6 +21,9 @@ const (
 	// MaxPayload is what MaxSize leaves for the payload.
 	MaxPayload = MaxSize - HeaderSize
 
+	// MaxBundle is the most items that a client may submit under one proof. They cross a link well within a tick.
+	MaxBundle = 1000
+
 	// MinLifetime is six of the shortest ticks: an item that expires sooner could not be
 	// promised to a builder. A network with a longer tick asks for more.
 	MinLifetime = 3 * time.Second
@@ -215,4 +218,13 @@ func (b Body) Decode() Item {
 		Amount:  binary.BigEndian.Uint64(b[atAmount:]),
 		Payload: b[HeaderSize:],
 	}
+}
+
+// IDs returns the ID of each of some items.
+func IDs(bodies []Body) []ID {
+	ids := make([]ID, len(bodies))
+	for i, body := range bodies {
+		ids[i] = body.ID()
+	}
+	return ids
 }

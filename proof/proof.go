@@ -1,8 +1,8 @@
 // Package proof is the interface to a recursive proof system, and a stand-in for one.
 //
 // There are three things to prove. An item proof says that one item's sender
-// signed it. A bundle says so of a list of items; a busy relay makes bundles on
-// spare cores, and they never leave it. An aggregate says so of a whole set,
+// signed it. A bundle says so of a list of items; a client or a busy relay
+// makes bundles, and they never leave the relay. An aggregate says so of a whole set,
 // and is the only kind that goes to a peer.
 package proof
 
@@ -69,6 +69,25 @@ type System interface {
 	Fold(Fold) (Proof, error)
 	// Verify checks an aggregate's proof.
 	Verify(set.Statement, Proof) error
+}
+
+// A BundleVerifier is a System that can check a bundle's proof without folding it.
+type BundleVerifier interface {
+	// VerifyBundle checks a proof that Bundle made of exactly these items, in this order.
+	VerifyBundle([]item.ID, Proof) error
+}
+
+// VerifyItems checks an item's proof, or a bundle's. A System that is no BundleVerifier
+// is asked to bundle the proof again, which it does only if that verifies, at the price of a fold.
+func VerifyItems(system System, ids []item.ID, p Proof) error {
+	if len(ids) == 1 {
+		return system.VerifyItem(ids[0], p)
+	}
+	if verifier, ok := system.(BundleVerifier); ok {
+		return verifier.VerifyBundle(ids, p)
+	}
+	_, err := system.Bundle([]Part{{IDs: ids, Proof: p}})
+	return err
 }
 
 // Part is a proven run of a future segment: one item with its proof, a bundle of several, or some items of an earlier segment.

@@ -132,6 +132,9 @@ func (s *StandIn) Vouch(id item.ID) Proof {
 // VerifyItem implements System.
 func (s *StandIn) VerifyItem(id item.ID, p Proof) error { return s.verify(s.itemsKey(id), p) }
 
+// VerifyBundle implements BundleVerifier.
+func (s *StandIn) VerifyBundle(ids []item.ID, p Proof) error { return s.verify(s.itemsKey(ids...), p) }
+
 // Verify implements System.
 func (s *StandIn) Verify(st set.Statement, p Proof) error { return s.verify(s.setKey(st), p) }
 

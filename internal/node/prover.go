@@ -58,6 +58,10 @@ func (p *watchedProver) VerifyItem(id item.ID, pr proof.Proof) error {
 	return p.note(p.System.VerifyItem(id, pr))
 }
 
+func (p *watchedProver) VerifyBundle(ids []item.ID, pr proof.Proof) error {
+	return p.note(proof.VerifyItems(p.System, ids, pr))
+}
+
 func (p *watchedProver) Verify(s set.Statement, pr proof.Proof) error {
 	return p.note(p.System.Verify(s, pr))
 }

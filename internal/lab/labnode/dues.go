@@ -111,7 +111,11 @@ type onAccount struct {
 }
 
 func (a onAccount) VerifyItem(id item.ID, p proof.Proof) error {
-	err := a.System.VerifyItem(id, p)
+	return a.VerifyBundle([]item.ID{id}, p)
+}
+
+func (a onAccount) VerifyBundle(ids []item.ID, p proof.Proof) error {
+	err := proof.VerifyItems(a.System, ids, p)
 	if err == nil {
 		a.owe(a.profile.Check)
 	}

@@ -13,6 +13,7 @@ func errorOf[T any](_ T, err error) error { return err }
 // truths are in order: each may use what those before it have proven.
 var truths = []trial{
 	{"a signed item", func(w *world) error { return w.VerifyItem(w.body(1).ID(), w.part(w.body(1)).Proof) }},
+	{"a client's bundle", func(w *world) error { return w.verifyBundleAs(1, 2, 3) }},
 	{"the empty set", func(w *world) error { return errorOf(w.prove(proof.Fold{})) }},
 	{"a new segment, and then another", func(w *world) (err error) { w.ours, err = w.column(0, w.dropped, w.kept); return err }},
 	{"another origin's", func(w *world) (err error) { w.theirs, err = w.column(1, w.old, w.young); return err }},
@@ -34,6 +35,12 @@ var truths = []trial{
 		own.Parts = []proof.Part{w.bundle(w.theirs.Input().Excerpt(w.young), own.Parts[2])}
 		return errorOf(w.prove(w.ticked(own)))
 	}},
+}
+
+// verifyBundleAs checks the proof of a bundle of items 1, 2 and 3 as that of some items.
+func (w *world) verifyBundleAs(nonces ...int) error {
+	bundle := w.bundle(w.part(w.body(1)), w.bundle(w.part(w.body(2)), w.part(w.body(3))))
+	return proof.VerifyItems(w.System, w.segment(0, tick, nonces...).IDs(), bundle.Proof)
 }
 
 // salvaged is a segment of items that are said to be in the other relay's youngest.
@@ -105,6 +112,10 @@ var misuses = []trial{
 	{"a proof of zeros", func(w *world) error { return w.Verify(w.ours.Statement(), make(proof.Proof, len(w.ours.Proof))) }},
 	{"half a proof", func(w *world) error { return w.Verify(w.ours.Statement(), w.ours.Proof[:len(w.ours.Proof)/2]) }},
 	{"a proof with a bit changed", func(w *world) error { return w.Verify(w.ours.Statement(), flipped(w.ours.Proof, len(w.ours.Proof)/2)) }},
+	{"a bundle's proof for another order", func(w *world) error { return w.verifyBundleAs(2, 1, 3) }},
+	{"a bundle's proof for one item more", func(w *world) error { return w.verifyBundleAs(1, 2, 3, 4) }},
+	{"a bundle's proof for one item fewer", func(w *world) error { return w.verifyBundleAs(1, 2) }},
+	{"a bundle's proof with an item replaced", func(w *world) error { return w.verifyBundleAs(1, 4, 3) }},
 	{"a bundle of nothing", func(w *world) error { return errorOf(w.Bundle(nil)) }},
 	{"a bundle with a bad part", func(w *world) error {
 		good := w.part(w.body(1))

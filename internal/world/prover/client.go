@@ -111,6 +111,15 @@ func (c *Client) VerifyItem(id item.ID, p proof.Proof) error {
 	return err
 }
 
+// VerifyBundle implements proof.BundleVerifier, also for a prover that lacks the call.
+func (c *Client) VerifyBundle(ids []item.ID, p proof.Proof) error {
+	_, err := call(c, c.patience, c.remote.VerifyBundle, &pb.VerifyBundleRequest{Network: c.network[:], Ids: encodeIDs(ids), Proof: p})
+	if status.Code(err) == codes.Unimplemented {
+		_, err = c.Bundle([]proof.Part{{IDs: ids, Proof: p}})
+	}
+	return err
+}
+
 // Verify implements proof.System.
 func (c *Client) Verify(s set.Statement, p proof.Proof) error {
 	_, err := call(c, c.patience, c.remote.Verify, &pb.VerifyRequest{Network: c.network[:], Root: s.Root[:], Cutoff: int64(s.Cutoff), Proof: p})

@@ -56,6 +56,25 @@ func TestTheRelationHoldsThroughTheSocket(t *testing.T) {
 	}
 }
 
+// fiveCalls is a prover that was written before VerifyBundle was.
+type fiveCalls struct{ pb.ProverClient }
+
+func (fiveCalls) VerifyBundle(context.Context, *pb.VerifyBundleRequest, ...grpc.CallOption) (*pb.Answer, error) {
+	return nil, status.Error(codes.Unimplemented, "unknown method VerifyBundle")
+}
+
+func TestAProverThatLacksVerifyBundleStillChecksBundles(t *testing.T) {
+	client := connect(t, network.ID, network.Prover, network.Genesis)
+	client.remote = fiveCalls{client.remote}
+	for name, system := range map[string]proof.System{"at a socket": client, "in Go": struct{ proof.System }{network.Prover}} {
+		for o := range fixture.Must(relation.Check(system, network.Genesis, [2]genesis.Key{fixture.Key(0), fixture.Key(2)})) {
+			if o.Err != nil {
+				t.Errorf("%s: %s: %v", name, o.Case, o.Err)
+			}
+		}
+	}
+}
+
 // grid returns made-up segments: so many rows, each with the origins that has picks.
 func grid(rows, origins int, has func(row, origin int) bool) set.Set {
 	var segments []*set.Segment

@@ -91,6 +91,15 @@ func (s *server) VerifyItem(_ context.Context, r *pb.VerifyItemRequest) (*pb.Ans
 	return answer(nil, s.system.VerifyItem(id, r.Proof))
 }
 
+func (s *server) VerifyBundle(_ context.Context, r *pb.VerifyBundleRequest) (*pb.Answer, error) {
+	var d decoder
+	ids := d.ids(r.Ids)
+	if d.err != nil {
+		return answer(nil, d.err)
+	}
+	return answer(nil, proof.VerifyItems(s.system, ids, r.Proof))
+}
+
 func (s *server) Verify(_ context.Context, r *pb.VerifyRequest) (*pb.Answer, error) {
 	var d decoder
 	statement := set.Statement{Root: d.hash(r.Root), Cutoff: item.Time(r.Cutoff)}

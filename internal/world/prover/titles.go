@@ -20,7 +20,7 @@ func (c *Client) Entitle(r *roster.Roster) { c.amendments = r.Amendments() }
 
 // titled is a stand-in that checks for itself, from genesis, the amendments that it is sent.
 type titled struct {
-	proof.System
+	*proof.StandIn
 	roster   atomic.Pointer[roster.Roster]
 	learning sync.Mutex
 }
@@ -29,7 +29,7 @@ type titled struct {
 func Titled(g *genesis.Genesis, standIn *proof.StandIn) proof.System {
 	t := new(titled)
 	t.roster.Store(roster.New(g))
-	t.System = standIn.WithTitles(func(relay genesis.Node, term set.Term) item.Hash { return t.roster.Load().Title(relay, term) })
+	t.StandIn = standIn.WithTitles(func(relay genesis.Node, term set.Term) item.Hash { return t.roster.Load().Title(relay, term) })
 	return t
 }
 

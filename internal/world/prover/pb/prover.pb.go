@@ -200,6 +200,67 @@ func (x *VerifyItemRequest) GetProof() []byte {
 	return nil
 }
 
+type VerifyBundleRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Network []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	// 32 bytes each, in the bundle's order.
+	Ids           []byte `protobuf:"bytes,2,opt,name=ids,proto3" json:"ids,omitempty"`
+	Proof         []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyBundleRequest) Reset() {
+	*x = VerifyBundleRequest{}
+	mi := &file_prover_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyBundleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyBundleRequest) ProtoMessage() {}
+
+func (x *VerifyBundleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_prover_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyBundleRequest.ProtoReflect.Descriptor instead.
+func (*VerifyBundleRequest) Descriptor() ([]byte, []int) {
+	return file_prover_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VerifyBundleRequest) GetNetwork() []byte {
+	if x != nil {
+		return x.Network
+	}
+	return nil
+}
+
+func (x *VerifyBundleRequest) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *VerifyBundleRequest) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type VerifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Network       []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
@@ -212,7 +273,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_prover_proto_msgTypes[2]
+	mi := &file_prover_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +285,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[2]
+	mi := &file_prover_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +298,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{2}
+	return file_prover_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VerifyRequest) GetNetwork() []byte {
@@ -282,7 +343,7 @@ type ProveItemRequest struct {
 
 func (x *ProveItemRequest) Reset() {
 	*x = ProveItemRequest{}
-	mi := &file_prover_proto_msgTypes[3]
+	mi := &file_prover_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +355,7 @@ func (x *ProveItemRequest) String() string {
 func (*ProveItemRequest) ProtoMessage() {}
 
 func (x *ProveItemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[3]
+	mi := &file_prover_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +368,7 @@ func (x *ProveItemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveItemRequest.ProtoReflect.Descriptor instead.
 func (*ProveItemRequest) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{3}
+	return file_prover_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProveItemRequest) GetNetwork() []byte {
@@ -348,7 +409,7 @@ type BundleRequest struct {
 
 func (x *BundleRequest) Reset() {
 	*x = BundleRequest{}
-	mi := &file_prover_proto_msgTypes[4]
+	mi := &file_prover_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +421,7 @@ func (x *BundleRequest) String() string {
 func (*BundleRequest) ProtoMessage() {}
 
 func (x *BundleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[4]
+	mi := &file_prover_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +434,7 @@ func (x *BundleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRequest.ProtoReflect.Descriptor instead.
 func (*BundleRequest) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{4}
+	return file_prover_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BundleRequest) GetNetwork() []byte {
@@ -404,7 +465,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_prover_proto_msgTypes[5]
+	mi := &file_prover_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +477,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[5]
+	mi := &file_prover_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +490,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{5}
+	return file_prover_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetIds() []byte {
@@ -473,7 +534,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_prover_proto_msgTypes[6]
+	mi := &file_prover_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +546,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[6]
+	mi := &file_prover_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +559,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{6}
+	return file_prover_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Source) GetCutoff() int64 {
@@ -576,7 +637,7 @@ type FoldRequest struct {
 
 func (x *FoldRequest) Reset() {
 	*x = FoldRequest{}
-	mi := &file_prover_proto_msgTypes[7]
+	mi := &file_prover_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +649,7 @@ func (x *FoldRequest) String() string {
 func (*FoldRequest) ProtoMessage() {}
 
 func (x *FoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[7]
+	mi := &file_prover_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +662,7 @@ func (x *FoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldRequest.ProtoReflect.Descriptor instead.
 func (*FoldRequest) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{7}
+	return file_prover_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FoldRequest) GetNetwork() []byte {
@@ -659,7 +720,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_prover_proto_msgTypes[8]
+	mi := &file_prover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +732,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[8]
+	mi := &file_prover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +745,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{8}
+	return file_prover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Input) GetProof() []byte {
@@ -726,7 +787,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_prover_proto_msgTypes[9]
+	mi := &file_prover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +799,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[9]
+	mi := &file_prover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +812,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{9}
+	return file_prover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Head) GetTick() int64 {
@@ -796,7 +857,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_prover_proto_msgTypes[10]
+	mi := &file_prover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +869,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[10]
+	mi := &file_prover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +882,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{10}
+	return file_prover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Row) GetTick() int64 {
@@ -896,7 +957,7 @@ type Own struct {
 
 func (x *Own) Reset() {
 	*x = Own{}
-	mi := &file_prover_proto_msgTypes[11]
+	mi := &file_prover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +969,7 @@ func (x *Own) String() string {
 func (*Own) ProtoMessage() {}
 
 func (x *Own) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[11]
+	mi := &file_prover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +982,7 @@ func (x *Own) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Own.ProtoReflect.Descriptor instead.
 func (*Own) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{11}
+	return file_prover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Own) GetTick() int64 {
@@ -1006,6 +1067,10 @@ const file_prover_proto_rawDesc = "" +
 	"\x11VerifyItemRequest\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"W\n" +
+	"\x13VerifyBundleRequest\x12\x18\n" +
+	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x10\n" +
+	"\x03ids\x18\x02 \x01(\fR\x03ids\x12\x14\n" +
 	"\x05proof\x18\x03 \x01(\fR\x05proof\"k\n" +
 	"\rVerifyRequest\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x12\n" +
@@ -1077,10 +1142,11 @@ const file_prover_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVERDICT_VALID\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_INVALID\x10\x02\x12\x18\n" +
-	"\x14VERDICT_UNKNOWN_BASE\x10\x032\x89\x03\n" +
+	"\x14VERDICT_UNKNOWN_BASE\x10\x032\xe0\x03\n" +
 	"\x06Prover\x12Q\n" +
 	"\n" +
-	"VerifyItem\x12&.tidewater.prover.v1.VerifyItemRequest\x1a\x1b.tidewater.prover.v1.Answer\x12I\n" +
+	"VerifyItem\x12&.tidewater.prover.v1.VerifyItemRequest\x1a\x1b.tidewater.prover.v1.Answer\x12U\n" +
+	"\fVerifyBundle\x12(.tidewater.prover.v1.VerifyBundleRequest\x1a\x1b.tidewater.prover.v1.Answer\x12I\n" +
 	"\x06Verify\x12\".tidewater.prover.v1.VerifyRequest\x1a\x1b.tidewater.prover.v1.Answer\x12O\n" +
 	"\tProveItem\x12%.tidewater.prover.v1.ProveItemRequest\x1a\x1b.tidewater.prover.v1.Answer\x12I\n" +
 	"\x06Bundle\x12\".tidewater.prover.v1.BundleRequest\x1a\x1b.tidewater.prover.v1.Answer\x12E\n" +
@@ -1099,47 +1165,50 @@ func file_prover_proto_rawDescGZIP() []byte {
 }
 
 var file_prover_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_prover_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_prover_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_prover_proto_goTypes = []any{
-	(Verdict)(0),              // 0: tidewater.prover.v1.Verdict
-	(*Answer)(nil),            // 1: tidewater.prover.v1.Answer
-	(*VerifyItemRequest)(nil), // 2: tidewater.prover.v1.VerifyItemRequest
-	(*VerifyRequest)(nil),     // 3: tidewater.prover.v1.VerifyRequest
-	(*ProveItemRequest)(nil),  // 4: tidewater.prover.v1.ProveItemRequest
-	(*BundleRequest)(nil),     // 5: tidewater.prover.v1.BundleRequest
-	(*Part)(nil),              // 6: tidewater.prover.v1.Part
-	(*Source)(nil),            // 7: tidewater.prover.v1.Source
-	(*FoldRequest)(nil),       // 8: tidewater.prover.v1.FoldRequest
-	(*Input)(nil),             // 9: tidewater.prover.v1.Input
-	(*Head)(nil),              // 10: tidewater.prover.v1.Head
-	(*Row)(nil),               // 11: tidewater.prover.v1.Row
-	(*Own)(nil),               // 12: tidewater.prover.v1.Own
+	(Verdict)(0),                // 0: tidewater.prover.v1.Verdict
+	(*Answer)(nil),              // 1: tidewater.prover.v1.Answer
+	(*VerifyItemRequest)(nil),   // 2: tidewater.prover.v1.VerifyItemRequest
+	(*VerifyBundleRequest)(nil), // 3: tidewater.prover.v1.VerifyBundleRequest
+	(*VerifyRequest)(nil),       // 4: tidewater.prover.v1.VerifyRequest
+	(*ProveItemRequest)(nil),    // 5: tidewater.prover.v1.ProveItemRequest
+	(*BundleRequest)(nil),       // 6: tidewater.prover.v1.BundleRequest
+	(*Part)(nil),                // 7: tidewater.prover.v1.Part
+	(*Source)(nil),              // 8: tidewater.prover.v1.Source
+	(*FoldRequest)(nil),         // 9: tidewater.prover.v1.FoldRequest
+	(*Input)(nil),               // 10: tidewater.prover.v1.Input
+	(*Head)(nil),                // 11: tidewater.prover.v1.Head
+	(*Row)(nil),                 // 12: tidewater.prover.v1.Row
+	(*Own)(nil),                 // 13: tidewater.prover.v1.Own
 }
 var file_prover_proto_depIdxs = []int32{
 	0,  // 0: tidewater.prover.v1.Answer.verdict:type_name -> tidewater.prover.v1.Verdict
-	6,  // 1: tidewater.prover.v1.BundleRequest.parts:type_name -> tidewater.prover.v1.Part
-	7,  // 2: tidewater.prover.v1.Part.source:type_name -> tidewater.prover.v1.Source
-	10, // 3: tidewater.prover.v1.Source.heads:type_name -> tidewater.prover.v1.Head
-	11, // 4: tidewater.prover.v1.Source.row:type_name -> tidewater.prover.v1.Row
-	9,  // 5: tidewater.prover.v1.FoldRequest.inputs:type_name -> tidewater.prover.v1.Input
-	12, // 6: tidewater.prover.v1.FoldRequest.own:type_name -> tidewater.prover.v1.Own
-	10, // 7: tidewater.prover.v1.FoldRequest.copied:type_name -> tidewater.prover.v1.Head
-	11, // 8: tidewater.prover.v1.FoldRequest.built:type_name -> tidewater.prover.v1.Row
-	10, // 9: tidewater.prover.v1.Input.heads:type_name -> tidewater.prover.v1.Head
-	11, // 10: tidewater.prover.v1.Input.opened:type_name -> tidewater.prover.v1.Row
-	6,  // 11: tidewater.prover.v1.Own.parts:type_name -> tidewater.prover.v1.Part
+	7,  // 1: tidewater.prover.v1.BundleRequest.parts:type_name -> tidewater.prover.v1.Part
+	8,  // 2: tidewater.prover.v1.Part.source:type_name -> tidewater.prover.v1.Source
+	11, // 3: tidewater.prover.v1.Source.heads:type_name -> tidewater.prover.v1.Head
+	12, // 4: tidewater.prover.v1.Source.row:type_name -> tidewater.prover.v1.Row
+	10, // 5: tidewater.prover.v1.FoldRequest.inputs:type_name -> tidewater.prover.v1.Input
+	13, // 6: tidewater.prover.v1.FoldRequest.own:type_name -> tidewater.prover.v1.Own
+	11, // 7: tidewater.prover.v1.FoldRequest.copied:type_name -> tidewater.prover.v1.Head
+	12, // 8: tidewater.prover.v1.FoldRequest.built:type_name -> tidewater.prover.v1.Row
+	11, // 9: tidewater.prover.v1.Input.heads:type_name -> tidewater.prover.v1.Head
+	12, // 10: tidewater.prover.v1.Input.opened:type_name -> tidewater.prover.v1.Row
+	7,  // 11: tidewater.prover.v1.Own.parts:type_name -> tidewater.prover.v1.Part
 	2,  // 12: tidewater.prover.v1.Prover.VerifyItem:input_type -> tidewater.prover.v1.VerifyItemRequest
-	3,  // 13: tidewater.prover.v1.Prover.Verify:input_type -> tidewater.prover.v1.VerifyRequest
-	4,  // 14: tidewater.prover.v1.Prover.ProveItem:input_type -> tidewater.prover.v1.ProveItemRequest
-	5,  // 15: tidewater.prover.v1.Prover.Bundle:input_type -> tidewater.prover.v1.BundleRequest
-	8,  // 16: tidewater.prover.v1.Prover.Fold:input_type -> tidewater.prover.v1.FoldRequest
-	1,  // 17: tidewater.prover.v1.Prover.VerifyItem:output_type -> tidewater.prover.v1.Answer
-	1,  // 18: tidewater.prover.v1.Prover.Verify:output_type -> tidewater.prover.v1.Answer
-	1,  // 19: tidewater.prover.v1.Prover.ProveItem:output_type -> tidewater.prover.v1.Answer
-	1,  // 20: tidewater.prover.v1.Prover.Bundle:output_type -> tidewater.prover.v1.Answer
-	1,  // 21: tidewater.prover.v1.Prover.Fold:output_type -> tidewater.prover.v1.Answer
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
+	3,  // 13: tidewater.prover.v1.Prover.VerifyBundle:input_type -> tidewater.prover.v1.VerifyBundleRequest
+	4,  // 14: tidewater.prover.v1.Prover.Verify:input_type -> tidewater.prover.v1.VerifyRequest
+	5,  // 15: tidewater.prover.v1.Prover.ProveItem:input_type -> tidewater.prover.v1.ProveItemRequest
+	6,  // 16: tidewater.prover.v1.Prover.Bundle:input_type -> tidewater.prover.v1.BundleRequest
+	9,  // 17: tidewater.prover.v1.Prover.Fold:input_type -> tidewater.prover.v1.FoldRequest
+	1,  // 18: tidewater.prover.v1.Prover.VerifyItem:output_type -> tidewater.prover.v1.Answer
+	1,  // 19: tidewater.prover.v1.Prover.VerifyBundle:output_type -> tidewater.prover.v1.Answer
+	1,  // 20: tidewater.prover.v1.Prover.Verify:output_type -> tidewater.prover.v1.Answer
+	1,  // 21: tidewater.prover.v1.Prover.ProveItem:output_type -> tidewater.prover.v1.Answer
+	1,  // 22: tidewater.prover.v1.Prover.Bundle:output_type -> tidewater.prover.v1.Answer
+	1,  // 23: tidewater.prover.v1.Prover.Fold:output_type -> tidewater.prover.v1.Answer
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1156,7 +1225,7 @@ func file_prover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prover_proto_rawDesc), len(file_prover_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

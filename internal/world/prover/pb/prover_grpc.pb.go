@@ -11,7 +11,6 @@ package pb
 
 import (
 	context "context"
-
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -23,11 +22,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Prover_VerifyItem_FullMethodName = "/tidewater.prover.v1.Prover/VerifyItem"
-	Prover_Verify_FullMethodName     = "/tidewater.prover.v1.Prover/Verify"
-	Prover_ProveItem_FullMethodName  = "/tidewater.prover.v1.Prover/ProveItem"
-	Prover_Bundle_FullMethodName     = "/tidewater.prover.v1.Prover/Bundle"
-	Prover_Fold_FullMethodName       = "/tidewater.prover.v1.Prover/Fold"
+	Prover_VerifyItem_FullMethodName   = "/tidewater.prover.v1.Prover/VerifyItem"
+	Prover_VerifyBundle_FullMethodName = "/tidewater.prover.v1.Prover/VerifyBundle"
+	Prover_Verify_FullMethodName       = "/tidewater.prover.v1.Prover/Verify"
+	Prover_ProveItem_FullMethodName    = "/tidewater.prover.v1.Prover/ProveItem"
+	Prover_Bundle_FullMethodName       = "/tidewater.prover.v1.Prover/Bundle"
+	Prover_Fold_FullMethodName         = "/tidewater.prover.v1.Prover/Fold"
 )
 
 // ProverClient is the client API for Prover service.
@@ -42,6 +42,8 @@ const (
 // So never answer with one for want of memory, say.
 type ProverClient interface {
 	VerifyItem(ctx context.Context, in *VerifyItemRequest, opts ...grpc.CallOption) (*Answer, error)
+	// Optional. After UNIMPLEMENTED, the node checks a client's bundle by asking for a Bundle of it alone.
+	VerifyBundle(ctx context.Context, in *VerifyBundleRequest, opts ...grpc.CallOption) (*Answer, error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*Answer, error)
 	// These three answer with a proof.
 	ProveItem(ctx context.Context, in *ProveItemRequest, opts ...grpc.CallOption) (*Answer, error)
@@ -61,6 +63,16 @@ func (c *proverClient) VerifyItem(ctx context.Context, in *VerifyItemRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Answer)
 	err := c.cc.Invoke(ctx, Prover_VerifyItem_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *proverClient) VerifyBundle(ctx context.Context, in *VerifyBundleRequest, opts ...grpc.CallOption) (*Answer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Answer)
+	err := c.cc.Invoke(ctx, Prover_VerifyBundle_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +131,8 @@ func (c *proverClient) Fold(ctx context.Context, in *FoldRequest, opts ...grpc.C
 // So never answer with one for want of memory, say.
 type ProverServer interface {
 	VerifyItem(context.Context, *VerifyItemRequest) (*Answer, error)
+	// Optional. After UNIMPLEMENTED, the node checks a client's bundle by asking for a Bundle of it alone.
+	VerifyBundle(context.Context, *VerifyBundleRequest) (*Answer, error)
 	Verify(context.Context, *VerifyRequest) (*Answer, error)
 	// These three answer with a proof.
 	ProveItem(context.Context, *ProveItemRequest) (*Answer, error)
@@ -136,6 +150,9 @@ type UnimplementedProverServer struct{}
 
 func (UnimplementedProverServer) VerifyItem(context.Context, *VerifyItemRequest) (*Answer, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyItem not implemented")
+}
+func (UnimplementedProverServer) VerifyBundle(context.Context, *VerifyBundleRequest) (*Answer, error) {
+	return nil, status.Error(codes.Unimplemented, "method VerifyBundle not implemented")
 }
 func (UnimplementedProverServer) Verify(context.Context, *VerifyRequest) (*Answer, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -184,6 +201,24 @@ func _Prover_VerifyItem_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ProverServer).VerifyItem(ctx, req.(*VerifyItemRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Prover_VerifyBundle_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VerifyBundleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ProverServer).VerifyBundle(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Prover_VerifyBundle_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ProverServer).VerifyBundle(ctx, req.(*VerifyBundleRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -270,6 +305,10 @@ var Prover_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VerifyItem",
 			Handler:    _Prover_VerifyItem_Handler,
+		},
+		{
+			MethodName: "VerifyBundle",
+			Handler:    _Prover_VerifyBundle_Handler,
 		},
 		{
 			MethodName: "Verify",
