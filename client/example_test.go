@@ -36,3 +36,31 @@ func ExampleWallet() {
 	}
 	fmt.Println("included at height", story.Height)
 }
+
+func ExampleWallet_SubmitBundle() {
+	var wallet *client.Wallet // as in the first example
+	ctx := context.Background()
+	var payments []client.Submission
+	for nonce := range uint64(100) {
+		payment, err := wallet.Prove(item.Item{Nonce: nonce, Amount: 250, Fee: 3})
+		if err != nil {
+			log.Fatal(err)
+		}
+		payments = append(payments, payment)
+	}
+	bundle, err := wallet.Fold(payments...)
+	if err != nil {
+		log.Fatal(err)
+	}
+	receipt, err := wallet.SubmitBundle(ctx, bundle)
+	if err != nil {
+		log.Fatal(err)
+	}
+	stories, err := wallet.WaitBundle(ctx, receipt)
+	for _, story := range stories {
+		fmt.Println(story.ID, story.State)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}

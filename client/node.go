@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -38,10 +39,11 @@ const (
 //
 // When the node answers with an error, the methods return a *[Problem].
 type Node struct {
-	base  string
-	http  *http.Client
-	token string
-	ack   Ack
+	base      string
+	http      *http.Client
+	token     string
+	ack       Ack
+	asksFirst bool // before each upload, whether the relay has room
 }
 
 // NewNode returns a client of the node at baseURL, such as "http://127.0.0.1:7400".
@@ -91,38 +93,45 @@ func (n *Node) SubmitAndWait(ctx context.Context, encodedItem, proof []byte, unt
 	return n.submit(ctx, url.Values{"wait": {string(until)}}, encodedItem, proof)
 }
 
-// submit tries once more if the relay had just closed the idle connection that the request was
-// written to. net/http does so only for a request small enough to be written before that shows.
 func (n *Node) submit(ctx context.Context, query url.Values, encodedItem, proof []byte) (Story, error) {
-	query.Set("sent", fmt.Sprint(time.Now().UnixMilli()))
-	if n.ack != "" {
-		query.Set("ack", string(n.ack))
-	}
-	path := "/v1/items?" + query.Encode()
-	var wasIdle atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { wasIdle.Store(c.WasIdle) }}
-	response, err := n.post(httptrace.WithClientTrace(ctx, trace), path, encodedItem, proof)
-	if err != nil && AsProblem(err) == nil && wasIdle.Load() && ctx.Err() == nil {
-		response, err = n.post(ctx, path, encodedItem, proof)
-	}
-	story, err := decode[Story](response, err)
+	story, err := decode[Story](n.upload(ctx, "/v1/items", query, encodedItem, proof))
 	if err == nil && story.ID != item.Body(encodedItem).ID() {
-		return Story{}, fmt.Errorf("the answer to %s is no story of this item, so it is not a relay's", path)
+		return Story{}, errors.New("the answer to /v1/items is no story of this item, so it is not a relay's")
 	}
 	return story, err
 }
 
-func (n *Node) post(ctx context.Context, path string, encodedItem, proof []byte) (*http.Response, error) {
+// upload tries once more if the relay had just closed the idle connection that the request was
+// written to. net/http does so only for a request small enough to be written before that shows.
+func (n *Node) upload(ctx context.Context, path string, query url.Values, items, proof []byte) (*http.Response, error) {
+	query.Set("sent", fmt.Sprint(time.Now().UnixMilli()))
+	if n.ack != "" {
+		query.Set("ack", string(n.ack))
+	}
+	path += "?" + query.Encode()
+	var wasIdle atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { wasIdle.Store(c.WasIdle) }}
+	response, err := n.post(httptrace.WithClientTrace(ctx, trace), path, items, proof)
+	if err != nil && AsProblem(err) == nil && wasIdle.Load() && ctx.Err() == nil {
+		response, err = n.post(ctx, path, items, proof)
+	}
+	return response, err
+}
+
+func (n *Node) post(ctx context.Context, path string, items, proof []byte) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, n.base+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	req.GetBody = func() (io.ReadCloser, error) {
-		return io.NopCloser(&net.Buffers{encodedItem, proof}), nil
+		return io.NopCloser(&net.Buffers{items, proof}), nil
 	}
 	req.Body, _ = req.GetBody()
-	req.ContentLength = int64(len(encodedItem) + len(proof))
+	req.ContentLength = int64(len(items) + len(proof))
 	req.Header.Set("Content-Type", "application/octet-stream")
+	if n.asksFirst {
+		req.Header.Set("Expect", "100-continue")
+	}
 	req.Header["Idempotency-Key"] = nil // not sent: it tells net/http that the request may be repeated
 	return n.do(req)
 }

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // A Problem is a node's explicit error, in the form of RFC 9457.
@@ -19,6 +21,8 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// RetryAfterMs is the Retry-After header before it was rounded up to whole seconds.
 	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
+	// Item is the item of a bundle for which all of it was turned down, if there is such a one.
+	Item item.ID `json:"item,omitzero"`
 	// Searched comes with a 404 for an item.
 	Searched *Searched `json:"searched,omitempty"`
 }

@@ -59,6 +59,7 @@ type Wallet struct {
 	OnFailure func(error)
 
 	key     *item.Key
+	genesis *genesis.Genesis
 	network item.Network
 	chain   bool
 	minLife time.Duration // that relays accept
@@ -76,12 +77,12 @@ func NewWallet(g *genesis.Genesis, key *item.Key, relays ...*Node) (*Wallet, err
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{key: key, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays}, nil
+	return &Wallet{key: key, genesis: g, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays}, nil
 }
 
 // WithKey returns a wallet like w for another sender.
 func (w *Wallet) WithKey(key *item.Key) *Wallet {
-	return &Wallet{OnFailure: w.OnFailure, key: key, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays}
+	return &Wallet{OnFailure: w.OnFailure, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays}
 }
 
 // A Submission is an item with its proof.
@@ -89,6 +90,8 @@ type Submission struct {
 	Body  item.Body
 	Proof proof.Proof
 }
+
+func (s Submission) bundle() Bundle { return Bundle{[]item.Body{s.Body}, s.Proof} }
 
 // Prove signs and proves an item. It sets the network and the sender. An item
 // without a kind is a transaction, and one without an expiry gets DefaultLifetime.
@@ -118,22 +121,31 @@ type Receipt struct {
 // the item despite the error, which then wraps ErrUndecided. After any other error, none got it from this call; but
 // a copy that was submitted before may still be included.
 func (w *Wallet) Submit(ctx context.Context, s Submission) (Receipt, error) {
+	r, err := w.SubmitBundle(ctx, s.bundle())
+	if err != nil {
+		return Receipt{}, err
+	}
+	return Receipt{s, r.Relay, r.Stories[0]}, nil
+}
+
+// SubmitBundle is [Wallet.Submit] for a bundle from [Wallet.Fold]. If a relay turns it down for one of its items, [Problem.Item] says which.
+func (w *Wallet) SubmitBundle(ctx context.Context, b Bundle) (BundleReceipt, error) {
 	undecided := false
-	for {
-		r := w.offer(ctx, s)
+	for refused := false; ; refused = !undecided {
+		r := w.offer(ctx, b, refused)
 		if r.err == nil {
 			return r.receipt, nil
 		}
 		undecided = undecided || r.undecided
 		pause := max(r.pause, minPause)
 		pause += rand.N(pause / 2) // so that refused wallets don't all come back together
-		if !r.hopeless && lifeLeft(s.Body) > w.minLife+pause && wait.For(ctx, pause) {
+		if !r.hopeless && b.lifeLeft() > w.minLife+pause && wait.For(ctx, pause) {
 			continue
 		}
 		if undecided {
 			r.err = fmt.Errorf("%w: %w", ErrUndecided, r.err)
 		}
-		return Receipt{}, errors.Join(r.err, ctx.Err())
+		return BundleReceipt{}, errors.Join(r.err, ctx.Err())
 	}
 }
 
@@ -142,22 +154,25 @@ var itemAtFault = []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge,
 
 // A round is the result of trying each relay at most once.
 type round struct {
-	receipt   Receipt
+	receipt   BundleReceipt
 	err       error // the last, or nil if a relay accepted
 	hopeless  bool  // no retry can help
 	undecided bool  // a relay may have taken the item without saying so
 	pause     time.Duration
 }
 
-func (w *Wallet) offer(ctx context.Context, s Submission) round {
+// offer asks for room before each upload if every relay has refused, and so none has the items from this wallet.
+func (w *Wallet) offer(ctx context.Context, b Bundle, refused bool) round {
 	r := round{err: errors.New("the wallet has no relays"), hopeless: len(w.relays) == 0, pause: maxPause}
 	first := int(w.first.Load())
 	for i := 0; i < len(w.relays) && !r.hopeless; i++ {
 		at := (first + i) % len(w.relays)
-		story, undecided, err := w.insist(ctx, w.relays[at], s)
+		relay := *w.relays[at]
+		relay.asksFirst = refused
+		stories, undecided, err := w.insist(ctx, &relay, b)
 		if err == nil {
 			w.first.Store(int64(at))
-			return round{receipt: Receipt{Submission: s, Relay: w.relays[at], Story: story}}
+			return round{receipt: BundleReceipt{b, w.relays[at], stories}}
 		}
 		r.err = fmt.Errorf("relay %s: %w", w.relays[at].URL(), err)
 		problem := cmp.Or(AsProblem(err), new(Problem))
@@ -173,28 +188,37 @@ func (w *Wallet) offer(ctx context.Context, s Submission) round {
 
 // insist is attempt, but if the relay has logged the item and has yet to hear of replicas, it asks by ID until they are overdue.
 // A second relay's copy would add to the network's work just when that is late. But half of the item's spare life is left for one.
-func (w *Wallet) insist(ctx context.Context, relay *Node, s Submission) (story Story, undecided bool, err error) {
-	until := time.Now().Add(min(w.tick.Of(overdueTicks), (lifeLeft(s.Body)-w.minLife)/2))
-	story, undecided, err = w.attempt(ctx, relay, s)
+func (w *Wallet) insist(ctx context.Context, relay *Node, b Bundle) (stories []Story, undecided bool, err error) {
+	until := time.Now().Add(min(w.tick.Of(overdueTicks), (b.lifeLeft()-w.minLife)/2))
+	stories, undecided, err = w.attempt(ctx, relay, b)
 	if p := AsProblem(err); p == nil || p.Code != "unconfirmed" {
-		return story, undecided, err
+		return stories, undecided, err
+	}
+	stories = make([]Story, len(b.Bodies))
+	for i, body := range b.Bodies {
+		stories[i].ID = body.ID()
 	}
 	for pause, overdue := pollInterval, false; !overdue && wait.For(ctx, min(pause, time.Until(until))); pause = min(2*pause, maxPause) {
 		overdue = !time.Now().Before(until)
-		if news, ok := ask(ctx, []*Node{relay}, s.Body.ID()); ok && (news.Replicated || news.State == StateIncluded) {
-			return news, false, nil
+		if refresh(ctx, []*Node{relay}, stories, func(s Story) bool { return s.Replicated || s.State == StateIncluded }) {
+			return stories, false, nil
 		}
 	}
-	return story, undecided, err
+	return nil, undecided, err
 }
 
 // attempt submits once. It is undecided if it failed, but the relay may carry the item all the same.
-func (w *Wallet) attempt(ctx context.Context, relay *Node, s Submission) (story Story, undecided bool, err error) {
+func (w *Wallet) attempt(ctx context.Context, relay *Node, b Bundle) (stories []Story, undecided bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTime+max(answerWithin, w.tick.Of(answerTicks)))
 	defer cancel()
 	var connections atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connections.Add(1) }})
-	story, err = relay.Submit(ctx, s.Body, s.Proof)
+	if len(b.Bodies) == 1 {
+		stories = make([]Story, 1)
+		stories[0], err = relay.Submit(ctx, b.Bodies[0], b.Proof)
+	} else {
+		stories, err = relay.SubmitBundle(ctx, b.Bodies, b.Proof)
+	}
 	if failed, ok := errors.AsType[*url.Error](err); ok {
 		err = failed.Err // the caller names the relay
 	}
@@ -202,7 +226,7 @@ func (w *Wallet) attempt(ctx context.Context, relay *Node, s Submission) (story 
 	if p := AsProblem(err); p != nil && p.Conclusive() {
 		unanswered--
 	}
-	return story, err != nil && unanswered > 0, err
+	return stories, err != nil && unanswered > 0, err
 }
 
 // Wait follows an accepted item until it is included, and returns that story.
@@ -211,24 +235,51 @@ func (w *Wallet) attempt(ctx context.Context, relay *Node, s Submission) (story 
 // If the relay falls silent or has lost the item, Wait submits it again. It
 // returns ErrExpired only once that is final.
 func (w *Wallet) Wait(ctx context.Context, r Receipt, progress func(Story)) (Story, error) {
+	stories, err := w.follow(ctx, BundleReceipt{r.bundle(), r.Relay, []Story{r.Story}}, progress)
+	return stories[0], err
+}
+
+func (w *Wallet) follow(ctx context.Context, r BundleReceipt, progress func(Story)) ([]Story, error) {
+	holders, stories := []*Node{r.Relay}, slices.Clone(r.Stories)
 	if !w.chain {
-		return r.Story, ErrNoChain
+		return stories, ErrNoChain
 	}
-	holders, story, heard := []*Node{r.Relay}, r.Story, time.Now()
-	for !story.Final {
-		if lifeLeft(r.Body) < -storyRetention {
-			return story, fmt.Errorf("%w: no relay gave a final answer within %v of its expiry", ErrUndecided, storyRetention)
+	for i := range stories {
+		if stories[i].Final {
+			continue
+		}
+		if err := w.awaitFinal(ctx, r.Bundle, i, &holders, &stories[i], progress); err != nil {
+			return stories, err
+		}
+		refresh(ctx, holders, stories, func(s Story) bool { return s.Final })
+	}
+	var err error
+	for _, s := range stories {
+		if s.State == StateExpired {
+			err = ErrExpired
+		} else if s.State != StateIncluded {
+			return stories, ErrUndecided
+		}
+	}
+	return stories, err
+}
+
+// awaitFinal follows the story of one item of a bundle. If that is gone it submits the bundle again, and adds to the holders.
+func (w *Wallet) awaitFinal(ctx context.Context, b Bundle, position int, holders *[]*Node, story *Story, progress func(Story)) error {
+	for heard := time.Now(); !story.Final; {
+		if lifeLeft(b.Bodies[position]) < -storyRetention {
+			return fmt.Errorf("%w: no relay gave a final answer within %v of its expiry", ErrUndecided, storyRetention)
 		}
 		if !wait.For(ctx, pollInterval) {
-			return story, fmt.Errorf("%w: %w", ErrUndecided, ctx.Err())
+			return fmt.Errorf("%w: %w", ErrUndecided, ctx.Err())
 		}
-		news, ok := ask(ctx, holders, story.ID)
+		news, ok := ask(ctx, *holders, story.ID)
 		gone := news.State == StateLost || !ok && time.Since(heard) > patience
-		if gone && lifeLeft(r.Body) > w.minLife {
-			if again := w.offer(ctx, r.Submission); again.err == nil {
-				news, ok = again.receipt.Story, true
-				if !slices.Contains(holders, again.receipt.Relay) {
-					holders = append(holders, again.receipt.Relay)
+		if gone && b.lifeLeft() > w.minLife {
+			if again := w.offer(ctx, b, false); again.err == nil {
+				news, ok = again.receipt.Stories[position], true
+				if !slices.Contains(*holders, again.receipt.Relay) {
+					*holders = append(*holders, again.receipt.Relay)
 				}
 			}
 		}
@@ -238,15 +289,9 @@ func (w *Wallet) Wait(ctx context.Context, r Receipt, progress func(Story)) (Sto
 		if progress != nil && news.State != story.State {
 			progress(news)
 		}
-		story, heard = news, time.Now()
+		*story, heard = news, time.Now()
 	}
-	switch story.State {
-	case StateIncluded:
-		return story, nil
-	case StateExpired:
-		return story, ErrExpired
-	}
-	return story, ErrUndecided
+	return nil
 }
 
 // ask returns the story that has come furthest at any of the relays.

@@ -71,25 +71,6 @@ type System interface {
 	Verify(set.Statement, Proof) error
 }
 
-// A BundleVerifier is a System that can check a bundle's proof without folding it.
-type BundleVerifier interface {
-	// VerifyBundle checks a proof that Bundle made of exactly these items, in this order.
-	VerifyBundle([]item.ID, Proof) error
-}
-
-// VerifyItems checks an item's proof, or a bundle's. A System that is no BundleVerifier
-// is asked to bundle the proof again, which it does only if that verifies, at the price of a fold.
-func VerifyItems(system System, ids []item.ID, p Proof) error {
-	if len(ids) == 1 {
-		return system.VerifyItem(ids[0], p)
-	}
-	if verifier, ok := system.(BundleVerifier); ok {
-		return verifier.VerifyBundle(ids, p)
-	}
-	_, err := system.Bundle([]Part{{IDs: ids, Proof: p}})
-	return err
-}
-
 // Part is a proven run of a future segment: one item with its proof, a bundle of several, or some items of an earlier segment.
 type Part struct {
 	IDs   []item.ID

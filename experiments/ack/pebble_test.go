@@ -9,9 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // proofLog is what "log first" needs from a disk.
@@ -43,7 +45,9 @@ func openPebble(memtableBytes uint64) func(vfs.FS, string, *fixture.Network) pro
 		options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 		db := fixture.Must(pebble.Open(dir, options))
 		return proofLog{
-			put:    func(e core.Log) error { return db.Set(key(e.Seq), slices.Concat[[]byte](e.Body, e.Proof), pebble.Sync) },
+			put: func(e core.Log) error {
+				return db.Set(key(e.Seq), slices.Concat[[]byte](e.Bodies[0], e.Proof), pebble.Sync)
+			},
 			forget: func(through uint64) error { return db.DeleteRange(key(0), key(through+1), pebble.Sync) },
 			close:  db.Close,
 		}
@@ -62,7 +66,7 @@ func BenchmarkProofLog(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			disk := &meteredFS{FS: vfs.Default}
 			log := c.open(disk, b.TempDir(), n)
-			entry := core.Log{Body: n.Body(0), Proof: n.Part(n.Body(0)).Proof}
+			entry := core.Log{Bodies: []item.Body{n.Body(0)}, Proof: n.Part(n.Body(0)).Proof}
 			var res result
 			for b.Loop() {
 				entry.Seq++
@@ -80,7 +84,7 @@ func BenchmarkProofLog(b *testing.B) {
 				b.Fatal(err)
 			}
 			slices.Sort(res.answers)
-			b.ReportMetric(float64(disk.written.Load())/float64(b.N*(len(entry.Body)+len(entry.Proof))), "bytes/byte")
+			b.ReportMetric(float64(disk.written.Load())/float64(b.N*(len(entry.Bodies[0])+len(entry.Proof))), "bytes/byte")
 			b.ReportMetric(res.answer(0.5).Seconds()*1e3, "p50-ms")
 			b.ReportMetric(res.answer(0.99).Seconds()*1e3, "p99-ms")
 		})

@@ -114,7 +114,7 @@ func (r *relay) submit(ctx context.Context, body item.Body, p proof.Proof) (err 
 	if r.onCore(func() { err = r.prover.VerifyItem(body.ID(), p) }); err != nil {
 		return err
 	}
-	entry, answer := core.Log{Body: body, Proof: p}, make(chan error, 1)
+	entry, answer := core.Log{Bodies: []item.Body{body}, Proof: p}, make(chan error, 1)
 	if r.logFirst {
 		r.logThenHold(entry, answer)
 	} else {
@@ -141,7 +141,7 @@ func (r *relay) logThenHold(entry core.Log, answer chan error) {
 
 // hold queues an item for the column, and starts a bundle when there are enough.
 func (r *relay) hold(entry core.Log, answer chan error) {
-	w := waiting{part: proof.Part{IDs: []item.ID{entry.Body.ID()}, Proof: entry.Proof}, bodies: entry.Body, seqs: []uint64{entry.Seq}}
+	w := waiting{part: proof.Part{IDs: []item.ID{entry.Bodies[0].ID()}, Proof: entry.Proof}, bodies: entry.Bodies[0], seqs: []uint64{entry.Seq}}
 	if answer != nil {
 		w.answers = []chan error{answer}
 	}

@@ -123,7 +123,7 @@ type creditGate struct {
 }
 
 func (g creditGate) Open(now time.Duration) bool {
-	g.Offered()
+	g.Offered(1)
 	return g.Room(now) > 0
 }
 
@@ -195,3 +195,5 @@ type estimatorGate struct{ *estimator.Gate }
 
 func (g estimatorGate) Tick()            {}
 func (g estimatorGate) Overloaded() bool { return true }
+
+func (g creditGate) Take() { g.Gate.Take(1) }

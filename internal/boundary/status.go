@@ -13,9 +13,9 @@ type Standings interface {
 	Standing(item.ID) Standing
 	// RulesOut returns the answer for items with an expiry that the chain would not include now, or nil.
 	RulesOut(expiry item.Time) *core.Refusal
-	// LookBack returns a test of whether a batch from before the relay's start may have an item, or nil if there is no such batch.
+	// LookBack returns a test of which items a batch from before the relay's start may have, or nil if there is no such batch.
 	// The test is slow, and is safe in a task. It is blind if the relay lacks what it would need to tell.
-	LookBack(item.ID, item.Body) (mayInclude func() bool, blind bool)
+	LookBack([]item.ID, []item.Body) (mayInclude func() map[item.ID]bool, blind bool)
 	// Seek has the builders searched for an item whose standing is unsure.
 	Seek(item.ID)
 	// LeftOpen reports whether the last search could not rule out that a lost batch has an item.

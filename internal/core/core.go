@@ -154,25 +154,36 @@ type (
 		Source  fair.Source // the client's address, in the class of its standing
 		Sent    item.Time   // by the client's word, or 0
 		Ack     Ack
-		Body    item.Body
+		Bodies  []item.Body // one item, or a bundle's in their order; all are taken, or none
 		Proof   proof.Proof
-		// Objection is the application's, or nil. It is the answer unless the relay turns out to have the item, or the chain has.
+		// Objection is the application's, or nil. It is the answer unless the relay turns out to have each item, or the chain has.
 		Objection *Refusal
 	}
-	// Taken is an effect: the item is durable here, and is carried whatever the Answer is. Its six ticks count from now.
+	// Taken is an effect: the items are durable here, and are carried whatever the Answer is. Their six ticks count from now.
 	Taken struct {
 		Request uint64
-		Story   Story
-		Repeat  bool // the relay had the item already
+		Stories []Story // one for each body
+		Repeat  bool    // the relay had each item already
 	}
-	// Answer is an effect. Refusal is nil only if the item is as durable as its Ack asks, or included.
+	// Answer is an effect. Refusal is nil only if each item is as durable as its Ack asks, or included.
 	Answer struct {
 		Request uint64
-		Story   Story
+		Stories []Story // one for each body
 		Refusal *Refusal
-		Repeat  bool // it succeeded or is unconfirmed, and the relay had the item already
+		Repeat  bool // it succeeded or is unconfirmed, and the relay had each item already
 	}
 )
+
+// Story returns the first item's, or none after a refusal.
+func (a Answer) Story() Story {
+	if len(a.Stories) == 0 {
+		return Story{}
+	}
+	return a.Stories[0]
+}
+
+// Places is how many proofs' worth of memory a submission of so many items may hold. Queues are bounded by it.
+func Places(items int) int { return 1 + items*item.MaxSize/proof.Size }
 
 // The standings of a client, by how its proofs have turned out. Only a check tells a
 // bad proof from a good one, so each standing has an equal share of the checks.
@@ -189,11 +200,11 @@ type Check interface{ Wasted() bool }
 
 // A relay's disk.
 type (
-	// Log is an effect: append and sync an item. Logged follows.
+	// Log is an effect: append and sync an item, or a bundle. Logged follows.
 	Log struct {
-		Seq   uint64 // rises, across restarts too
-		Body  item.Body
-		Proof proof.Proof
+		Seq    uint64 // rises, across restarts too
+		Bodies []item.Body
+		Proof  proof.Proof
 	}
 	// Logged is an event.
 	Logged struct {

@@ -111,6 +111,7 @@ const (
 	CodeExpired      Code = "expired" // as StateExpired; an item that is merely past its expiry gets CodeExpiresSoon
 	CodeExpiresSoon  Code = "expires_too_soon"
 	CodeExpiresLate  Code = "expires_too_late"
+	CodeOversized    Code = "oversized"
 	CodeBadRequest   Code = "bad_request"
 	CodeUnknownItem  Code = "unknown_item" // a chosen item is not there to be sealed
 	CodeDeclined     Code = "declined"     // by the relay's application, as things stand
@@ -138,9 +139,24 @@ type Refusal struct {
 	Code       Code
 	Detail     string        // a sentence that says what to change
 	RetryAfter time.Duration // 0 for bad input
+	Item       item.ID       // of a bundle, if that item alone is the cause
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Code, r.Detail) }
+
+// Of returns the answer to a submission whose item at a position got this refusal, which may be nil. The other
+// items of a bundle may be included, so its answer is never CodeExpired.
+func (r *Refusal) Of(bodies []item.Body, position int) *Refusal {
+	if r == nil || len(bodies) == 1 {
+		return r
+	}
+	whole := *r
+	if r.Code == CodeExpired {
+		whole.Code, whole.Detail = CodeExpiresSoon, "it has expired. Ask for each item by ID before you sign another in its place"
+	}
+	whole.Item, whole.Detail = bodies[position].ID(), fmt.Sprintf("item %d of %d: %s", position+1, len(bodies), whole.Detail)
+	return &whole
+}
 
 // Reject turns down bad input.
 func Reject(code Code, format string, args ...any) *Refusal {
@@ -150,4 +166,12 @@ func Reject(code Code, format string, args ...any) *Refusal {
 // Refuse turns down a request that may succeed later, or at another node.
 func Refuse(code Code, format string, args ...any) *Refusal {
 	return &Refusal{Code: code, Detail: fmt.Sprintf(format, args...), RetryAfter: time.Second}
+}
+
+// CheckBundleSize rejects a bundle that no segment could hold.
+func CheckBundleSize(g *genesis.Genesis, items int) *Refusal {
+	if items > g.MaxBundle() {
+		return Reject(CodeOversized, "a bundle on this network has at most %d items, and this one has %d; fold them into several", g.MaxBundle(), items)
+	}
+	return nil
 }

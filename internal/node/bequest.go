@@ -35,7 +35,9 @@ func (n *node) hasEstate(r *roster.Roster) bool {
 		return false
 	}
 	defer disk.Close()
-	alive := func(logged core.Log) bool { return logged.Body.Expiry() > now }
+	alive := func(logged core.Log) bool {
+		return slices.ContainsFunc(logged.Bodies, func(body item.Body) bool { return body.Expiry() > now })
+	}
 	if slices.ContainsFunc(recovered.Items, alive) { // the log doesn't say which key accepted them, and either key can hand them on
 		return true
 	}

@@ -44,7 +44,7 @@ func (h hasty) Step(now core.Now, event core.Event) (effects []core.Effect) {
 	for _, effect := range h.Machine.Step(now, event) {
 		switch e := effect.(type) {
 		case core.Taken:
-			effect, h.answered[e.Request] = core.Answer{Request: e.Request, Story: e.Story, Repeat: e.Repeat}, true
+			effect, h.answered[e.Request] = core.Answer{Request: e.Request, Stories: e.Stories, Repeat: e.Repeat}, true
 		case core.Answer:
 			if h.answered[e.Request] {
 				delete(h.answered, e.Request)

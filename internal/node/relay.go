@@ -221,9 +221,18 @@ func (r *relayRole) tell(ctx context.Context, id item.ID) (story core.Story, err
 }
 
 // Screen implements api.Relay.
-func (r *relayRole) Screen(ctx context.Context, from fair.Source, sent item.Time, body item.Body) error {
+func (r *relayRole) Screen(ctx context.Context, from fair.Source, sent item.Time, bodies []item.Body) error {
+	return r.screen(ctx, func() *core.Refusal { return r.relay.Screen(r.now(), from, sent, bodies) })
+}
+
+// ScreenUnseen implements api.Relay.
+func (r *relayRole) ScreenUnseen(ctx context.Context, from fair.Source, items int) error {
+	return r.screen(ctx, func() *core.Refusal { return r.relay.ScreenUnseen(r.now(), from, items) })
+}
+
+func (r *relayRole) screen(ctx context.Context, ask func() *core.Refusal) error {
 	var refusal *core.Refusal
-	err := r.call(ctx, func() { refusal = r.relay.Screen(r.now(), from, sent, body) })
+	err := r.call(ctx, func() { refusal = ask() })
 	if refusal != nil {
 		return refusal
 	}
@@ -233,7 +242,7 @@ func (r *relayRole) Screen(ctx context.Context, from fair.Source, sent item.Time
 // Submit implements api.Relay.
 func (r *relayRole) Submit(ctx context.Context, s core.Submitted, logged func()) (_ core.Answer, err error) {
 	if r.checker != nil {
-		if s.Objection, err = r.check(ctx, s.Source, s.Body); err != nil || s.Objection != nil && s.Objection.Code != core.CodeDeclined {
+		if s.Objection, err = r.check(ctx, s.Source, s.Bodies); err != nil || s.Objection != nil && s.Objection.Code != core.CodeDeclined {
 			return core.Answer{Refusal: s.Objection}, err
 		}
 	}
@@ -243,11 +252,19 @@ func (r *relayRole) Submit(ctx context.Context, s core.Submitted, logged func())
 	})
 }
 
-// check asks the application about an item, unless the relay has ever accepted it: sending that again must stay safe.
-func (r *relayRole) check(ctx context.Context, from fair.Source, body item.Body) (*core.Refusal, error) {
-	id, accepted := body.ID(), false
-	if err := r.call(ctx, func() { _, accepted = r.relay.Story(id) }); err != nil || accepted {
+// check asks the application about each item, unless the relay has ever accepted it: sending that again must stay safe.
+func (r *relayRole) check(ctx context.Context, from fair.Source, bodies []item.Body) (*core.Refusal, error) {
+	ids := item.IDs(bodies)
+	var fresh []int
+	err := r.call(ctx, func() {
+		for i, id := range ids {
+			if _, accepted := r.relay.Story(id); !accepted {
+				fresh = append(fresh, i)
+			}
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
-	return r.checker.Check(ctx, from, body), nil
+	return r.checker.CheckEach(ctx, from, bodies, fresh), nil
 }

@@ -48,10 +48,11 @@ type waiting struct{}
 
 var errWaiting = core.Refuse(core.CodeNotReady, "it is waiting to be admitted to the roster")
 
-func (waiting) Status(context.Context) (core.Status, error)                     { return core.Status{}, errWaiting }
-func (waiting) Story(context.Context, item.ID) (core.Story, error)              { return core.Story{}, errWaiting }
-func (waiting) Segment(context.Context, set.Name) (*set.Segment, error)         { return nil, errWaiting }
-func (waiting) Screen(context.Context, fair.Source, item.Time, item.Body) error { return errWaiting }
+func (waiting) Status(context.Context) (core.Status, error)                       { return core.Status{}, errWaiting }
+func (waiting) Story(context.Context, item.ID) (core.Story, error)                { return core.Story{}, errWaiting }
+func (waiting) Segment(context.Context, set.Name) (*set.Segment, error)           { return nil, errWaiting }
+func (waiting) Screen(context.Context, fair.Source, item.Time, []item.Body) error { return errWaiting }
+func (waiting) ScreenUnseen(context.Context, fair.Source, int) error              { return errWaiting }
 func (waiting) Submit(context.Context, core.Submitted, func()) (core.Answer, error) {
 	return core.Answer{}, errWaiting
 }

@@ -166,7 +166,7 @@ func share(allowance, depth float64, clients []client) []float64 {
 			if random.Float64() < clients[i].asks/steps {
 				from := clients[i].from(step)
 				accepted := shares.Admits(from, int(tokens), int(depth)/2)
-				if shares.Note(from, accepted); accepted {
+				if shares.Note(from, 1, accepted); accepted {
 					tokens, got[i] = tokens-1, got[i]+1.0/items
 				}
 			}
@@ -217,10 +217,10 @@ func TestABurstLeavesTheReserveToAKnownClientBeforeAnybodyIsRefused(t *testing.T
 	const places, reserve = 96, 24
 	var shares Shares
 	light, greedy := at("192.0.2.1"), at("192.0.2.2")
-	shares.Note(light, true)
+	shares.Note(light, 1, true)
 	room := places
 	for ; shares.Admits(greedy, room, reserve); room-- {
-		shares.Note(greedy, true)
+		shares.Note(greedy, 1, true)
 	}
 	if room != reserve || !shares.Admits(light, room, reserve) {
 		t.Errorf("the burst left %d places, want %d for the other client", room, reserve)
@@ -234,17 +234,17 @@ func TestAnAddressAloneMayTakeTheLastOfTheRoom(t *testing.T) {
 		if !shares.Admits(from, 1, 10) {
 			t.Fatalf("request %d was refused", i)
 		}
-		shares.Note(from, i%2 == 0)
+		shares.Note(from, 1, i%2 == 0)
 	}
 }
 
 func TestRefusedCrowdsAreBoundedAndForgotten(t *testing.T) {
 	var shares Shares
 	for n := range 3 * maxAccounts {
-		shares.Note(Source{0, uint32(n)}, false)
+		shares.Note(Source{0, uint32(n)}, 1, false)
 	}
 	greedy := at("192.0.2.1")
-	if shares.Note(greedy, true); shares.accounts > maxAccounts+3 || shares.Admits(greedy, 1, 10) {
+	if shares.Note(greedy, 1, true); shares.accounts > maxAccounts+3 || shares.Admits(greedy, 1, 10) {
 		t.Errorf("%d accounts; want at most %d, and one for whoever takes room all the same", shares.accounts, maxAccounts+3)
 	}
 	for range 12 {

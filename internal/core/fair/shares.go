@@ -38,10 +38,11 @@ type account struct {
 
 // Admits reports whether a source may have one of the items that the relay has room for now.
 func (s *Shares) Admits(from Source, room, reserve int) bool {
-	return room > 0 && (room > reserve || !s.aboveShare(from))
+	return room > 0 && (room > reserve || !s.AboveShare(from))
 }
 
-func (s *Shares) aboveShare(from Source) bool {
+// AboveShare reports whether a source has lately had more than its share.
+func (s *Shares) AboveShare(from Source) bool {
 	group := &s.root
 	for _, key := range from.address() {
 		own := group.find(key)
@@ -73,11 +74,11 @@ func (a *account) exceeds(own *account) bool {
 	return short > 0
 }
 
-// Note records the end of one request for room.
-func (s *Shares) Note(from Source, accepted bool) {
-	group := &s.root
+// Note records the end of one request for room, for so many items.
+func (s *Shares) Note(from Source, items int, accepted bool) {
+	group, n := &s.root, float64(items)
 	if accepted {
-		group.taken++
+		group.taken += n
 	}
 	for _, key := range from.address() {
 		own := group.find(key)
@@ -88,8 +89,8 @@ func (s *Shares) Note(from Source, accepted bool) {
 			own = &account{key: key}
 			group.children, s.accounts = append(group.children, own), s.accounts+1
 		}
-		if own.asked++; accepted {
-			own.taken++
+		if own.asked += n; accepted {
+			own.taken += n
 		}
 		group = own
 	}

@@ -79,9 +79,11 @@ func (t *Tracker) Decided(ids []item.ID) bool {
 func (t *Tracker) Reconcile(disk core.Recovered) {
 	ss, held := &t.stories, make(map[item.ID]bool)
 	for _, logged := range disk.Items {
-		s := ss.begin(logged.Body.ID(), logged.Body.Expiry())
-		ss.apply(s, synced)
-		held[s.ID] = true
+		for _, body := range logged.Bodies {
+			s := ss.begin(body.ID(), body.Expiry())
+			ss.apply(s, synced)
+			held[s.ID] = true
+		}
 	}
 	for s := range disk.Column.Set.Segments() {
 		for _, body := range s.Items() {

@@ -35,14 +35,11 @@ func (t *Tracker) looksBack() bool {
 
 // earlierNotices lists those that the relay has of the batches that could include an item, from before its start or up to the last that it missed.
 // It is blind if they are not all of those, or have only its own shard's tags, or it doesn't know the time.
-func (t *Tracker) earlierNotices(body item.Body) (notices []*chain.Notice, blind bool) {
-	if !t.judge.unsure(body.ID()) {
-		return nil, t.mayBeInLostBatch(body)
-	}
+func (t *Tracker) earlierNotices(expiry item.Time) (notices []*chain.Notice, blind bool) {
 	if blind = !t.mempool.ClockTrusted(); !t.looksBack() {
 		return nil, blind
 	}
-	f, expiry, past := t.follower, body.Expiry(), t.hindsight
+	f, past := t.follower, t.hindsight
 	kept := f.AllKept()
 	if i := slices.IndexFunc(kept, t.sealedSinceStart); i >= 0 {
 		past.notePeak(kept[i].Height() - 1)
@@ -132,6 +129,12 @@ func (s *story) undecided() core.Story {
 }
 
 // tagged is for a task, since a horizon has 20 MB of tags at rated load.
-func tagged(notices []*chain.Notice, id item.ID) bool {
-	return slices.ContainsFunc(notices, func(n *chain.Notice) bool { return n.Settlement.MayInclude(id) })
+func tagged(notices []*chain.Notice, ids []item.ID) map[item.ID]bool {
+	found := make(map[item.ID]bool)
+	for _, n := range notices {
+		for _, id := range n.Settlement.MayIncludeAmong(ids) {
+			found[id] = true
+		}
+	}
+	return found
 }

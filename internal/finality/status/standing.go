@@ -29,12 +29,24 @@ func (t *Tracker) RulesOut(expiry item.Time) *core.Refusal {
 	return nil
 }
 
-func (t *Tracker) LookBack(id item.ID, body item.Body) (func() bool, bool) {
-	notices, blind := t.earlierNotices(body)
-	if len(notices) == 0 {
+// LookBack goes by the item that expires first, of those that the relay is unsure of. Any batch that could have another could have that one.
+func (t *Tracker) LookBack(ids []item.ID, bodies []item.Body) (_ func() map[item.ID]bool, blind bool) {
+	var first item.Body
+	for i, body := range bodies {
+		if !t.judge.unsure(ids[i]) {
+			blind = blind || t.mayBeInLostBatch(body)
+		} else if first == nil || body.Expiry() < first.Expiry() {
+			first = body
+		}
+	}
+	if first == nil {
 		return nil, blind
 	}
-	return func() bool { return tagged(notices, id) }, blind
+	notices, lacking := t.earlierNotices(first.Expiry())
+	if len(notices) == 0 {
+		return nil, blind || lacking
+	}
+	return func() map[item.ID]bool { return tagged(notices, ids) }, blind || lacking
 }
 
 // Seek puts an item first for the next search.

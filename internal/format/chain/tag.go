@@ -45,6 +45,25 @@ func (s *Settlement) MayInclude(id item.ID) bool {
 	return slices.ContainsFunc(s.rows, func(row SettledRow) bool { return bytes.Contains(row.tags, want[:]) })
 }
 
+// MayIncludeAmong returns those of some items of which MayInclude is true. It reads the tags once.
+func (s *Settlement) MayIncludeAmong(ids []item.ID) (found []item.ID) {
+	if len(ids) == 1 && !s.MayInclude(ids[0]) { // which is quicker
+		return nil
+	}
+	wanted := make(map[tag]item.ID, len(ids))
+	for _, id := range ids {
+		wanted[tagOf(s.head.Root, id)] = id
+	}
+	for _, row := range s.rows {
+		for t := range slices.Chunk(row.tags, tagBytes) {
+			if id, ok := wanted[tag(t)]; ok {
+				found = append(found, id)
+			}
+		}
+	}
+	return found
+}
+
 // recalled is a batch that is known only by its notice.
 type recalled struct {
 	height uint64

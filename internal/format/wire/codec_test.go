@@ -143,6 +143,8 @@ var messages = rapid.OneOf(
 	rapid.Map(cells, func(rows []wire.Cells) wire.Message { return &wire.Want{Rows: rows} }),
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Ask{Items: n} }),
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Loan{Asked: n, Lent: n / 2} }),
+	rapid.Map(rapid.IntRange(0, item.MaxBundle), func(n int) wire.Message { return &wire.Ask{Items: n, Whole: true} }),
+	rapid.Map(rapid.IntRange(0, item.MaxBundle), func(n int) wire.Message { return &wire.Loan{Asked: n, Lent: n, Whole: true} }),
 	rapid.Map(rapid.SliceOfN(rows, 1, 9), func(ids []set.RowID) wire.Message {
 		m := new(wire.Vouchers)
 		for i, id := range ids {

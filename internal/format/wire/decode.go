@@ -77,9 +77,11 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	case KindWant:
 		m = &Want{Rows: d.cells(&r, MaxRows)}
 	case KindAsk:
-		m = &Ask{Items: r.Index("items", MaxAsked+1)}
+		whole := r.Bool()
+		m = &Ask{Items: r.Index("items", mostAsked(whole)+1), Whole: whole}
 	case KindLoan:
-		m = &Loan{Asked: r.Index("asked", MaxAsked+1), Lent: r.Index("lent", MaxAsked+1)}
+		whole := r.Bool()
+		m = &Loan{Asked: r.Index("asked", mostAsked(whole)+1), Lent: r.Index("lent", mostAsked(whole)+1), Whole: whole}
 	case KindVouchers:
 		m = d.vouchers(&r)
 	case KindSecretPull:

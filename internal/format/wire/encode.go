@@ -94,8 +94,10 @@ func encode(w *codec.Writer, m Message) {
 	case *Want:
 		writeCells(w, m.Rows)
 	case *Ask:
+		w.Bool(m.Whole)
 		w.Count(m.Items)
 	case *Loan:
+		w.Bool(m.Whole)
 		w.Count(m.Asked)
 		w.Count(m.Lent)
 	case *Vouchers:

@@ -100,7 +100,10 @@ func lending(items int, a *attack) *attack {
 	rewrite := a.rewrite
 	a.rewrite = func(t *traitor, l *link, message wire.Message) wire.Message {
 		if loan, ok := message.(*wire.Loan); ok {
-			return &wire.Loan{Asked: loan.Asked, Lent: items}
+			if loan.Whole && items > 0 {
+				return &wire.Loan{Asked: loan.Asked, Lent: loan.Asked, Whole: true}
+			}
+			return &wire.Loan{Asked: loan.Asked, Lent: items, Whole: loan.Whole}
 		}
 		return rewrite(t, l, message)
 	}

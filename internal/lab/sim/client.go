@@ -94,7 +94,7 @@ func (p *process) submit(r *request) {
 		p.reply(r, record.Refused, codeTimeout)
 		return
 	}
-	if refusal := p.relay.Screen(p.clocks(), fair.Source{}, wallAt(r.sent), body); refusal != nil {
+	if refusal := p.relay.Screen(p.clocks(), fair.Source{}, wallAt(r.sent), []item.Body{body}); refusal != nil {
 		p.answer(core.Answer{Request: request, Refusal: refusal})
 		return
 	}
@@ -102,7 +102,7 @@ func (p *process) submit(r *request) {
 	if err != nil {
 		p.recorder.Problem(err.Error())
 	}
-	p.step(core.Submitted{Request: request, Sent: wallAt(r.sent), Ack: r.Ack, Body: body, Proof: itemProof})
+	p.step(core.Submitted{Request: request, Sent: wallAt(r.sent), Ack: r.Ack, Bodies: []item.Body{body}, Proof: itemProof})
 }
 
 func (p *process) taken(t core.Taken) {
@@ -117,7 +117,7 @@ func (p *process) answer(a core.Answer) {
 		panic("the relay answered a request twice, or one that was never made")
 	}
 	delete(p.requests, a.Request)
-	if a.Story.State == core.StateUndecided || a.Refusal != nil && r.taken != 0 {
+	if a.Story().State == core.StateUndecided || a.Refusal != nil && r.taken != 0 {
 		p.unsure[a.Request] = true
 	}
 	switch {

@@ -387,7 +387,7 @@ func (w *world) disturb(load int, faults float64) {
 	for range w.IntN(load + 1) {
 		if n := w.nodes[w.IntN(len(w.g.Relays))]; n.machine != nil {
 			b := w.body(w.time().Add(3500*time.Millisecond+w.within(pick(w, 5*time.Second, 116*time.Second))), w.IntN(item.MaxPayload))
-			w.post(n, w.within(tick/5), just(core.Submitted{Request: w.nonce, Source: fair.Source{0, uint32(w.IntN(3))}, Body: b, Proof: w.prover.Vouch(b.ID())}))
+			w.post(n, w.within(tick/5), just(core.Submitted{Request: w.nonce, Source: fair.Source{0, uint32(w.IntN(3))}, Bodies: []item.Body{b}, Proof: w.prover.Vouch(b.ID())}))
 		}
 	}
 	for _, n := range w.nodes {

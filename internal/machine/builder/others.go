@@ -50,7 +50,11 @@ func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 		}
 	case *wire.Ask:
 		if p.IsRelay() {
-			p.Send(&wire.Loan{Asked: message.Items, Lent: b.lender.Lend(p.Node, message.Items)})
+			lend := b.lender.Lend
+			if message.Whole {
+				lend = b.lender.LendWhole
+			}
+			p.Send(&wire.Loan{Asked: message.Items, Lent: lend(p.Node, message.Items), Whole: message.Whole})
 			return true, nil
 		}
 	case *wire.Have:

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func TestAFloodPutsOneCheckAheadOfAnHonestClientBesideThoseUnderWay(t *testing.T) {
@@ -22,13 +23,13 @@ func TestAFloodPutsOneCheckAheadOfAnHonestClientBesideThoseUnderWay(t *testing.T
 		s := newStage(3)
 		confirm(t, s, 0, s.Body(0))
 		s.Nodes[0].Effects = nil
-		junk := core.Submitted{Body: s.Body(1), Proof: s.Part(s.Body(0)).Proof}
+		junk := core.Submitted{Bodies: []item.Body{s.Body(1)}, Proof: s.Part(s.Body(0)).Proof}
 		if c.replay {
-			junk.Body = s.Body(0)
+			junk.Bodies = []item.Body{s.Body(0)}
 		}
 		for i := range 1000 {
 			if i == 500 {
-				s.Post(0, core.Submitted{Request: honest, Source: home, Body: s.Body(2), Proof: s.Part(s.Body(2)).Proof})
+				s.Post(0, core.Submitted{Request: honest, Source: home, Bodies: []item.Body{s.Body(2)}, Proof: s.Part(s.Body(2)).Proof})
 			}
 			junk.Request, junk.Source = uint64(100+i), c.from(i)
 			s.Post(0, junk)

@@ -16,7 +16,7 @@ import (
 func send(t *testing.T, s *stage.Stage, submission core.Submitted) (core.Answer, time.Duration) {
 	t.Helper()
 	sent := s.Time()
-	submission.Request, submission.Proof = 1<<30+uint64(len(s.Nodes[0].Effects)), s.Part(submission.Body).Proof
+	submission.Request, submission.Proof = 1<<30+uint64(len(s.Nodes[0].Effects)), s.Part(submission.Bodies[0]).Proof
 	s.Post(0, submission)
 	a, answered := s.Await(0, submission.Request)
 	if !answered {
@@ -42,12 +42,12 @@ func replicated(s *stage.Stage, body item.Body) bool {
 func TestLoggedIsAnsweredAtTheRelaysOwnSyncAndNoSooner(t *testing.T) {
 	s := newStage(3)
 	failOtherDisks(s, errFull)
-	a, took := send(t, s, core.Submitted{Ack: core.AckLogged, Body: s.Body(1)})
-	if a.Refusal != nil || a.Story.Replicated || took > 10*time.Millisecond || len(s.Nodes[0].Disk.Items) != 1 {
-		t.Errorf("after %v the answer is %+v, %v", took, a.Story, a.Refusal)
+	a, took := send(t, s, core.Submitted{Ack: core.AckLogged, Bodies: []item.Body{s.Body(1)}})
+	if a.Refusal != nil || a.Story().Replicated || took > 10*time.Millisecond || len(s.Nodes[0].Disk.Items) != 1 {
+		t.Errorf("after %v the answer is %+v, %v", took, a.Story(), a.Refusal)
 	}
 	holdBack[core.Log](s, 0)
-	if a, _ := send(t, s, core.Submitted{Ack: core.AckLogged, Body: s.Body(2)}); a.Refusal == nil {
+	if a, _ := send(t, s, core.Submitted{Ack: core.AckLogged, Bodies: []item.Body{s.Body(2)}}); a.Refusal == nil {
 		t.Error("an item that is on no disk was acknowledged")
 	}
 }
@@ -56,7 +56,7 @@ func TestUnconfirmedComesInTimeAndTheStoryTellsOfReplicasLater(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		s := newStage(3)
 		failOtherDisks(s, errFull)
-		a, took := send(t, s, core.Submitted{Body: s.Body(1)})
+		a, took := send(t, s, core.Submitted{Bodies: []item.Body{s.Body(1)}})
 		if a.Refusal != core.ErrUnconfirmed || took < 1850*time.Millisecond || took > 1925*time.Millisecond {
 			t.Fatalf("after %v the answer is %v", took, a.Refusal)
 		}
@@ -91,13 +91,13 @@ func TestReplicatedIsGivenFourTicksIfTheyAreLong(t *testing.T) {
 	s := stage.New(n)
 	s.Ticks(60)
 	for range 6 { // at each phase of the tick
-		if a, took := send(t, s, core.Submitted{Body: lasting(s, time.Minute)}); a.Refusal != nil {
+		if a, took := send(t, s, core.Submitted{Bodies: []item.Body{lasting(s, time.Minute)}}); a.Refusal != nil {
 			t.Errorf("a healthy network answered %v after %v", a.Refusal, took)
 		}
 		s.Ticks(1)
 	}
 	failOtherDisks(s, errFull)
-	if a, took := send(t, s, core.Submitted{Body: lasting(s, time.Minute)}); a.Refusal != core.ErrUnconfirmed || took < 11*time.Second || took > 12*time.Second {
+	if a, took := send(t, s, core.Submitted{Bodies: []item.Body{lasting(s, time.Minute)}}); a.Refusal != core.ErrUnconfirmed || took < 11*time.Second || took > 12*time.Second {
 		t.Errorf("with no replica the answer is %v after %v", a.Refusal, took)
 	}
 }
@@ -121,7 +121,7 @@ func TestNeitherWaitingNorResendingCostsARelayAnyWork(t *testing.T) {
 		failOtherDisks(s, errFull)
 		for request := range 20 {
 			if request <= resends {
-				s.Post(0, core.Submitted{Request: uint64(1000 + request), Ack: ack, Body: s.Body(1), Proof: s.Part(s.Body(1)).Proof})
+				s.Post(0, core.Submitted{Request: uint64(1000 + request), Ack: ack, Bodies: []item.Body{s.Body(1)}, Proof: s.Part(s.Body(1)).Proof})
 			}
 			s.Ticks(1)
 		}
@@ -145,7 +145,7 @@ func TestAResendIsNotDeclinedWhileItsFirstCopyMayYetBeCarried(t *testing.T) {
 			return e
 		}
 		s.Submit(0, s.Body(1))
-		a, _ := send(t, s, core.Submitted{Body: s.Body(1), Objection: core.Reject(core.CodeDeclined, "spent")})
+		a, _ := send(t, s, core.Submitted{Bodies: []item.Body{s.Body(1)}, Objection: core.Reject(core.CodeDeclined, "spent")})
 		if a.Refusal == nil || a.Refusal.RetryAfter == 0 {
 			t.Errorf("while the first copy %s, the answer is %v", name, a.Refusal)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // client sends relay 0 a few items in every tick.
@@ -156,7 +157,7 @@ func TestAResumedRelayTakesAnItemThatSaysThatItWasJustSent(t *testing.T) {
 	pause(s, 5)
 	for request, age := range []time.Duration{2 * time.Second, 0, time.Second} {
 		body := s.Body(request)
-		s.Post(0, core.Submitted{Request: uint64(1000 + request), Sent: s.Time().Add(-age), Body: body, Proof: s.Part(body).Proof})
+		s.Post(0, core.Submitted{Request: uint64(1000 + request), Sent: s.Time().Add(-age), Bodies: []item.Body{body}, Proof: s.Part(body).Proof})
 	}
 	s.Ticks(1)
 	if codes := answers(s); codes[""] != 1 || codes[core.CodeNotReady] != 2 {

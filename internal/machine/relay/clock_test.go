@@ -196,7 +196,7 @@ func TestASlowClockDoesNotMakeAWipedRelayCallAnIncludedItemPending(t *testing.T)
 	if s.Ticks(30); s.Relay(0).Status().Height != 1 {
 		t.Fatal("it has not had the first batch")
 	}
-	if a, _ := s.Submit(0, body); a.Story.State != core.StateUndecided {
-		t.Errorf("the item is included, and the answer is %+v, %v", a.Story, a.Refusal)
+	if a, _ := s.Submit(0, body); a.Story().State != core.StateUndecided {
+		t.Errorf("the item is included, and the answer is %+v, %v", a.Story(), a.Refusal)
 	}
 }

@@ -58,7 +58,7 @@ func TestAnAcknowledgedItemOutlivesItsRelaysDisk(t *testing.T) {
 func submitAged(t *testing.T, s *stage.Stage, request int, age time.Duration) core.Code {
 	t.Helper()
 	body := s.Body(request)
-	s.Post(0, core.Submitted{Request: uint64(1000 + request), Sent: s.Time().Add(-age), Body: body, Proof: s.Part(body).Proof})
+	s.Post(0, core.Submitted{Request: uint64(1000 + request), Sent: s.Time().Add(-age), Bodies: []item.Body{body}, Proof: s.Part(body).Proof})
 	return answer(t)(s.Await(0, uint64(1000+request)))
 }
 

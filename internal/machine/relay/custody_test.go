@@ -299,7 +299,7 @@ func TestItemsThatExpiredInTheLogDoNotKeepItFromShrinking(t *testing.T) {
 	}
 	s.Ticks(14)
 	logged := func() bool {
-		return slices.ContainsFunc(s.Nodes[0].Disk.Items, func(l core.Log) bool { return l.Body.ID() == late.ID() })
+		return slices.ContainsFunc(s.Nodes[0].Disk.Items, func(l core.Log) bool { return l.Bodies[0].ID() == late.ID() })
 	}
 	if items := len(s.Nodes[0].Disk.Items); !logged() || items > others/3 {
 		t.Errorf("the log has %d items; the expired one is among them: %v", items, logged())

@@ -139,7 +139,7 @@ func wipedInALoss(t *testing.T, tagged bool) (_ *saga, included, missed item.Bod
 func TestAWipedRelayAnswersByTheTagsOfLostBatches(t *testing.T) {
 	s, included, missed := wipedInALoss(t, true)
 	s.wantIncluded(included, 10)
-	if a := s.resend(included); a.Story.State != core.StateIncluded || a.Story.Expiry != included.Expiry() {
+	if a := s.resend(included); a.Story().State != core.StateIncluded || a.Story().Expiry != included.Expiry() {
 		t.Errorf("to the same bytes again it answers %+v", a)
 	}
 	if said, _ := s.hear(missed, 10); !slices.Equal(said, []core.State{"not found"}) {

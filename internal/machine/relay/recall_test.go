@@ -61,7 +61,7 @@ func TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 		"old, after its expiry":     {8 * time.Second, func(old core.Recovered) core.Recovered { return old }},
 		"empty":                     {8 * time.Second, func(core.Recovered) core.Recovered { return core.Recovered{} }},
 		"with only the story": {time.Minute, func(old core.Recovered) core.Recovered {
-			body := old.Items[0].Body
+			body := old.Items[0].Bodies[0]
 			return core.Recovered{Checkpoint: core.Checkpoint{Stories: []core.Story{{ID: body.ID(), State: core.StateAccepted, Expiry: body.Expiry()}}}}
 		}},
 	} {
@@ -166,7 +166,7 @@ func TestARelayThatHasLostAnEndingNeverRetellsItAsNotFinal(t *testing.T) {
 		}
 		for _, a := range stage.Outcomes(s.Nodes[0]) {
 			if a.Refusal == nil {
-				told = append(told, a.Story)
+				told = append(told, a.Story())
 			}
 		}
 		if len(told) == 0 || slices.ContainsFunc(told, func(story core.Story) bool { return !story.Final }) {

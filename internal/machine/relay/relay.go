@@ -138,14 +138,25 @@ func (r *Relay) advance(now core.Now) {
 	r.mesh.Advance(now)
 }
 
-// Screen says whether an item would be turned down whatever its proof is. Submit only if it returns nil.
-func (r *Relay) Screen(now core.Now, from fair.Source, sent item.Time, body item.Body) *core.Refusal {
+// Screen says whether a submission would be turned down whatever its proof is. Submit only if it returns nil.
+func (r *Relay) Screen(now core.Now, from fair.Source, sent item.Time, bodies []item.Body) *core.Refusal {
 	if !r.started {
-		return core.Refuse(core.CodeNotReady, "this relay is starting; try again, or try another")
+		return errStarting
 	}
 	r.advance(now)
-	return r.ingress.Screen(from, sent, body)
+	return r.ingress.Screen(from, sent, bodies)
 }
+
+// ScreenUnseen is Screen for so many new items.
+func (r *Relay) ScreenUnseen(now core.Now, from fair.Source, items int) *core.Refusal {
+	if !r.started {
+		return errStarting
+	}
+	r.advance(now)
+	return r.ingress.ScreenUnseen(from, items)
+}
+
+var errStarting = core.Refuse(core.CodeNotReady, "this relay is starting; try again, or try another")
 
 // Status implements core.Machine.
 func (r *Relay) Status() core.Status {

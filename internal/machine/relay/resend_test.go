@@ -34,7 +34,7 @@ func (s *saga) resend(body item.Body) core.Answer {
 }
 
 func takenAsNew(a core.Answer) bool {
-	return a.Refusal == nil && (a.Story.State == core.StateAccepted || a.Story.State == core.StateCovered)
+	return a.Refusal == nil && (a.Story().State == core.StateAccepted || a.Story().State == core.StateCovered)
 }
 
 // starve makes each message of one kind to relay 0 an empty one.
@@ -60,8 +60,8 @@ func TestARelayThatHasForgottenAnIncludedItemDoesNotCallItPendingWhenItComesAgai
 			s.blocks(ticks / 2)
 			s.Ticks(ticks % 2)
 			a := s.resend(body)
-			if early := ticks < 12 && a.Refusal != nil && a.Refusal.Code == core.CodeNotReady; !early && (a.Story.State != core.StateIncluded || a.Story.Height != s.included[body.ID()]) {
-				t.Errorf("wiped: %v; after %d ticks the answer is %+v, %v", wiped, ticks, a.Story, a.Refusal)
+			if early := ticks < 12 && a.Refusal != nil && a.Refusal.Code == core.CodeNotReady; !early && (a.Story().State != core.StateIncluded || a.Story().Height != s.included[body.ID()]) {
+				t.Errorf("wiped: %v; after %d ticks the answer is %+v, %v", wiped, ticks, a.Story(), a.Refusal)
 			}
 		}
 	}
@@ -75,17 +75,17 @@ func TestAnApplicationsObjectionNeverDeniesAnIncludedItem(t *testing.T) {
 			s.forgetting(s.Body(1), wiped)
 			s.blocks(blocks)
 			objected := func(request uint64, body item.Body) core.Answer {
-				s.Post(0, core.Submitted{Request: request, Body: body, Proof: s.Part(body).Proof, Objection: core.Reject(core.CodeDeclined, "spent")})
+				s.Post(0, core.Submitted{Request: request, Bodies: []item.Body{body}, Proof: s.Part(body).Proof, Objection: core.Reject(core.CodeDeclined, "spent")})
 				s.blocks(2)
 				a, _ := s.Await(0, request)
 				return a
 			}
-			if a := objected(1001, s.Body(1)); a.Story.State != core.StateIncluded && (blocks == 6 || a.Refusal.Code != core.CodeNotReady) {
-				t.Errorf("wiped: %v; after %d blocks the answer is %+v, %v", wiped, blocks, a.Story, a.Refusal)
+			if a := objected(1001, s.Body(1)); a.Story().State != core.StateIncluded && (blocks == 6 || a.Refusal.Code != core.CodeNotReady) {
+				t.Errorf("wiped: %v; after %d blocks the answer is %+v, %v", wiped, blocks, a.Story(), a.Refusal)
 			}
 			s.blocks(4)
 			if a := objected(1002, s.Body(2)); a.Refusal == nil || a.Refusal.Code != core.CodeDeclined {
-				t.Errorf("wiped: %v; a new item's answer is %+v, %v", wiped, a.Story, a.Refusal)
+				t.Errorf("wiped: %v; a new item's answer is %+v, %v", wiped, a.Story(), a.Refusal)
 			}
 		}
 	}
@@ -98,8 +98,8 @@ func TestWhileNoBuilderSearchesOnlyAnItemThatMayBeIncludedIsRefused(t *testing.T
 		s.forgetting(s.Body(2), wiped)
 		s.blocks(6)
 		accept(t, s.Stage, 0, s.Body(1))
-		if a := s.resend(s.Body(2)); a.Refusal == nil && a.Story.State != core.StateIncluded || a.Refusal != nil && a.Refusal.Code != core.CodeNotReady {
-			t.Errorf("wiped: %v; the answer is %+v, %v", wiped, a.Story, a.Refusal)
+		if a := s.resend(s.Body(2)); a.Refusal == nil && a.Story().State != core.StateIncluded || a.Refusal != nil && a.Refusal.Code != core.CodeNotReady {
+			t.Errorf("wiped: %v; the answer is %+v, %v", wiped, a.Story(), a.Refusal)
 		}
 	}
 }
@@ -136,8 +136,8 @@ func (s *saga) wantNotPending(body item.Body, why string) {
 	s.t.Helper()
 	a := s.resend(body)
 	said, _ := s.hear(body, 5)
-	if said = append(said, a.Story.State); s.included[body.ID()] == 0 || slices.Contains(said, core.StateAccepted) || slices.Contains(said, core.StateCovered) {
-		s.t.Errorf("%s: the item is in batch %d. The answer is %+v, %v, and the relay said %q", why, s.included[body.ID()], a.Story, a.Refusal, said)
+	if said = append(said, a.Story().State); s.included[body.ID()] == 0 || slices.Contains(said, core.StateAccepted) || slices.Contains(said, core.StateCovered) {
+		s.t.Errorf("%s: the item is in batch %d. The answer is %+v, %v, and the relay said %q", why, s.included[body.ID()], a.Story(), a.Refusal, said)
 	}
 }
 
@@ -160,8 +160,8 @@ func TestARelayWithOnlyItsShardsTagsSaysUndecidedOnlyIfNoSearchEndsInTime(t *tes
 	s.blocks(1)
 	s.forgetting(s.Body(3), true)
 	s.blocks(8)
-	if a := s.resend(s.Body(2)); a.Story.State != core.StateIncluded || a.Story.Height != s.included[s.Body(2).ID()] {
-		t.Errorf("the item is in batch %d, and the answer is %+v, %v", s.included[s.Body(2).ID()], a.Story, a.Refusal)
+	if a := s.resend(s.Body(2)); a.Story().State != core.StateIncluded || a.Story().Height != s.included[s.Body(2).ID()] {
+		t.Errorf("the item is in batch %d, and the answer is %+v, %v", s.included[s.Body(2).ID()], a.Story(), a.Refusal)
 	}
 	s.starve(new(wire.Verdict))
 	s.wantOnlyLogged(s.Body(1))
@@ -170,11 +170,11 @@ func TestARelayWithOnlyItsShardsTagsSaysUndecidedOnlyIfNoSearchEndsInTime(t *tes
 // wantOnlyLogged is for a new item that the relay can't tell from an included one, while no builder answers its search.
 func (s *saga) wantOnlyLogged(body item.Body) {
 	s.t.Helper()
-	if a, _ := send(s.t, s.Stage, core.Submitted{Ack: core.AckLogged, Body: body}); a.Refusal != nil || a.Story.State != core.StateUndecided {
-		s.t.Errorf("the answer for logged is %+v, %v", a.Story, a.Refusal)
+	if a, _ := send(s.t, s.Stage, core.Submitted{Ack: core.AckLogged, Bodies: []item.Body{body}}); a.Refusal != nil || a.Story().State != core.StateUndecided {
+		s.t.Errorf("the answer for logged is %+v, %v", a.Story(), a.Refusal)
 	}
-	if a, _ := send(s.t, s.Stage, core.Submitted{Body: body}); a.Refusal != core.ErrUnconfirmed {
-		s.t.Errorf("the answer for replicated is %+v, %v", a.Story, a.Refusal)
+	if a, _ := send(s.t, s.Stage, core.Submitted{Bodies: []item.Body{body}}); a.Refusal != core.ErrUnconfirmed {
+		s.t.Errorf("the answer for replicated is %+v, %v", a.Story(), a.Refusal)
 	}
 }
 
@@ -184,7 +184,7 @@ func TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut(t *test
 	s.starve(new(wire.Notice))
 	s.blocks(6)
 	if a := s.resend(s.Body(2)); !takenAsNew(a) {
-		t.Errorf("after a search, the answer is %+v, %v", a.Story, a.Refusal)
+		t.Errorf("after a search, the answer is %+v, %v", a.Story(), a.Refusal)
 	}
 	s.starve(new(wire.Verdict))
 	s.wantOnlyLogged(s.Body(4))
@@ -196,7 +196,7 @@ func TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut(t *test
 		t.Errorf("the item is in batch %d, and the story is %+v", s.included[s.Body(2).ID()], last)
 	}
 	if a := s.resend(s.Body(3)); !takenAsNew(a) {
-		t.Errorf("with every notice, the answer is %+v, %v", a.Story, a.Refusal)
+		t.Errorf("with every notice, the answer is %+v, %v", a.Story(), a.Refusal)
 	}
 }
 
@@ -207,8 +207,8 @@ func TestARelayOnAnOldDiskCallsNoIncludedItemPendingBeforeItIsReady(t *testing.T
 		s.forgetting(body, false)
 		s.starve(new(wire.Notice))
 		s.Ticks(ticks)
-		if a := s.resend(body); a.Refusal == nil && a.Story.State != core.StateIncluded {
-			t.Errorf("after %d ticks the answer is %+v", ticks, a.Story)
+		if a := s.resend(body); a.Refusal == nil && a.Story().State != core.StateIncluded {
+			t.Errorf("after %d ticks the answer is %+v", ticks, a.Story())
 		}
 	}
 }
@@ -231,11 +231,11 @@ func TestAWipedRelayThatStartsCutOffDoesNotCallPendingAnItemThatWasIncludedMeanw
 	s.blocks(6)
 	s.Intercept = nil
 	s.blocks(12)
-	if a := s.resend(s.Body(1)); a.Story.State != core.StateIncluded || a.Story.Height != s.included[s.Body(1).ID()] {
-		t.Errorf("the item is in batch %d, and the answer is %+v, %v", s.included[s.Body(1).ID()], a.Story, a.Refusal)
+	if a := s.resend(s.Body(1)); a.Story().State != core.StateIncluded || a.Story().Height != s.included[s.Body(1).ID()] {
+		t.Errorf("the item is in batch %d, and the answer is %+v, %v", s.included[s.Body(1).ID()], a.Story(), a.Refusal)
 	}
 	if a := s.resend(s.Body(2)); !takenAsNew(a) {
-		t.Errorf("to a new item the answer is %+v, %v", a.Story, a.Refusal)
+		t.Errorf("to a new item the answer is %+v, %v", a.Story(), a.Refusal)
 	}
 }
 
@@ -244,8 +244,8 @@ func TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend(t *testing
 	s.forgetting(s.Body(1), true)
 	s.starve(new(wire.Notice))
 	s.blocks(6)
-	if a := s.resend(s.Body(1)); a.Refusal == nil && a.Story.State != core.StateIncluded {
-		t.Errorf("the item is in batch %d, and the answer is %s", s.included[s.Body(1).ID()], a.Story.State)
+	if a := s.resend(s.Body(1)); a.Refusal == nil && a.Story().State != core.StateIncluded {
+		t.Errorf("the item is in batch %d, and the answer is %s", s.included[s.Body(1).ID()], a.Story().State)
 	}
 	if a := s.resend(s.Body(2)); a.Refusal != nil {
 		t.Errorf("a new item is refused: %v", a.Refusal)
@@ -259,7 +259,7 @@ func TestAWipedRelayThatHearsNothingOfTheChainCatchesUpBeforeItAnswersAResend(t 
 	s.starve(new(wire.Notice))
 	s.starve(new(wire.Verdict))
 	s.blocks(6)
-	if a := s.resend(s.Body(1)); a.Refusal == nil && a.Story.State != core.StateIncluded {
-		t.Errorf("the item is in batch %d, and the answer is %s", s.included[s.Body(1).ID()], a.Story.State)
+	if a := s.resend(s.Body(1)); a.Refusal == nil && a.Story().State != core.StateIncluded {
+		t.Errorf("the item is in batch %d, and the answer is %s", s.included[s.Body(1).ID()], a.Story().State)
 	}
 }

@@ -179,7 +179,7 @@ func TestAClientHearsOfNoInclusionUntilItIsFinal(t *testing.T) {
 			t.Errorf("batch %d has the item and is not witnessed; want %s, got %+v", s.included[id], want, story)
 		}
 	}
-	if resent.Refusal != nil || resent.Story.State != core.StateCovered || resent.Story.Height != 0 {
+	if resent.Refusal != nil || resent.Story().State != core.StateCovered || resent.Story().Height != 0 {
 		t.Errorf("the answer to a resend is %+v", resent)
 	}
 	s.unsaved = false

@@ -259,7 +259,7 @@ func TestARelaysOwnBuildersCannotStopOrSlowItsAnswers(t *testing.T) {
 		})
 		dials := len(stage.Effects[core.Dial](j.Nodes[0]))
 		for nonce := range 12 {
-			if a, took := send(t, j.Stage, core.Submitted{Body: j.Body(nonce)}); a.Refusal != nil || took > 1250*time.Millisecond {
+			if a, took := send(t, j.Stage, core.Submitted{Bodies: []item.Body{j.Body(nonce)}}); a.Refusal != nil || took > 1250*time.Millisecond {
 				t.Fatalf("%s: after %v the answer is %v", name, took, a.Refusal)
 			}
 		}

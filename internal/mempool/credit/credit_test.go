@@ -130,7 +130,7 @@ func TestInvariantsHoldWhateverIsHeard(t *testing.T) {
 			most, taken := g.depth+g.rate, 0.0
 			for range 50 {
 				for steady += 10 * time.Millisecond; open(g, steady); taken++ {
-					g.Take()
+					g.Take(1)
 				}
 			}
 			if taken > most {
@@ -401,7 +401,7 @@ func TestTheSpareFitsInTheWindow(t *testing.T) {
 
 // open offers a gate one item.
 func open(g *Gate, steady time.Duration) bool {
-	g.Offered()
+	g.Offered(1)
 	return g.Room(steady) > 0
 }
 

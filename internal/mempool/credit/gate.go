@@ -41,6 +41,7 @@ type Gate struct {
 	offered    int           // in this tick, taken or not
 	undeclared float64       // in those before
 	stretch    float64       // the length of the last tick
+	lumps      lumps
 
 	loan
 }
@@ -66,12 +67,13 @@ func (g *Gate) Tick(steady time.Duration) {
 	g.tickedAt, g.stretch = steady, stretch
 
 	if g.last = g.rate; !g.wary && !l.terms.overloaded() {
-		g.customary = g.heard + rateMargin*math.Sqrt(g.heard)
+		g.customary = g.heard + rateMargin*g.lumps.deviation(g.heard)
 	}
 	g.heard, g.unheard = g.known(), g.asked[0]+g.asked[1]
 	copy(g.asked[1:], g.asked[:])
 	g.asked[0], g.items, g.offered = 0, 0, 0
-	g.borrowed, g.unspent = 0, min(g.unspent, g.borrowed)
+	g.borrowed, g.unspent, g.whole = 0, min(g.unspent, g.borrowed), 0
+	g.lumps.tick()
 	g.lease(true)
 }
 
@@ -80,7 +82,7 @@ func (g *Gate) lease(renew bool) {
 	l, was := g.ledger, g.terms
 	g.terms = l.terms
 	g.wary = (g.wary || g.terms.overloaded() || g.returning > 0) && l.uneasy() && !l.noisy()
-	spare, noise := l.spare(), math.Sqrt(max(0, g.heard-l.share()))
+	spare, noise := l.spare(), g.lumps.deviation(max(0, g.heard-l.share()))
 	calm := !l.uneasy() && g.returning <= 0 || l.noisy()
 	if g.returning > 0 {
 		spare = min(spare, max(2*l.equalPart, leastSpare)/l.origins())
@@ -119,6 +121,7 @@ func (g *Gate) narrow(first bool) {
 	if g.returning > 0 || g.ledger.situation.Unheard { // the level was set for the others, but it must carry something to be heard of
 		g.rate = min(g.rate, max(g.heard, g.ledger.share()/2))
 	}
+	g.depth += min(2*g.lumps.largest(), span*g.rate)          // nobody lends now, so it saves up for a bundle
 	bystander := g.belowLevel() && level > 2*g.ledger.share() // the overload is a few others'
 	if first && level < g.heard+leastDepth && !bystander {
 		_, turn := math.Modf(float64(g.origin+int(g.ledger.now%1024)) * math.Phi)
@@ -139,7 +142,7 @@ func (g *Gate) known() float64 {
 	}
 	var sum, ticks float64
 	for _, asked := range g.asked[:max(maxLag-1, lag+1)] {
-		if asked <= least+2.75*(1+math.Sqrt(least)) { // the least is itself about a deviation low
+		if asked <= least+2.75*(1+g.lumps.deviation(least)) { // the least is itself about a deviation low
 			sum, ticks = sum+asked, ticks+1
 		}
 	}
@@ -189,16 +192,17 @@ func (g *Gate) Room(steady time.Duration) int {
 	return int(max(0, g.tokens)) + g.unspent
 }
 
-// Offered counts an item as demand, whether it is then accepted, held or refused.
-func (g *Gate) Offered() {
-	g.offered++
-	g.asked[0]++
+// Offered counts a submission's items as demand, whether they are then accepted, held or refused.
+func (g *Gate) Offered(items int) {
+	g.offered += items
+	g.asked[0] += float64(items)
+	g.lumps.note(items)
 }
 
-// Take counts an item as accepted. One that is taken with no Room is paid for by the next tokens.
-func (g *Gate) Take() {
-	lent := min(g.unspent, 1)
-	g.items, g.unspent, g.tokens = g.items+1, g.unspent-lent, g.tokens-float64(1-lent)
+// Take counts items as accepted. Any that are taken with no Room are paid for by the next tokens.
+func (g *Gate) Take(items int) {
+	lent := min(g.unspent, items)
+	g.items, g.unspent, g.tokens = g.items+items, g.unspent-lent, g.tokens-float64(items-lent)
 }
 
 // Depth is the most that Room can come to.

@@ -25,7 +25,7 @@ func newPressed() *pressed {
 func (p *pressed) step(heard int, s Situation) (taken int) {
 	for range 100 {
 		if p.steady += 5 * time.Millisecond; open(p.gate, p.steady) {
-			p.gate.Take()
+			p.gate.Take(1)
 			taken++
 		}
 	}

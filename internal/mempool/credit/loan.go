@@ -15,6 +15,7 @@ type Lender struct {
 	budget *Budget
 	part   float64
 	lent   [maxLag]loans // in this tick, and then in those before
+	whole  wholeLoans
 }
 
 type loans struct {
@@ -23,10 +24,13 @@ type loans struct {
 }
 
 // NewLender returns one that lends nothing until its first Tick.
-func NewLender(b *Budget) *Lender { return &Lender{budget: b} }
+func NewLender(b *Budget) *Lender {
+	return &Lender{budget: b, whole: wholeLoans{lately: map[genesis.Node]float64{}}}
+}
 
 // Tick comes after the budget's. There are so many builders.
 func (l *Lender) Tick(builders int) {
+	l.whole.tick()
 	copy(l.lent[1:], l.lent[:])
 	l.lent[0], l.part = loans{to: map[genesis.Node]int{}}, 1/float64(max(1, builders))
 }
@@ -40,8 +44,7 @@ func (l *Lender) Lend(feed genesis.Node, items int) int {
 	if !b.terms.calm() { // a loan is then in the window's debt, once its row has come
 		unheard = l.lent[:1+fresh]
 	}
-	room := int(l.part * lentPart * b.origins * min(b.terms.Spare, b.ledgers[0].calmSpare()))
-	has := 0
+	room, has := l.pooled(), 0
 	for _, lent := range unheard {
 		room, has = room-lent.total, has+lent.to[feed]
 	}
@@ -53,10 +56,17 @@ func (l *Lender) Lend(feed genesis.Node, items int) int {
 	return items
 }
 
+// pooled is the builder's part of the spare that is lent.
+func (l *Lender) pooled() int {
+	b := l.budget
+	return int(l.part * lentPart * b.origins * min(b.terms.Spare, b.ledgers[0].calmSpare()))
+}
+
 // A loan is what a gate has borrowed. What is unspent lapses with the tick after the one in which it came.
 type loan struct {
 	backed            bool
 	borrowed, unspent int // the first in this tick
+	whole             int // for bundles, in this tick
 }
 
 // Back says, before Tick, whether a builder is there to ask. If none is, the relay keeps all its part of the spare.

@@ -39,7 +39,7 @@ func verified(disk core.Recovered, system proof.System) (core.Recovered, error) 
 		}
 	}
 	for _, logged := range disk.Items {
-		switch err := system.VerifyItem(logged.Body.ID(), logged.Proof); {
+		switch err := proof.VerifyItems(system, item.IDs(logged.Bodies), logged.Proof); {
 		case proof.Failed(err):
 			return valid, err
 		case err != nil:
@@ -81,8 +81,12 @@ func (c *Custody) recovered(e recovered) {
 	var unsaved []core.Log
 	seen := make(map[item.ID]bool) // a late item may have been logged again
 	for _, logged := range e.Items {
-		if id := logged.Body.ID(); !c.status.Standing(id).Saved && !seen[id] {
-			seen[id], unsaved = true, append(unsaved, logged)
+		needed := false
+		for _, id := range item.IDs(logged.Bodies) {
+			needed, seen[id] = needed || !c.status.Standing(id).Saved && !seen[id], true
+		}
+		if needed {
+			unsaved = append(unsaved, logged)
 		}
 	}
 	c.outbox.Recover(unsaved)

@@ -1,10 +1,10 @@
 package ingress
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/item"
@@ -18,6 +18,8 @@ const (
 	syncWithin = 250 * time.Millisecond
 	// maxUnchecked bounds the proofs that wait for their check, at 32 MB.
 	maxUnchecked = 256
+	// maxSought items are put up for a search at a time, which is more than one takes.
+	maxSought = 1024
 	// checksPerCore are under way at once. That keeps the lane busy while their results
 	// come back, and is all that a client may find ahead of it once it has its turn.
 	checksPerCore = 4
@@ -25,45 +27,55 @@ const (
 
 type request struct {
 	core.Submitted
-	id       item.ID
-	deadline time.Duration
-	waitEnds time.Duration // for room
-	came     time.Duration // at the relay's socket
-	repeat   bool          // the relay had the item when it came, or was logging it, so its proof is never checked
-	queued   *fair.Entry[*request]
-	checked  bool
-	resent   bool      // it may be included already, and waits for a search
-	blind    bool      // the relay lacks tags that would tell whether it is
-	obstacle core.Code // while it is in the lobby
-	took     bool      // room, and a place in the log
-	answered bool      // or logged, and so out of the intake
+	ids        []item.ID
+	deadline   time.Duration
+	waitEnds   time.Duration // for room
+	came       time.Duration // at the relay's socket
+	repeat     bool          // the relay had each item when it came, or was logging it, so the proof is never checked
+	queued     *fair.Entry[*request]
+	checked    bool
+	resent     []int     // the positions of the items that may be included already, and wait for a search
+	blind      bool      // the relay lacks tags that would tell whether they are
+	obstacle   core.Code // while it is in the lobby
+	lent       bool      // a builder has lent all the credit for it
+	undeclared bool      // it has been admitted, and has yet to count as demand
+	awaited    item.ID   // an item that keeps it from its answer: one that is not logged yet, and then one that is not replicated
+	took       bool      // room, and a place in the log
+	answered   bool      // or logged, and so out of the intake
+}
+
+func (q *request) isBundle() bool { return len(q.ids) > 1 }
+
+// An entry is on its way to the log.
+type entry struct {
+	core.Log
+	from *request
 }
 
 type itemChecked struct {
 	*request
 	err    error
-	tagged bool // in a notice from before the start
+	tagged map[item.ID]bool // in a notice from before the start
 }
 
 // Wasted implements core.Check.
 func (e itemChecked) Wasted() bool { return e.repeat || e.err != nil }
 
 func (in *Ingress) submitted(e core.Submitted) {
-	q := &request{Submitted: e, id: e.Body.ID(), deadline: in.mesh.Steady() + AnswerWithin}
+	q := &request{Submitted: e, ids: item.IDs(e.Bodies), deadline: in.mesh.Steady() + AnswerWithin}
 	q.waitEnds = q.deadline - in.stalls.unreadFor(q.Sent)
 	q.came = q.waitEnds - AnswerWithin
-	if refusal := in.screen(q.Source, q.Sent, q.id, q.Body); refusal != nil {
+	if refusal := in.screen(q); refusal != nil {
 		in.answer(q, refusal)
 		return
 	}
-	standing := in.status.Standing(q.id)
-	q.repeat = standing.Saved || in.beingLogged(q.id)
-	if q.Objection != nil && !q.repeat && !in.mayHave(q, standing) {
+	q.repeat = !slices.ContainsFunc(q.ids, func(id item.ID) bool { return !in.beingLogged(id) && !in.status.Standing(id).Saved })
+	if q.Objection != nil && !q.repeat && !in.mayHave(q) {
 		in.object(q)
 		return
 	}
 	in.requests = append(in.requests, q)
-	if q.repeat && (in.beingLogged(q.id) || !standing.Unsure) {
+	if q.repeat && !slices.ContainsFunc(q.ids, func(id item.ID) bool { return !in.beingLogged(id) && in.status.Standing(id).Unsure }) {
 		q.checked = true
 		in.joins(q)
 		return
@@ -73,7 +85,7 @@ func (in *Ingress) submitted(e core.Submitted) {
 		q.Source = q.Source.In(core.Wasteful)
 	}
 	var evicted []*request
-	q.queued, evicted = in.unchecked.Push(q.Source, 1, q)
+	q.queued, evicted = in.unchecked.Push(q.Source, core.Places(len(q.ids)), q)
 	for _, loser := range evicted {
 		in.answer(loser, core.Refuse(core.CodeProverBusy, "this relay has %d proofs to check, and your address has its share of them; try again, or try another", maxUnchecked))
 	}
@@ -82,31 +94,38 @@ func (in *Ingress) submitted(e core.Submitted) {
 
 // object passes on the application's objection, unless a copy that it let through may yet be accepted.
 func (in *Ingress) object(q *request) {
-	if slices.ContainsFunc(in.requests, func(other *request) bool { return other.id == q.id && other.Objection == nil }) {
+	declined := cmp.Or(q.Objection.Item, q.ids[0])
+	if slices.ContainsFunc(in.requests, func(other *request) bool { return other.Objection == nil && slices.Contains(other.ids, declined) }) {
 		in.answer(q, core.Refuse(core.CodeNotReady, "this relay has yet to decide on another copy of the item; send it again"))
 	} else {
 		in.answer(q, q.Objection)
 	}
 }
 
-// mayHave reports whether the relay has an item, or may have had it in an earlier life.
-func (in *Ingress) mayHave(q *request, standing boundary.Standing) bool {
-	mayInclude, blind := in.status.LookBack(q.id, q.Body)
-	return standing.Known || standing.Blank || blind || mayInclude != nil
+// mayHave reports whether the relay has any of the items, or may have had one in an earlier life.
+func (in *Ingress) mayHave(q *request) bool {
+	mayInclude, blind := in.status.LookBack(q.ids, q.Bodies)
+	return blind || mayInclude != nil || slices.ContainsFunc(q.ids, func(id item.ID) bool {
+		standing := in.status.Standing(id)
+		return standing.Known || standing.Blank
+	})
 }
 
 // startChecks takes the waiting proofs in turn by source.
 func (in *Ingress) startChecks() {
 	for ; in.checks < checksPerCore*max(1, in.cfg.Cores) && in.unchecked.Size() > 0; in.checks++ {
 		q, _ := in.unchecked.Pop()
-		mayInclude, blind := in.status.LookBack(q.id, q.Body)
+		mayInclude, blind := in.status.LookBack(q.ids, q.Bodies)
 		q.blind = blind
 		in.mesh.Emit(core.Task{Lane: core.LaneItem, Run: func(system proof.System) core.Event {
-			var err error
+			e := itemChecked{request: q}
 			if !q.repeat {
-				err = system.VerifyItem(q.id, q.Proof)
+				e.err = proof.VerifyItems(system, q.ids, q.Proof)
 			}
-			return itemChecked{q, err, err == nil && mayInclude != nil && mayInclude()}
+			if e.err == nil && mayInclude != nil {
+				e.tagged = mayInclude()
+			}
+			return e
 		}})
 	}
 }
@@ -116,90 +135,135 @@ func (in *Ingress) itemChecked(e itemChecked) {
 	in.checks--
 	defer in.startChecks()
 	q := e.request
-	q.checked = true
-	switch standing := in.status.Standing(q.id); {
+	q.checked, q.awaited = true, q.ids[0]
+	switch {
 	case q.answered:
 	case proof.Failed(e.err):
 		in.answer(q, core.RefuseForProver(e.err))
+	case e.err != nil && q.isBundle():
+		in.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for these %d items; fold the proofs of exactly these, in this order", len(q.ids)))
 	case e.err != nil:
-		in.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for item %v; prove this exact body, for this network", q.id))
-	case (e.tagged || standing.Blank || q.blind && (standing.Predates || q.Objection != nil)) && standing.Unsure:
-		q.resent = true
+		in.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for item %v; prove this exact body, for this network", q.ids[0]))
+	case in.needsSearch(q, e.tagged):
 	case !in.joins(q):
 		in.admit(q)
 	}
 }
 
-// Resume goes on with the submissions that need wait for a search no more, and has the others sought.
+// needsSearch picks out the items that an earlier life may have seen included, and reports whether there are any.
+func (in *Ingress) needsSearch(q *request, tagged map[item.ID]bool) bool {
+	for i, id := range q.ids {
+		if s := in.status.Standing(id); s.Unsure && (tagged[id] || s.Blank || q.blind && (s.Predates || q.Objection != nil)) {
+			q.resent = append(q.resent, i)
+		}
+	}
+	q.blind = q.blind && len(q.resent) < len(q.ids) // a search sees for itself
+	return len(q.resent) > 0
+}
+
+// Resume goes on with the submissions that need wait for a search no more, and has the others' items sought.
 func (in *Ingress) Resume() {
+	sought := 0
 	for _, q := range slices.Clone(in.requests) {
-		if !q.resent || q.answered {
+		if len(q.resent) == 0 || q.answered {
 			continue
 		}
-		if q.resent = in.status.Standing(q.id).Unsure; q.resent {
-			in.status.Seek(q.id)
-		} else if q.blind = in.status.LeftOpen(q.Body); !in.joins(q) {
+		q.resent = slices.DeleteFunc(q.resent, func(i int) bool {
+			unsure := in.status.Standing(q.ids[i]).Unsure
+			if !unsure {
+				q.blind = q.blind || in.status.LeftOpen(q.Bodies[i])
+			} else if sought++; sought <= maxSought {
+				in.status.Seek(q.ids[i])
+			}
+			return !unsure
+		})
+		if len(q.resent) == 0 && !in.joins(q) {
 			in.admit(q)
 		}
 	}
 }
 
-// joins reports whether an item needs no room, since the relay has it already or is logging it.
+// joins reports whether a submission needs no room, since the relay has each of its items already or is logging it.
 func (in *Ingress) joins(q *request) bool {
-	if in.status.Standing(q.id).Saved {
+	saved := true
+	for _, id := range q.ids {
+		if in.status.Standing(id).Saved {
+			continue
+		}
+		if saved, q.awaited = false, id; !in.beingLogged(id) {
+			return false
+		}
+	}
+	if saved {
 		in.taken(q)
 	}
-	return q.answered || in.beingLogged(q.id)
+	return true
 }
 
-// take accepts an item for good.
+// take accepts a submission for good. A bundle's proof is of all its items, so those that the relay has are logged and carried again.
 func (in *Ingress) take(q *request) {
 	if in.leaveLobby(q); in.joins(q) {
 		return
 	}
 	q.took, q.deadline = true, max(q.deadline, in.mesh.Steady()+syncWithin)
-	in.gate.Take()
-	in.window.taken++
-	in.shares.Note(q.Source, true)
-	seq := in.outbox.Reserve()
-	in.logging[seq] = q
-	in.logPace.began(seq, in.mesh.Steady())
-	in.mesh.Emit(core.Log{Seq: seq, Body: q.Body, Proof: q.Proof})
-}
-
-func (in *Ingress) beingLogged(id item.ID) bool {
-	for _, q := range in.logging {
-		if q.id == id {
-			return true
-		}
+	if !q.lent {
+		in.gate.Take(len(q.ids))
 	}
-	return false
+	in.window.taken += len(q.ids)
+	in.shares.Note(q.Source, len(q.ids), true)
+	seq := in.outbox.Reserve(len(q.ids))
+	in.logging[seq] = entry{core.Log{Seq: seq, Bodies: q.Bodies, Proof: q.Proof}, q}
+	for _, id := range q.ids {
+		in.writing[id] = seq
+	}
+	in.logPace.began(seq, in.mesh.Steady())
+	in.mesh.Emit(in.logging[seq].Log)
 }
 
-// logged goes on for everyone who sent the item with a good proof.
+func (in *Ingress) beingLogged(id item.ID) bool { return in.writing[id] != 0 }
+
+// logged goes on for everyone who sent those items with a good proof.
 func (in *Ingress) logged(e core.Logged) {
-	first := in.logging[e.Seq]
+	written := in.logging[e.Seq]
 	delete(in.logging, e.Seq)
 	in.logPace.ended(e.Seq, in.mesh.Steady())
-	var refusal *core.Refusal
+	var waiting []*request
+	for _, q := range in.requests {
+		if q == written.from || q.checked && !q.took && in.writing[q.awaited] == e.Seq {
+			waiting = append(waiting, q)
+		}
+	}
+	for _, id := range written.from.ids {
+		if in.writing[id] == e.Seq {
+			delete(in.writing, id)
+		}
+	}
 	if e.Err != nil {
 		in.outbox.Cancel(e.Seq)
 		in.gate.Away()
-		refusal = core.Refuse(core.CodeDisk, "this relay cannot write its log (%v); try another", e.Err)
 	} else {
-		in.outbox.Enqueue(core.Log{Seq: e.Seq, Body: first.Body, Proof: first.Proof})
-		if first.blind {
-			in.status.Doubt(first.id)
+		in.enqueue(written)
+	}
+	for _, q := range waiting {
+		switch {
+		case e.Err != nil:
+			in.answer(q, core.Refuse(core.CodeDisk, "this relay cannot write its log (%v); try another", e.Err))
+		case q.took || !q.isBundle():
+			in.taken(q)
+		default:
+			in.joins(q)
 		}
 	}
-	for _, q := range slices.Clone(in.requests) {
-		switch {
-		case q.id != first.id || !q.checked:
-		case refusal != nil:
-			in.answer(q, refusal)
-		default:
-			in.taken(q)
-		}
+}
+
+func (in *Ingress) enqueue(written entry) {
+	var doubtful []item.ID
+	if written.from.blind {
+		doubtful = slices.DeleteFunc(slices.Clone(written.from.ids), func(id item.ID) bool { return in.status.Standing(id).Saved })
+	}
+	in.outbox.Enqueue(written.Log)
+	for _, id := range doubtful {
+		in.status.Doubt(id)
 	}
 }
 
@@ -210,8 +274,8 @@ func (in *Ingress) answerOverdue() {
 		switch {
 		case in.mesh.Steady() < q.deadline:
 		case q.obstacle != "":
-			in.answer(q, in.refuse(q.Source, q.obstacle))
-		case q.resent:
+			in.answer(q, in.refuse(q.need(), q.obstacle))
+		case len(q.resent) > 0:
 			in.answer(q, core.ErrCatchingUp)
 		case q.checked:
 			in.answer(q, core.Refuse(core.CodeDisk, "this relay's disk did not sync the item in time; try again, or try another"))
@@ -224,6 +288,10 @@ func (in *Ingress) answerOverdue() {
 func (in *Ingress) withdraw(q *request) {
 	q.answered = true
 	in.leaveLobby(q)
+	if q.undeclared {
+		q.undeclared = false
+		in.gate.Offered(len(q.ids))
+	}
 	if q.queued != nil {
 		q.queued.Remove()
 		q.queued = nil
@@ -233,16 +301,26 @@ func (in *Ingress) withdraw(q *request) {
 
 func (in *Ingress) answer(q *request, refusal *core.Refusal) {
 	in.withdraw(q)
-	var story core.Story
+	var stories []core.Story
 	if refusal == nil {
-		story, refusal = in.status.Receipt(q.id)
+		stories, refusal = in.receipts(q)
 	}
 	if q.took && refusal != nil && refusal.Code == core.CodeNotReady { // which would say that this copy is not carried
 		refusal = core.ErrUnconfirmed
 	}
 	a := core.Answer{Request: q.Request, Refusal: refusal, Repeat: !q.took && (refusal == nil || refusal == core.ErrUnconfirmed)}
 	if refusal == nil {
-		a.Story = story
+		a.Stories = stories
 	}
 	in.mesh.Emit(a)
+}
+
+// receipts returns each item's story, and a refusal if the client may not hear one of them yet.
+func (in *Ingress) receipts(q *request) (stories []core.Story, refusal *core.Refusal) {
+	stories = make([]core.Story, len(q.ids))
+	for i, id := range q.ids {
+		story, withheld := in.status.Receipt(id)
+		stories[i], refusal = story, cmp.Or(refusal, withheld)
+	}
+	return stories, refusal
 }

@@ -27,8 +27,18 @@ const (
 // outlasted any stall. So a stall or a leap costs a wait, and a lasting shortage leaves no standing queue.
 type lobby struct {
 	held       []*request    // oldest first
+	filled     int           // the places that those have
 	shortUntil time.Duration // the shortage is a lasting one
 }
+
+// A need is the room that a submission asks for.
+type need struct {
+	from  fair.Source
+	items int
+	lent  bool // a builder has lent all the credit for it
+}
+
+func (q *request) need() need { return need{q.Source, len(q.ids), q.lent} }
 
 // hasRoom reports whether a client may have one more of some places. The last quarter is
 // kept from those above their share, so that a greedy one can't shut out the rest.
@@ -38,24 +48,24 @@ func (in *Ingress) hasRoom(from fair.Source, used, places int) bool {
 
 // mayWait reports whether an obstacle is worth waiting out. In a shortage that lasts, only
 // as many wait as are taken in half a tick: that evens out chance, and makes nobody late.
-func (in *Ingress) mayWait(from fair.Source, obstacle core.Code) bool {
-	places := maxHeld
+func (in *Ingress) mayWait(n need, obstacle core.Code) bool {
+	places, filled := maxHeld, in.filled+core.Places(n.items)-1
 	switch lasting := in.mesh.Steady() < in.shortUntil || in.window.short > ShortageOver; {
 	case obstacle == core.CodeNotReady, obstacle == core.CodeDisk: // a slow disk needs all of an item's time
 		return false
 	case obstacle == core.CodeOverRating:
-		return !in.gate.Hopeless(len(in.held)) && in.hasRoom(from, len(in.held), places)
+		return !in.gate.Hopeless(in.heldItems()+n.items-1) && in.hasRoom(n.from, filled, places)
 	case obstacle == core.CodeNoCredit:
 	case lasting && !(obstacle == in.window.cause && in.window.reopening()):
 		places = min(places, int(in.window.usual/2))
 	}
-	return in.hasRoom(from, len(in.held), places)
+	return in.hasRoom(n.from, filled, places)
 }
 
 func ofCredit(c core.Code) bool { return c == core.CodeNoCredit || c == core.CodeOverRating }
 
-// admit takes an item whose proof is good, holds it, or refuses it. Its demand counts
-// now, or a lobby that empties would look like a surge.
+// admit takes a submission whose proof is good, holds it, or refuses it. An item's demand counts now, or a lobby
+// that empties would look like a surge. A bundle's counts when it leaves, so that the segment which has it also declares it.
 func (in *Ingress) admit(q *request) {
 	if q.Objection != nil {
 		in.object(q)
@@ -65,15 +75,19 @@ func (in *Ingress) admit(q *request) {
 		in.answer(q, core.Refuse(core.CodeNotReady, "this relay had the item, and has just lost it; send it again"))
 		return
 	}
-	obstacle := in.obstacle(q.Source)
-	if obstacle != "" && (in.mesh.Steady() >= q.waitEnds || !in.mayWait(q.Source, obstacle)) {
-		in.answer(q, in.turnAway(q.Source, obstacle))
+	obstacle := in.obstacle(q.need())
+	if obstacle != "" && (in.mesh.Steady() >= q.waitEnds || !in.mayWait(q.need(), obstacle)) {
+		in.answer(q, in.turnAway(q.need(), obstacle))
 		return
 	}
-	if in.gate.Offered(); obstacle == "" {
+	if q.undeclared = q.isBundle(); !q.undeclared {
+		in.gate.Offered(1)
+	}
+	if obstacle == "" {
 		in.take(q)
 	} else {
 		q.obstacle, q.deadline, in.held = obstacle, q.waitEnds, append(in.held, q)
+		in.filled += core.Places(len(q.ids))
 	}
 }
 
@@ -82,20 +96,22 @@ func (in *Ingress) release() {
 	if len(in.held) == 0 {
 		return
 	}
-	blocked := map[fair.Source]core.Code{} // what has stopped one item stops the rest from its address
+	blocked := map[fair.Source]core.Code{} // what has stopped one item stops the rest from its address, but for bundles
 	ahead := 0
 	for _, q := range in.inTurn() {
 		if q.answered {
 			continue
 		}
-		if q.obstacle = blocked[q.Source]; q.obstacle == "" {
-			q.obstacle = in.obstacle(q.Source)
+		if q.obstacle = blocked[q.Source]; q.obstacle == "" || q.isBundle() {
+			q.obstacle = in.obstacle(q.need())
 		}
 		switch {
 		case q.obstacle == "":
 			in.take(q)
-		case q.obstacle == core.CodeOverRating && in.gate.Hopeless(ahead):
-			in.answer(q, in.refuse(q.Source, q.obstacle))
+		case q.obstacle == core.CodeOverRating && in.gate.Hopeless(ahead+len(q.ids)-1):
+			in.answer(q, in.refuse(q.need(), q.obstacle))
+		case q.isBundle():
+			ahead += len(q.ids)
 		default:
 			blocked[q.Source], ahead = q.obstacle, ahead+1
 		}
@@ -113,24 +129,34 @@ func (in *Ingress) inTurn() []*request {
 }
 
 func (in *Ingress) leaveLobby(q *request) {
-	q.obstacle, in.held = "", slices.DeleteFunc(in.held, func(other *request) bool { return other == q })
+	q.obstacle = ""
+	if i := slices.Index(in.held, q); i >= 0 {
+		in.held, in.filled = slices.Delete(in.held, i, i+1), in.filled-core.Places(len(q.ids))
+	}
+}
+
+func (l *lobby) heldItems() (items int) {
+	for _, q := range l.held {
+		items += len(q.ids)
+	}
+	return items
 }
 
 // turnAway refuses an item that has not waited.
-func (in *Ingress) turnAway(from fair.Source, obstacle core.Code) *core.Refusal {
+func (in *Ingress) turnAway(n need, obstacle core.Code) *core.Refusal {
 	if ofCredit(obstacle) || obstacle == core.CodeProverBusy { // or provers that can do just over the rating would hide any overload
-		in.gate.Offered()
+		in.gate.Offered(n.items)
 	}
-	return in.refuse(from, obstacle)
+	return in.refuse(n, obstacle)
 }
 
 // refuse gives up on an item.
-func (in *Ingress) refuse(from fair.Source, obstacle core.Code) *core.Refusal {
+func (in *Ingress) refuse(n need, obstacle core.Code) *core.Refusal {
 	if !ofCredit(obstacle) && obstacle != core.CodeNotReady {
 		in.shortUntil = in.mesh.Steady() + in.cfg.Genesis.Tick().Of(ShortageOver)
 	}
 	if obstacle != core.CodeNotReady {
-		in.shares.Note(from, false)
+		in.shares.Note(n.from, n.items, false)
 	}
 	const elsewhere = "; try again, or try another"
 	switch g := in.cfg.Genesis; obstacle {
@@ -155,10 +181,10 @@ func (in *Ingress) perTick() float64 {
 	return in.gate.Allowance() * in.cfg.Genesis.Tick().Length().Seconds()
 }
 
-// shortOfCredit counts the held items that a loan would let in.
+// shortOfCredit counts the held single items that a loan would let in.
 func (l *lobby) shortOfCredit() (items int) {
 	for _, q := range l.held {
-		if q.obstacle == core.CodeNoCredit {
+		if q.obstacle == core.CodeNoCredit && !q.isBundle() {
 			items++
 		}
 	}

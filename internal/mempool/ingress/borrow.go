@@ -25,6 +25,7 @@ type borrower struct {
 
 	asked    int           // items, in asks that have not been answered
 	answerBy time.Duration // for the oldest of those
+	pleas    []plea        // for bundles, likewise
 	nextAsk  time.Duration
 	asks     int
 	near     bool // some builder was worth asking, at the last tick
@@ -53,15 +54,24 @@ func (b *borrower) borrow(waiting int) {
 	if waiting == 0 || now < b.nextAsk {
 		return
 	}
-	wanted, lenders := min(waiting, b.gate.Borrowable())-b.asked, b.lenders()
-	if wanted <= 0 || len(lenders) == 0 {
+	wanted := min(min(waiting, b.gate.Borrowable())-b.asked, wire.MaxAsked)
+	if wanted <= 0 || !b.ask(&wire.Ask{Items: wanted}) {
 		return
 	}
 	if b.asked == 0 {
 		b.answerBy = now + tick.Of(loanWithin)
 	}
-	b.asked, b.asks, b.nextAsk = b.asked+wanted, b.asks+1, now+tick.Length()/wire.AsksPerTick
-	lenders[b.asks%len(lenders)].Send(&wire.Ask{Items: wanted})
+	b.asked += wanted
+}
+
+// ask reports whether there was a builder to ask.
+func (b *borrower) ask(ask *wire.Ask) bool {
+	lenders := b.lenders()
+	if len(lenders) > 0 {
+		b.asks, b.nextAsk = b.asks+1, b.mesh.Steady()+b.tick.Length()/wire.AsksPerTick
+		lenders[b.asks%len(lenders)].Send(ask)
+	}
+	return len(lenders) > 0
 }
 
 // borrowed takes a builder's answer. After a short one it gives the builder time to have more.

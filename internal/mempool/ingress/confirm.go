@@ -27,24 +27,36 @@ type confirmation struct {
 	repeats    int // among those
 }
 
-// taken is for a submission whose item the relay has on its disk, or knows to be included.
+// taken is for a submission whose items the relay has on its disk, or knows to be included.
 func (in *Ingress) taken(q *request) {
 	in.withdraw(q)
-	in.status.Date(q.id, q.Body.Expiry())
-	story, _ := in.status.Receipt(q.id)
-	in.mesh.Emit(core.Taken{Request: q.Request, Story: story, Repeat: !q.took})
+	for i, id := range q.ids {
+		in.status.Date(id, q.Bodies[i].Expiry())
+	}
+	stories, _ := in.receipts(q)
+	in.mesh.Emit(core.Taken{Request: q.Request, Stories: stories, Repeat: !q.took})
 	switch {
-	case q.Ack == core.AckLogged || story.Replicated:
+	case q.Ack == core.AckLogged || in.replicated(q):
 		in.answer(q, nil)
 	case !q.took && in.repeats >= maxRepeats:
 		in.answer(q, core.ErrUnconfirmed)
 	default:
-		q.Proof, q.deadline = nil, q.came+in.holdTime()
+		q.Bodies, q.Proof, q.deadline = nil, nil, q.came+in.holdTime()
 		if in.confirming = append(in.confirming, q); !q.took {
 			in.repeats++
 		}
 		in.lookAgainFor(q)
 	}
+}
+
+// replicated reports whether all of a submission's items are, and notes the first that is not.
+func (in *Ingress) replicated(q *request) bool {
+	for _, q.awaited = range q.ids {
+		if story, _ := in.status.Receipt(q.awaited); !story.Replicated {
+			return false
+		}
+	}
+	return true
 }
 
 func (in *Ingress) holdTime() time.Duration {
@@ -58,8 +70,8 @@ func (in *Ingress) holdTime() time.Duration {
 // undecided says nothing of replicas, so a relay that may have forgotten an inclusion catches up before it answers.
 func (in *Ingress) Confirm() {
 	in.confirming = slices.DeleteFunc(in.confirming, func(q *request) bool {
-		switch story, _ := in.status.Receipt(q.id); {
-		case story.Replicated:
+		switch {
+		case in.replicated(q):
 			in.answer(q, nil)
 		case in.mesh.Steady() >= q.deadline:
 			in.answer(q, core.ErrUnconfirmed)
@@ -80,5 +92,5 @@ func (in *Ingress) lookAgainFor(q *request) {
 
 // Awaits reports whether a client waits to hear that an item which passes a test is replicated.
 func (in *Ingress) Awaits(passes func(item.ID) bool) bool {
-	return slices.ContainsFunc(in.confirming, func(q *request) bool { return passes(q.id) })
+	return slices.ContainsFunc(in.confirming, func(q *request) bool { return passes(q.awaited) })
 }

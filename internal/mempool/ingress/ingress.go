@@ -1,7 +1,7 @@
 // Package ingress is how a relay takes items in.
 //
-// A submission is screened by the rules of admission (rules.go), and its proof is checked (accept.go). If there is no
-// room for it yet, it waits (admit.go), while the relay borrows credit (borrow.go). It is then logged and handed to the
+// A submission is one item, or a bundle that is taken or refused whole. It is screened by the rules of admission (rules.go), and its proof is checked (accept.go). If there is no
+// room for it yet, it waits (admit.go), while the relay borrows credit (borrow.go, bundles.go). It is then logged and handed to the
 // outbox, and its client is answered at once, or when enough builders have synced it (confirm.go).
 //
 // Invariant: every submission gets exactly one answer, and that is success only for what is on the relay's disk or included.
@@ -14,12 +14,13 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Outbox proves and sends what has been logged.
 type Outbox interface {
-	// Reserve returns the Seq of a new record in the log. Enqueue or Cancel follows.
-	Reserve() uint64
+	// Reserve returns the Seq of a new record in the log, of so many items. Enqueue or Cancel follows.
+	Reserve(items int) uint64
 	Cancel(seq uint64)
 	Enqueue(core.Log)
 	Backlog() Backlog
@@ -56,8 +57,9 @@ type Ingress struct {
 
 	requests  []*request // that have not been logged, oldest first
 	unchecked *fair.Queue[*request]
-	checks    int                 // under way
-	logging   map[uint64]*request // by Seq
+	checks    int                // under way
+	logging   map[uint64]entry   // by Seq
+	writing   map[item.ID]uint64 // the items of those, each with its last Seq
 	lobby
 	confirmation
 
@@ -76,7 +78,7 @@ func New(cfg core.Config, r Relay) *Ingress {
 	gate := credit.NewGate(r.Ledger, g.Seat(cfg.Self).Origin)
 	return &Ingress{
 		cfg: cfg, mesh: r.Mesh, status: r.Status, outbox: r.Outbox, notReady: r.NotReady, corroborated: r.Corroborated,
-		unchecked: fair.NewQueue[*request](maxUnchecked), logging: make(map[uint64]*request), gate: gate,
+		unchecked: fair.NewQueue[*request](maxUnchecked), logging: make(map[uint64]entry), writing: make(map[item.ID]uint64), gate: gate,
 		stalls:   stalls{mesh: r.Mesh, tick: g.Tick()},
 		borrower: borrower{mesh: r.Mesh, tick: g.Tick(), gate: gate},
 		terms:    terms{genesis: g, mesh: r.Mesh, ledger: r.Ledger},
@@ -91,7 +93,7 @@ func (in *Ingress) Handle(event core.Event) bool {
 	case itemChecked:
 		in.itemChecked(e)
 	case core.Logged:
-		if in.logging[e.Seq] == nil {
+		if _, ours := in.logging[e.Seq]; !ours {
 			return false
 		}
 		in.logged(e)
@@ -112,6 +114,7 @@ func (in *Ingress) Wake() {
 func (in *Ingress) EndStep() {
 	in.release()
 	in.borrower.borrow(in.shortOfCredit())
+	in.borrower.plead(in.unfunded())
 }
 
 // Tick renews the relay's room. It is told how many builders have seats, and whether the relay's last segments have failed to arrive.
@@ -139,4 +142,10 @@ func (in *Ingress) HeedBuilders() { in.terms.heedBuilders() }
 func (in *Ingress) Hearsay() []wire.Hearsay { return in.terms.hearsay() }
 
 // Borrowed takes a builder's answer to an ask for credit.
-func (in *Ingress) Borrowed(loan *wire.Loan) { in.borrower.borrowed(loan) }
+func (in *Ingress) Borrowed(loan *wire.Loan) {
+	if loan.Whole {
+		in.borrower.answered(loan)
+	} else {
+		in.borrower.borrowed(loan)
+	}
+}

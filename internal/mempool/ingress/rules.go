@@ -11,35 +11,64 @@ import (
 // The rules of admission are all here. One that goes by the item alone belongs in judge, and one that goes
 // by what the relay can carry in obstacle. A rule of an adopter's own needs no change here: see docs/adopting.md.
 
-// Screen says whether an item would be turned down whatever its proof is, so
+// Screen says whether a submission would be turned down whatever its proof is, so
 // that a refusal costs neither the upload nor the check. Submit only if it returns nil.
-func (in *Ingress) Screen(from fair.Source, sent item.Time, body item.Body) *core.Refusal {
-	return in.screen(from, sent, body.ID(), body)
+func (in *Ingress) Screen(from fair.Source, sent item.Time, bodies []item.Body) *core.Refusal {
+	return in.screen(&request{Submitted: core.Submitted{Source: from, Sent: sent, Bodies: bodies}, ids: item.IDs(bodies)})
 }
 
-func (in *Ingress) screen(from fair.Source, sent item.Time, id item.ID, body item.Body) *core.Refusal {
-	if body.Network() != in.cfg.Network {
-		return core.Reject(core.CodeWrongNetwork, "the item is for network %v; sign it for %v", body.Network(), in.cfg.Network)
+// ScreenUnseen is Screen for a client that has yet to send its items, which are taken to be new.
+func (in *Ingress) ScreenUnseen(from fair.Source, items int) *core.Refusal {
+	n := need{from: from, items: items}
+	return in.turnAwayUnlessWaiting(n, in.obstacle(n))
+}
+
+func (in *Ingress) screen(q *request) *core.Refusal {
+	if refusal := core.CheckBundleSize(in.cfg.Genesis, len(q.ids)); refusal != nil {
+		return refusal
 	}
-	if standing := in.status.Standing(id); standing.Saved || standing.Verdict != nil {
+	saved := true
+	refusal := q.judgeEach(func(i int, body item.Body) *core.Refusal {
+		if body.Network() != in.cfg.Network {
+			return core.Reject(core.CodeWrongNetwork, "the item is for network %v; sign it for %v", body.Network(), in.cfg.Network)
+		}
+		standing := in.status.Standing(q.ids[i])
+		saved = saved && standing.Saved
 		return standing.Verdict
+	})
+	if refusal != nil || saved {
+		return refusal
 	}
-	if in.stalls.stale(sent) {
+	if in.stalls.stale(q.Sent) {
 		return core.Refuse(core.CodeNotReady, "this relay was not running when the item was sent; try again, or try another")
 	}
-	obstacle := in.obstacle(from)
+	obstacle := in.obstacle(q.need())
 	if obstacle != core.CodeNotReady { // or else the relay's clock may be wrong
-		if refusal := in.judge(body); refusal != nil {
+		if refusal := q.judgeEach(func(_ int, body item.Body) *core.Refusal { return in.judge(body) }); refusal != nil {
 			return refusal
 		}
 	}
-	if obstacle == "" || in.mayWait(from, obstacle) {
-		return nil
-	}
-	return in.turnAway(from, obstacle)
+	return in.turnAwayUnlessWaiting(q.need(), obstacle)
 }
 
-// judge applies the rules for a new item. An item that the relay has is never judged again, so that sending it twice is safe.
+// judgeEach turns a submission down for the first of its items that a rule does.
+func (q *request) judgeEach(rule func(position int, body item.Body) *core.Refusal) *core.Refusal {
+	for i, body := range q.Bodies {
+		if refusal := rule(i, body); refusal != nil {
+			return refusal.Of(q.Bodies, i)
+		}
+	}
+	return nil
+}
+
+func (in *Ingress) turnAwayUnlessWaiting(n need, obstacle core.Code) *core.Refusal {
+	if obstacle == "" || in.mayWait(n, obstacle) {
+		return nil
+	}
+	return in.turnAway(n, obstacle)
+}
+
+// judge applies the rules for an item that is to be logged. What the relay has already is never judged again, so that sending it twice is safe.
 func (in *Ingress) judge(body item.Body) *core.Refusal {
 	if refusal := in.judgeLifetime(body.Expiry()); refusal != nil {
 		return refusal
@@ -68,24 +97,24 @@ func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
 	return nil
 }
 
-// obstacle says what keeps the relay from taking one more item now, or returns "". It is not ready, it has nowhere
+// obstacle says what keeps the relay from taking a submission now, or returns "". It is not ready, it has nowhere
 // to keep the item, it could not prove it by the next tick or sync it in time, its earlier items are not arriving, or it has no credit.
-func (in *Ingress) obstacle(from fair.Source) core.Code {
-	g, backlog := in.cfg.Genesis, in.outbox.Backlog()
+func (in *Ingress) obstacle(n need) core.Code {
+	g, backlog, from := in.cfg.Genesis, in.outbox.Backlog(), n.from
 	switch {
 	case in.notReady() != "":
 		return core.CodeNotReady
-	case in.mesh.Pending() >= g.ShardPoolLimit() && backlog.Live+backlog.Unfolded >= int(in.gate.Part()*float64(g.PoolLimit())):
+	case in.mesh.Pending()+n.items > g.ShardPoolLimit() && backlog.Live+backlog.Unfolded+n.items > int(in.gate.Part()*float64(g.PoolLimit())):
 		return core.CodePoolFull // a relay keeps as much of the pool as it has of the rating, whoever has filled the rest
-	case !in.proverHasRoom(from, backlog) || in.mesh.FoldOverdue():
+	case !in.proverHasRoom(n, backlog) || in.mesh.FoldOverdue():
 		return core.CodeProverBusy
 	case in.logPace.behind(in.mesh.Steady()):
 		return core.CodeDisk
-	case in.window.cause != "" && !in.hasRoom(from, in.window.taken, int(in.window.limit)):
+	case in.window.cause != "" && !in.hasRoom(from, in.window.used(n.items), int(in.window.limit)):
 		return in.window.cause
 	}
 	switch {
-	case in.shares.Admits(from, in.gate.Room(in.mesh.Steady()), in.gate.Depth()/2):
+	case n.lent, in.shares.Admits(from, in.gate.Room(in.mesh.Steady())-(n.items-1), in.gate.Depth()/2):
 		return ""
 	case in.gate.Overloaded():
 		return core.CodeOverRating
@@ -93,12 +122,12 @@ func (in *Ingress) obstacle(from fair.Source) core.Code {
 	return core.CodeNoCredit
 }
 
-// proverHasRoom reports whether another item would make the next tick but one. With no builder
+// proverHasRoom reports whether another submission would make the next tick but one. With no builder
 // near there is no tick to spare, so what the next segment can't hold waits unaccepted.
-func (in *Ingress) proverHasRoom(from fair.Source, backlog Backlog) bool {
+func (in *Ingress) proverHasRoom(n need, backlog Backlog) bool {
 	most := in.cfg.Genesis.SegmentCeiling()
 	if in.borrower.near {
 		most += most / 2
 	}
-	return in.hasRoom(from, len(in.logging)+backlog.Parts, backlog.MostParts) && in.hasRoom(from, backlog.Unclosed, most)
+	return in.hasRoom(n.from, len(in.logging)+backlog.Parts, backlog.MostParts) && in.hasRoom(n.from, backlog.Unclosed+n.items-1, most)
 }

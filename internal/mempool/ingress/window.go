@@ -38,6 +38,15 @@ func (w *window) tick(shortage core.Code) {
 	}
 }
 
+// used is how much of the window is gone when the last of so many items is taken. A bundle may be larger
+// than any window that a quiet relay has, so it counts in advance only once a shortage has lasted.
+func (w *window) used(items int) int {
+	if w.short > 1 {
+		return w.taken + items - 1
+	}
+	return w.taken
+}
+
 // reopening reports whether the shortage seems to be over: receipts would have shown by now if growing did harm.
 func (w *window) reopening() bool { return w.clear > ReceiptWithin }
 

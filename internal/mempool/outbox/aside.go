@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -16,13 +17,29 @@ const ShortLog = 32
 // Invariant: each stays in the log until the chain has ended its story, or the longest lifetime has passed on the steady clock.
 type aside struct {
 	early    []run             // would outlive this tick's row: they were accepted by a clock that has since been set back
-	late     []run             // single items that had expired when they were taken from the log, or are long before their rows, with their own proofs
+	late     []lateRun         // records with items that had expired when they were taken from the log, or are long before their rows, with their own proofs
 	relogged map[uint64]uint64 // by the Seq of a late item's new record, until that is synced: the Seq of its old one
+}
+
+// A lateRun waits until the clock shows an item with some expiry to be alive.
+type lateRun struct {
+	run
+	expiry item.Time
+}
+
+// lastExpiry returns the latest of a run's expiries that is not after a time, or 0.
+func (w run) lastExpiry(by item.Time) (last item.Time) {
+	for _, body := range w.bodies {
+		if body.Expiry() <= by {
+			last = max(last, body.Expiry())
+		}
+	}
+	return last
 }
 
 // TendAside is for each tick.
 func (o *Outbox) TendAside() {
-	o.late = slices.DeleteFunc(o.late, func(w run) bool { return o.letsGo(w) || o.retryLate(w) })
+	o.late = slices.DeleteFunc(o.late, func(w lateRun) bool { return o.letsGo(w.run) || o.retryLate(w) })
 	o.early = slices.DeleteFunc(o.early, func(w run) bool { return o.letsGo(w) || o.parks(w) })
 	o.relog()
 }
@@ -33,7 +50,9 @@ func (o *Outbox) LetGo(s *set.Segment) {
 		return
 	}
 	ids := s.IDs()
-	o.late = slices.DeleteFunc(o.late, func(w run) bool { return slices.Contains(ids, w.IDs[0]) })
+	o.late = slices.DeleteFunc(o.late, func(w lateRun) bool {
+		return !slices.ContainsFunc(w.IDs, func(id item.ID) bool { return !slices.Contains(ids, id) })
+	})
 }
 
 // Outlived reports whether anything that was accepted before the clock was last set must have expired.
@@ -45,9 +64,7 @@ func (o *Outbox) letsGo(w run) bool {
 	if !o.status.Decided(w.IDs) && (stays || !o.Outlived() || !o.waitedALifetime(w)) {
 		return false
 	}
-	for _, seq := range w.seqs {
-		delete(o.unfolded, seq)
-	}
+	o.unfolded.remove(w.seqs...)
 	o.status.GiveUp(w.IDs)
 	return true
 }
@@ -58,29 +75,29 @@ func (o *Outbox) waitedALifetime(w run) bool {
 
 // parks puts an item whose row is long in coming with the late ones, so that it holds up neither the log nor new items.
 func (o *Outbox) parks(w run) bool {
-	if len(w.bodies) != 1 || len(w.seqs) != 1 || !o.waitedALifetime(w) {
+	if !w.asLogged || !o.waitedALifetime(w) {
 		return false
 	}
-	delete(o.unfolded, w.seqs[0])
-	o.late = append(o.late, w)
+	o.unfolded.remove(w.seqs...)
+	o.late = append(o.late, lateRun{w, w.lastExpiry(math.MaxInt64)})
 	return true
 }
 
 // keepIfLate is for a run that is about to be proven with others. If it has expired by a wrong clock, its segment will be in a row that comes too late.
 func (o *Outbox) keepIfLate(w run) {
-	if len(w.bodies) == 1 && len(w.seqs) == 1 && w.bodies[0].Expiry() <= o.mesh.Time() {
+	if expired := w.lastExpiry(o.mesh.Time()); w.asLogged && expired != 0 {
 		w.seqs = slices.Clone(w.seqs)
-		o.late = append(o.late, w)
+		o.late = append(o.late, lateRun{w, expired})
 	}
 }
 
 // retryLate has a late item wait for another segment, if it is alive after all, a row may have it, and its first has been folded.
-func (o *Outbox) retryLate(w run) bool {
-	expiry := w.bodies[0].Expiry()
-	if _, unfolded := o.unfolded[w.seqs[0]]; unfolded || expiry <= o.mesh.Time() || expiry > o.cfg.Genesis.Tick().Horizon(o.mesh.Row()) {
+func (o *Outbox) retryLate(w lateRun) bool {
+	if o.unfolded.itemsOf(w.seqs...) > 0 || w.expiry <= o.mesh.Time() || w.lastExpiry(math.MaxInt64) > o.cfg.Genesis.Tick().Horizon(o.mesh.Row()) {
 		return false
 	}
-	o.waiting, o.unfolded[w.seqs[0]] = append(o.waiting, w), struct{}{}
+	o.waiting = append(o.waiting, w.run)
+	o.unfolded.add(w.seqs[0], len(w.bodies))
 	return true
 }
 
@@ -97,7 +114,7 @@ func (o *Outbox) relog() {
 				o.relogged = make(map[uint64]uint64)
 			}
 			o.relogged[o.nextSeq] = w.seqs[0]
-			o.mesh.Emit(core.Log{Seq: o.nextSeq, Body: w.bodies[0], Proof: w.Proof})
+			o.mesh.Emit(core.Log{Seq: o.nextSeq, Bodies: w.bodies, Proof: w.Proof})
 			if o.nextSeq++; len(o.relogged) == ShortLog { // a few in each tick, so that no client waits behind them
 				return
 			}
@@ -109,7 +126,7 @@ func (o *Outbox) relog() {
 func (o *Outbox) tookRelogged(e core.Logged) {
 	old, ours := o.relogged[e.Seq]
 	delete(o.relogged, e.Seq)
-	if i := slices.IndexFunc(o.late, func(w run) bool { return ours && w.seqs[0] == old }); i >= 0 && e.Err == nil {
+	if i := slices.IndexFunc(o.late, func(w lateRun) bool { return ours && w.seqs[0] == old }); i >= 0 && e.Err == nil {
 		o.late[i].seqs[0] = e.Seq
 	}
 }
@@ -120,7 +137,7 @@ func (o *Outbox) FoldedThrough() uint64 {
 	for _, w := range o.late {
 		first = min(first, w.seqs[0])
 	}
-	for seq := range o.unfolded {
+	for seq := range o.unfolded.sizes {
 		first = min(first, seq)
 	}
 	return first - 1
@@ -130,4 +147,4 @@ func (o *Outbox) FoldedThrough() uint64 {
 func (o *Outbox) NextSeq() uint64 { return o.nextSeq }
 
 // HoldsLogged reports whether some item is in the log alone.
-func (o *Outbox) HoldsLogged() bool { return len(o.unfolded)+len(o.late) > 0 }
+func (o *Outbox) HoldsLogged() bool { return o.unfolded.items+len(o.late) > 0 }

@@ -26,9 +26,10 @@ const (
 // run is a part, with its items as they were logged.
 type run struct {
 	proof.Part
-	bodies []item.Body
-	seqs   []uint64
-	since  uint64 // the relay's count of ticks when the oldest item was logged
+	bodies   []item.Body
+	seqs     []uint64
+	since    uint64 // the relay's count of ticks when the oldest item was logged
+	asLogged bool   // it is one record, with the proof that its client sent
 }
 
 // firstSeq is 0 for a run that was salvaged, whose items are older than any in the log.
@@ -42,20 +43,21 @@ func (w run) firstSeq() uint64 {
 // lineup is the accepted items that are in no aggregate yet.
 type lineup struct {
 	nextSeq  uint64
-	unfolded map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
+	unfolded records // all that is in the log, or on its way, and in no aggregate
 
-	waiting    []run
-	bundlers   int
-	bundling   int // parts that the bundlers have
-	closed     run // what the running fold has
-	closedName set.Name
-	backlog    bool // recovered items are more than one tick's fold can take
+	waiting      []run
+	bundlers     int
+	bundling     int // parts that the bundlers have
+	closed       run // what the running fold has
+	closedLogged int // how many of those items are from the log
+	closedName   set.Name
+	backlog      bool // recovered items are more than one tick's fold can take
 }
 
 func newLineup(recovered core.Recovered) lineup {
-	l := lineup{unfolded: make(map[uint64]struct{}), nextSeq: recovered.Through + 1}
+	l := lineup{nextSeq: recovered.Through + 1}
 	for _, logged := range recovered.Items {
-		l.unfolded[logged.Seq] = struct{}{}
+		l.unfolded.add(logged.Seq, len(logged.Bodies))
 		l.nextSeq = max(l.nextSeq, logged.Seq+1)
 	}
 	return l
@@ -67,14 +69,14 @@ type bundled struct {
 }
 
 // Reserve implements ingress.Outbox.
-func (o *Outbox) Reserve() uint64 {
-	o.unfolded[o.nextSeq] = struct{}{}
+func (o *Outbox) Reserve(items int) uint64 {
+	o.unfolded.add(o.nextSeq, items)
 	o.nextSeq++
 	return o.nextSeq - 1
 }
 
 // Cancel implements ingress.Outbox.
-func (o *Outbox) Cancel(seq uint64) { delete(o.unfolded, seq) }
+func (o *Outbox) Cancel(seq uint64) { o.unfolded.remove(seq) }
 
 // Enqueue implements ingress.Outbox.
 func (o *Outbox) Enqueue(logged core.Log) {
@@ -86,15 +88,15 @@ func (o *Outbox) Enqueue(logged core.Log) {
 func (o *Outbox) Backlog() ingress.Backlog {
 	return ingress.Backlog{
 		Parts: len(o.waiting) + o.bundling, MostParts: o.mostParts() + o.maxBundlers()*o.mesh.InputBudget(),
-		Unclosed: len(o.unfolded) - len(o.closed.seqs), Unfolded: len(o.unfolded), Live: o.ownItems,
+		Unclosed: o.unfolded.items - o.closedLogged, Unfolded: o.unfolded.items, Live: o.ownItems,
 	}
 }
 
 // Recover lines up the items of the log whose proofs are good, and that are in no checkpoint.
 func (o *Outbox) Recover(items []core.Log) {
-	clear(o.unfolded)
+	o.unfolded = records{}
 	for _, logged := range items {
-		o.unfolded[logged.Seq] = struct{}{}
+		o.unfolded.add(logged.Seq, len(logged.Bodies))
 		o.enqueue(logged)
 	}
 	if o.backlog = len(o.waiting) > 0; o.backlog || o.ownItems > 0 {
@@ -112,10 +114,11 @@ func (o *Outbox) Requeue(part proof.Part, bodies []item.Body) {
 }
 
 func (o *Outbox) enqueue(logged core.Log) {
-	id := logged.Body.ID()
-	o.status.Accepted(id, logged.Body.Expiry())
-	part := proof.Part{IDs: []item.ID{id}, Proof: logged.Proof}
-	o.waiting = append(o.waiting, run{part, []item.Body{logged.Body}, []uint64{logged.Seq}, o.mesh.Ticks()})
+	part := proof.Part{IDs: item.IDs(logged.Bodies), Proof: logged.Proof}
+	for i, id := range part.IDs {
+		o.status.Accepted(id, logged.Bodies[i].Expiry())
+	}
+	o.waiting = append(o.waiting, run{Part: part, bodies: logged.Bodies, seqs: []uint64{logged.Seq}, since: o.mesh.Ticks(), asLogged: true})
 }
 
 func (o *Outbox) maxBundlers() int { return min(max(o.cfg.Cores-1, 1), maxBundlers) }
@@ -222,6 +225,7 @@ func (o *Outbox) closeSegment() *proof.Own {
 	var parts []proof.Part
 	o.closedName = name
 	parts, o.closed = o.takeWaiting(o.mostParts(), o.cfg.Genesis.SegmentCeiling())
+	o.closedLogged = o.unfolded.itemsOf(o.closed.seqs...)
 	own := o.sign(name, o.owner.Demand(), parts, o.closed.bodies)
 	o.useName(name.Tick)
 	o.noteClosed(name)
@@ -239,9 +243,7 @@ func (o *Outbox) sign(name set.Name, demand uint16, parts []proof.Part, bodies [
 
 // covered lets the log go of a run whose segment is under a proof.
 func (o *Outbox) covered(w run, name set.Name) {
-	for _, seq := range w.seqs {
-		delete(o.unfolded, seq)
-	}
+	o.unfolded.remove(w.seqs...)
 	o.status.Covered(w.IDs, name)
 }
 
@@ -250,5 +252,5 @@ func (o *Outbox) segmentFolded() {
 	if !o.mesh.Roster().MaySign(o.cfg.Self, o.cfg.Term, o.closedName.Tick) {
 		o.status.Lost(o.closed.IDs)
 	}
-	o.closed = run{}
+	o.closed, o.closedLogged = run{}, 0
 }

@@ -29,7 +29,7 @@ func (s *Server) inTurns(h http.Handler) http.HandlerFunc {
 }
 
 func isSubmission(r *http.Request) bool {
-	return r.Method == http.MethodPost && r.URL.EscapedPath() == "/v1/items"
+	return r.Method == http.MethodPost && (r.URL.EscapedPath() == "/v1/items" || r.URL.EscapedPath() == "/v1/bundles")
 }
 
 func (s *Server) awaitTurn(r *http.Request) {

@@ -23,7 +23,7 @@ type screener struct {
 	sent chan item.Time
 }
 
-func (s screener) Screen(_ context.Context, _ fair.Source, sent item.Time, _ item.Body) error {
+func (s screener) Screen(_ context.Context, _ fair.Source, sent item.Time, _ []item.Body) error {
 	s.sent <- sent
 	return core.Refuse(core.CodeNotReady, "it only looks")
 }

@@ -32,7 +32,9 @@ type Node interface {
 // Relay is what the API needs of a relay.
 type Relay interface {
 	// Screen fails if Submit would, whatever the proof. sent is when the client says that it sent the item, or else when that arrived, or 0.
-	Screen(ctx context.Context, from fair.Source, sent item.Time, body item.Body) error
+	Screen(ctx context.Context, from fair.Source, sent item.Time, bodies []item.Body) error
+	// ScreenUnseen fails if Screen would for any new items, so many.
+	ScreenUnseen(ctx context.Context, from fair.Source, items int) error
 	// Submit fails only if the relay gave no answer. It may keep the submission's slices, and fills in its Request and Objection.
 	// It calls logged, which does not block, as soon as the item is on the relay's disk.
 	Submit(ctx context.Context, s core.Submitted, logged func()) (core.Answer, error)

@@ -68,24 +68,37 @@ func (s *Server) follow(ctx context.Context, c *caller, story core.Story) iter.S
 	}
 }
 
-// await returns the story once it has reached the goal, or else as far as it has come.
-// The item is accepted, so however the wait ends, the answer is a success.
-func (s *Server) await(w http.ResponseWriter, r *http.Request, story core.Story, reached goal) core.Story {
-	receipt := story
-	arrived := func() bool { // an undecided receipt says only that the relay has yet to find out
-		return reached(story) && (story != receipt || story.State != core.StateUndecided)
+// await returns once each story has reached the goal, or else leaves them as far as they were seen to come.
+// The items are accepted, so however the wait ends, the answer is a success.
+func (s *Server) await(w http.ResponseWriter, r *http.Request, stories []core.Story, reached goal) {
+	if reached == nil {
+		return
 	}
-	if reached != nil && !arrived() {
-		ctx, cancel := context.WithTimeout(r.Context(), maxWait)
-		defer cancel()
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(maxWait + writeTimeout)) // fails only if the client has gone
-		for story = range s.follow(ctx, callerOf(r), story) {
+	ctx, cancel := context.WithTimeout(r.Context(), maxWait)
+	defer cancel()
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(maxWait + writeTimeout)) // fails only if the client has gone
+	waited := false
+	for i, receipt := range stories {
+		arrived := func() bool { // an undecided receipt says only that the relay has yet to find out
+			return reached(stories[i]) && (stories[i] != receipt || receipt.State != core.StateUndecided)
+		}
+		if waited && !arrived() { // for an earlier item of the bundle, with which this one travels
+			if news, err := s.Node.Story(ctx, receipt.ID); err == nil {
+				stories[i] = news
+			}
+		}
+		if arrived() {
+			continue
+		}
+		for stories[i] = range s.follow(ctx, callerOf(r), stories[i]) {
 			if arrived() {
 				break
 			}
 		}
+		if waited = true; !arrived() {
+			return
+		}
 	}
-	return story
 }
 
 // getStoryStream sends the story now and whenever it changes, until it is final.

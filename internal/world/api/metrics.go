@@ -43,7 +43,7 @@ func newMetrics(registry *prometheus.Registry) metrics {
 	m := metrics{
 		submissions: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidewater_submissions_total",
-			Help: "Submissions by outcome (accepted, refused, invalid or failed) and error code.",
+			Help: "Submitted items, those of bundles included, by outcome (accepted, refused, invalid or failed) and error code.",
 		}, []string{"outcome", "code"}),
 		ackSeconds: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "tidewater_ack_seconds",

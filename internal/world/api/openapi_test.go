@@ -108,7 +108,7 @@ func TestTheDocumentAllowsTheNameOfASegmentOfAnyShard(t *testing.T) {
 // This reaches the stream's events, and optional fields that no other test fills.
 func TestSchemasHaveTheFieldsOfTheGoTypes(t *testing.T) {
 	for name, values := range map[string][]any{
-		"Problem": {client.Problem{}}, "Story": {client.Story{}, fullStory{}},
+		"Problem": {client.Problem{}}, "Story": {client.Story{}, fullStory{}}, "Stories": {client.Stories{}, storyList{}},
 		"Status": {client.Status{}, versionedStatus{}}, "Link": {client.Link{}, core.LinkStatus{}},
 		"Segment": {client.Segment{}}, "Covered": {client.Covered{}}, "Batch": {client.Batch{}}, "Gap": {client.Gap{}},
 		"BatchPage": {client.BatchPage{}}, "PoolPage": {client.PoolPage{}}, "PoolItem": {client.PoolItem{}},

@@ -13,7 +13,7 @@ import (
 // The codes that the API adds to those of the protocol.
 const (
 	codeTruncated  core.Code = "truncated"
-	codeOversized  core.Code = "oversized"
+	codeOversized            = core.CodeOversized
 	codeMalformed  core.Code = "malformed"
 	codeBadRequest           = core.CodeBadRequest
 	codeBadChange  core.Code = "bad_change"
@@ -70,6 +70,7 @@ func problemOf(err error) *client.Problem {
 		Code:         string(refusal.Code),
 		Detail:       refusal.Detail,
 		RetryAfterMs: refusal.RetryAfter.Milliseconds(),
+		Item:         refusal.Item,
 		Searched:     missed.searched,
 	}
 }

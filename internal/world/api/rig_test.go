@@ -32,7 +32,7 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// fake is a node in both roles. To it, a proof is good if it starts with the item's ID.
+// fake is a node in both roles. To it, a proof is good if it starts with the last item's ID.
 type fake struct {
 	submits atomic.Int64
 
@@ -73,14 +73,18 @@ func (f *fake) Story(_ context.Context, id item.ID) (core.Story, error) {
 	return core.Story{}, ErrNotFound
 }
 
-func (f *fake) Screen(context.Context, fair.Source, item.Time, item.Body) error {
+func (f *fake) Screen(context.Context, fair.Source, item.Time, []item.Body) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.refusal
 }
 
+func (f *fake) ScreenUnseen(ctx context.Context, from fair.Source, _ int) error {
+	return f.Screen(ctx, from, 0, nil)
+}
+
 func (f *fake) Submit(ctx context.Context, s core.Submitted, logged func()) (core.Answer, error) {
-	from, sent, body, p := s.Source, s.Sent, s.Body, s.Proof
+	from, sent, body, p := s.Source, s.Sent, s.Bodies[len(s.Bodies)-1], s.Proof
 	f.submits.Add(1)
 	var hook func(context.Context) error
 	if f.change(func() { hook, f.sources, f.sent = f.onSubmit, append(f.sources, from), sent }); hook != nil {
@@ -91,11 +95,14 @@ func (f *fake) Submit(ctx context.Context, s core.Submitted, logged func()) (cor
 	if !bytes.Equal(p, proofOf(body)) {
 		return core.Answer{Refusal: core.Reject(core.CodeBadProof, "prove it again")}, nil
 	}
-	story := core.Story{ID: body.ID(), State: core.StateAccepted, Expiry: body.Expiry()}
-	answer := core.Answer{Story: story}
+	var answer core.Answer
 	f.change(func() {
-		_, answer.Repeat = f.stories[story.ID]
-		f.stories[story.ID], hook = story, f.onLogged
+		_, answer.Repeat = f.stories[body.ID()]
+		for _, body := range s.Bodies {
+			story := core.Story{ID: body.ID(), State: core.StateAccepted, Expiry: body.Expiry()}
+			f.stories[story.ID], answer.Stories = story, append(answer.Stories, story)
+		}
+		hook = f.onLogged
 	})
 	if logged(); hook != nil && s.Ack == core.AckReplicated {
 		return answer, hook(ctx)

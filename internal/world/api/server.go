@@ -153,6 +153,7 @@ func (s *Server) routes() map[string]handler {
 	}
 	return map[string]handler{
 		"POST /v1/items":                      relay(s.postItem),
+		"POST /v1/bundles":                    relay(s.postBundle),
 		"GET /v1/items/{id}":                  s.getStory,
 		"GET /v1/items":                       builder(s.getItems),
 		"GET /v1/items/{id}/stream":           relay(s.getStoryStream),

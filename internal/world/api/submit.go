@@ -30,21 +30,71 @@ const (
 )
 
 func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
-	reached, err := s.goalOf(r)
+	stories, err := s.post(w, r, 1)
 	if err != nil {
 		return err
+	}
+	return writeJSON(w, stories[0])
+}
+
+// storyList is a client.Stories.
+type storyList struct {
+	Items []core.Story `json:"items"`
+}
+
+func (s *Server) postBundle(w http.ResponseWriter, r *http.Request) error {
+	items, err := strconv.ParseUint(r.URL.Query().Get("items"), 10, 31)
+	if err != nil || items == 0 {
+		return core.Reject(codeBadRequest, "items: want how many items the bundle has, got %.40q", r.URL.Query().Get("items"))
+	}
+	stories, err := s.post(w, r, int(items))
+	if err != nil {
+		return err
+	}
+	answer, _ := jsonLine(storyList{stories}) // plain data, which always encodes
+	s.download(w, r, "application/json", payload{data: answer})
+	return nil
+}
+
+// post takes a submission of so many items. After a success, only their stories are left to be written.
+func (s *Server) post(w http.ResponseWriter, r *http.Request, items int) ([]core.Story, error) {
+	reached, err := s.goalOf(r)
+	if err != nil {
+		return nil, err
 	}
 	ack, err := ackOf(r)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	upload := &io.LimitedReader{R: r.Body, N: maxDiscardBytes}
-	story, err := s.submit(w.Header(), r, ack, upload)
-
-	// Many clients read nothing until they have written everything, and closing
-	// a socket with unread bytes resets it. So the rest of a refused body is
-	// read and dropped, which costs no buffer, no check and nothing of the node's loop.
+	stories, err := s.submit(w.Header(), r, ack, items, upload)
 	outcome, code := labelsOf(err)
+	if err != nil && asksFirst(r) && upload.N == maxDiscardBytes {
+		if outcome == "refused" { // for nothing but a few headers
+			s.awaitTurn(r)
+		}
+	} else {
+		s.discardRest(w, r, upload, outcome, code)
+	}
+	s.metrics.uploadBytes.Add(float64(maxDiscardBytes - upload.N))
+	s.metrics.submissions.WithLabelValues(outcome, code).Add(float64(min(items, item.MaxBundle)))
+	if err != nil {
+		return nil, err
+	}
+	s.await(w, r, stories, reached)
+	if ack == core.AckLogged {
+		w.Header().Set("Content-Type", "application/json") // the headers leave with the status
+		w.WriteHeader(http.StatusAccepted)
+	}
+	return stories, nil
+}
+
+// asksFirst reports whether a client holds its upload back until the first read of it. net/http has turned away any other Expect.
+func asksFirst(r *http.Request) bool { return r.ProtoAtLeast(1, 1) && r.Header.Get("Expect") != "" }
+
+// discardRest reads and drops the rest of a body, which costs no buffer, no check and nothing of the node's
+// loop. Many clients read nothing until they have written everything, and closing a socket with unread bytes resets it.
+func (s *Server) discardRest(w http.ResponseWriter, r *http.Request, upload *io.LimitedReader, outcome, code string) {
 	var rest io.Reader = upload
 	if code == string(codeOversized) {
 		rest = impatient{upload, http.NewResponseController(w), time.Now().Add(readTimeout)}
@@ -55,17 +105,6 @@ func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
 	} else if outcome == "refused" && maxDiscardBytes-upload.N < int64(s.Genesis.ProofSizes().Least) {
 		s.awaitTurn(r) // a chunked body can be refused before it is seen to have no proof
 	}
-	s.metrics.uploadBytes.Add(float64(maxDiscardBytes - upload.N))
-	s.metrics.submissions.WithLabelValues(outcome, code).Inc()
-	if err != nil {
-		return err
-	}
-	story = s.await(w, r, story, reached)
-	if ack == core.AckLogged {
-		w.Header().Set("Content-Type", "application/json") // the headers leave with the status
-		w.WriteHeader(http.StatusAccepted)
-	}
-	return writeJSON(w, story)
 }
 
 func ackOf(r *http.Request) (core.Ack, error) {
@@ -102,40 +141,43 @@ func labelsOf(err error) (outcome, code string) {
 	}
 }
 
-// submit does the cheapest thing first: the item, the relay's opinion of it,
-// and only then the proof.
-func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, upload io.Reader) (core.Story, error) {
-	sent, err := s.sentOf(r)
+// submit does the cheapest thing first: the items, the relay's opinion of them, and only then the proof.
+func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items int, upload io.Reader) (_ []core.Story, err error) {
+	if refusal := core.CheckBundleSize(s.Genesis, items); refusal != nil {
+		return nil, refusal
+	}
+	c, left := callerOf(r), answerTimeout
+	q := core.Submitted{Source: c.source(), Ack: ack}
+	screen := func(ask func(context.Context) error) error {
+		defer func(start time.Time) { left -= time.Since(start) }(time.Now())
+		ctx, cancel := context.WithTimeout(r.Context(), left)
+		defer cancel()
+		return ask(ctx)
+	}
+	if q.Sent, err = s.sentOf(r); err == nil && asksFirst(r) {
+		err = screen(func(ctx context.Context) error { return s.Relay.ScreenUnseen(ctx, q.Source, items) })
+	}
 	if err != nil {
-		return core.Story{}, err
+		return nil, err
 	}
-	body, err := readItem(upload)
+	var length int
+	if q.Bodies, length, err = s.readItems(c, upload, items); err == nil && r.ContentLength >= 0 {
+		err = s.checkProofLength(q.Bodies, r.ContentLength-int64(length))
+	}
 	if err != nil {
-		return core.Story{}, err
+		return nil, err
 	}
-	if r.ContentLength >= 0 {
-		if err := s.checkProofLength(body, r.ContentLength-int64(len(body))); err != nil {
-			return core.Story{}, err
-		}
+	if err := screen(func(ctx context.Context) error { return s.Relay.Screen(ctx, q.Source, q.Sent, q.Bodies) }); err != nil {
+		return nil, err
 	}
-
-	start := time.Now()
-	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
-	defer cancel()
-	if err := s.Relay.Screen(ctx, callerOf(r).source(), sent, body); err != nil {
-		return core.Story{}, err
+	if q.Proof, err = s.readProof(c, upload, q.Bodies); err != nil {
+		return nil, err
 	}
-	left := answerTimeout - time.Since(start)
-
-	p, err := s.readProof(callerOf(r), upload, body)
-	if err != nil {
-		return core.Story{}, err
-	}
-	return s.check(r, reply, core.Submitted{Source: callerOf(r).source(), Sent: sent, Ack: ack, Body: body, Proof: p}, left)
+	return s.check(r, reply, q, left)
 }
 
 // check hands a complete submission to the relay, which has some time left to log it, and then as much more as `replicated` is allowed.
-func (s *Server) check(r *http.Request, reply http.Header, submission core.Submitted, left time.Duration) (core.Story, error) {
+func (s *Server) check(r *http.Request, reply http.Header, submission core.Submitted, left time.Duration) ([]core.Story, error) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	start, timeout := time.Now(), time.AfterFunc(left, cancel)
@@ -154,15 +196,15 @@ func (s *Server) check(r *http.Request, reply http.Header, submission core.Submi
 	}
 	switch {
 	case err != nil && at != nil:
-		return core.Story{}, core.ErrUnconfirmed
+		return nil, core.ErrUnconfirmed
 	case err != nil:
-		return core.Story{}, err
+		return nil, err
 	}
 	if callerOf(r).note(answer); answer.Refusal != nil {
-		return core.Story{}, answer.Refusal
+		return nil, answer.Refusal
 	}
 	s.metrics.ackSeconds.WithLabelValues(ack.String()).Observe(time.Since(start).Seconds())
-	return answer.Story, nil
+	return answer.Stories, nil
 }
 
 // sentOf reads when the client says that it sent a submission. If it doesn't, that is when the submission
@@ -220,40 +262,77 @@ func rejectItem(err error) error {
 	case errors.Is(err, item.ErrOversized):
 		code = codeOversized
 	}
-	return core.Reject(code, "%v; send one encoded item and then its proof, as raw bytes", err)
+	return core.Reject(code, "%v; send the encoded item, or each of a bundle, and then the proof, as raw bytes", err)
 }
 
-func (s *Server) readProof(c *caller, upload io.Reader, body item.Body) (proof.Proof, error) {
-	slot := s.uploads.Enter(c.source(), 1, func() {
+// uploading runs a read during which the client holds memory, and cuts it off if others need that more.
+func (s *Server) uploading(c *caller, items int, read func() error) error {
+	slot := s.uploads.Enter(c.source(), core.Places(items), func() {
 		s.metrics.evictions.WithLabelValues("upload").Inc()
 		_ = c.conn.SetReadDeadline(time.Now()) // fails only if the read is failing anyway
 	})
-	p := make(proof.Proof, s.Genesis.ProofSizes().Most)
-	n, err := fill(upload, p)
-	if err == nil && n == len(p) {
-		// A chunked body declares no length, so look for its end.
-		var extra int
-		extra, err = fill(upload, make([]byte, 1))
-		n += extra
-	}
+	err := read()
 	if !slot.Leave() {
-		return nil, core.Refuse(codeSlowUpload, "%d uploads were in progress and this was the oldest from the busiest source, at %d bytes; send it faster, or try another relay", maxUploads, n)
+		return core.Refuse(codeSlowUpload, "too many uploads were in progress, and this was the oldest from the busiest source; send it faster, or try another relay")
 	}
+	return err
+}
+
+// readItems also returns how many bytes the items have.
+func (s *Server) readItems(c *caller, upload io.Reader, items int) (bodies []item.Body, length int, err error) {
+	read := func() error {
+		for i := range items {
+			body, err := readItem(upload)
+			if refusal, ok := errors.AsType[*core.Refusal](err); ok && items > 1 {
+				refusal.Detail = fmt.Sprintf("item %d of %d: %s", i+1, items, refusal.Detail)
+			}
+			if err != nil {
+				return err
+			}
+			bodies, length = append(bodies, body), length+len(body)
+		}
+		return nil
+	}
+	if items == 1 { // which is smaller than the connection's own buffer
+		err = read()
+	} else {
+		err = s.uploading(c, items, read)
+	}
+	return bodies, length, err
+}
+
+func (s *Server) readProof(c *caller, upload io.Reader, bodies []item.Body) (p proof.Proof, err error) {
+	var n int
+	err = s.uploading(c, len(bodies), func() (err error) {
+		p = make(proof.Proof, s.Genesis.ProofSizes().Most)
+		if n, err = fill(upload, p); err == nil && n == len(p) {
+			// A chunked body declares no length, so look for its end.
+			var extra int
+			extra, err = fill(upload, make([]byte, 1))
+			n += extra
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return p[:min(n, len(p))], s.checkProofLength(body, int64(n))
+	return p[:min(n, len(p))], s.checkProofLength(bodies, int64(n))
 }
 
-func (s *Server) checkProofLength(body item.Body, length int64) error {
-	const advice = "the %d-byte item must be followed by a proof of %v bytes"
-	switch sizes := s.Genesis.ProofSizes(); {
-	case length < int64(sizes.Least):
-		return core.Reject(codeTruncated, advice+", but only %d follow", len(body), sizes, length)
-	case length > int64(sizes.Most):
-		return core.Reject(codeOversized, advice+", but more follow", len(body), sizes)
+func (s *Server) checkProofLength(bodies []item.Body, length int64) error {
+	sizes := s.Genesis.ProofSizes()
+	if length >= int64(sizes.Least) && length <= int64(sizes.Most) {
+		return nil
 	}
-	return nil
+	items := fmt.Sprintf("%d-byte item", len(bodies[0]))
+	if len(bodies) > 1 {
+		items = fmt.Sprint(len(bodies), " items")
+	}
+	const advice = "the %s must be followed by a proof of %v bytes"
+	if length < int64(sizes.Least) {
+		return core.Reject(codeTruncated, advice+", but only %d follow", items, sizes, length)
+	}
+	return core.Reject(codeOversized, advice+", but more follow", items, sizes)
 }
 
 // fill reads until buf is full or the body ends, and leaves it to the caller to judge the count.

@@ -5,6 +5,7 @@
 package app
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -117,6 +119,35 @@ func (c *Checker) Check(ctx context.Context, from fair.Source, body item.Body) *
 		return core.Reject(core.CodeDeclined, "%s", strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""))
 	}
 	return nil
+}
+
+// CheckEach is Check for the items at some positions of a submission, which share the time of one.
+// It asks no further after a refusal, and prefers a reason to a failure.
+func (c *Checker) CheckEach(ctx context.Context, from fair.Source, bodies []item.Body, positions []int) (refusal *core.Refusal) {
+	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	defer cancel()
+	refusals := make([]*core.Refusal, len(bodies))
+	var refused atomic.Bool
+	var checks errgroup.Group
+	checks.SetLimit(maxChecks)
+	for _, i := range positions {
+		if refused.Load() {
+			break
+		}
+		checks.Go(func() error {
+			if refusals[i] = c.Check(ctx, from, bodies[i]); refusals[i] != nil {
+				refused.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = checks.Wait() // none fails
+	for i, r := range refusals {
+		if refusal = cmp.Or(refusal, r); r != nil && r.Code == core.CodeDeclined {
+			return r.Of(bodies, i)
+		}
+	}
+	return refusal
 }
 
 func (c *Checker) note(ctx context.Context, err error) {

@@ -32,7 +32,7 @@ var (
 func proofOf(n uint64) proof.Proof { return bytes.Repeat([]byte{byte(n), 1}, proof.Size/2) }
 
 func entry(seq uint64) core.Log {
-	return core.Log{Seq: seq, Body: network.Body(int(seq)), Proof: proofOf(seq)}
+	return core.Log{Seq: seq, Bodies: []item.Body{network.Body(int(seq))}, Proof: proofOf(seq)}
 }
 
 func story(seq uint64, state core.State) core.Story {
@@ -100,6 +100,23 @@ func seqs(recovered core.Recovered) (list []uint64) {
 }
 
 func files(disk vfs.FS, suffix string) []string { return fixture.Must(folder{disk, dir}.list(suffix)) }
+
+func TestABundleComesBackWholeAndInOrderBetweenSingleItems(t *testing.T) {
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	entries := []core.Log{entry(1), entry(2), entry(3)}
+	for nonce := range item.MaxBundle - 1 {
+		entries[1].Bodies = append(entries[1].Bodies, network.Body(item.MaxBundle-nonce))
+	}
+	for _, e := range entries {
+		if err := await(func(done func(error)) { l.Append(e, done) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, got := reopen(t, l, disk); !reflect.DeepEqual(got, core.Recovered{Items: entries}) {
+		t.Errorf("it found %v, and %d damaged places", seqs(got), got.Damage)
+	}
+}
 
 func TestACheckpointReplacesTheItemsBeforeIt(t *testing.T) {
 	disk := vfs.NewMem()
@@ -425,7 +442,7 @@ func TestACheckpointOfFormat2MayEndWithATick(t *testing.T) {
 
 func FuzzRecords(f *testing.F) {
 	c := checkpointThrough(1)
-	f.Add(slices.Concat(itemRecord(core.Log{Seq: 1, Body: network.Body(1)}).parts...))
+	f.Add(slices.Concat(itemRecord(core.Log{Seq: 1, Bodies: []item.Body{network.Body(1)}}).parts...))
 	f.Add(bytes.TrimSuffix(encodeCheckpoint(network.ID, c), c.Column.Proof))
 	f.Add(storiesRecord(c.Stories).parts[0])
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -12,16 +12,36 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// itemRecord is the sequence number, the body and the proof.
+// bundleMark is where an item has its kind, and is no kind.
+const bundleMark = 0
+
+// itemRecord is the sequence number, the bodies and the proof. A bundle's bodies follow a mark and their count.
 func itemRecord(entry core.Log) record {
 	w := codec.AppendTo(nil)
-	w.Uint(entry.Seq)
-	return record{rank: entry.Seq, parts: [][]byte{w.Buffer(), entry.Body, entry.Proof}}
+	if w.Uint(entry.Seq); len(entry.Bodies) > 1 {
+		w.Uint(bundleMark)
+		w.Count(len(entry.Bodies))
+	}
+	parts := append(make([][]byte, 0, len(entry.Bodies)+2), w.Buffer())
+	for _, body := range entry.Bodies {
+		parts = append(parts, body)
+	}
+	return record{rank: entry.Seq, parts: append(parts, entry.Proof)}
 }
 
 func decodeItem(payload []byte) (core.Log, error) {
 	r := codec.NewReader(payload)
-	entry := core.Log{Seq: r.Uint(), Body: r.Body(), Proof: bytes.Clone(r.Rest())}
+	entry, items := core.Log{Seq: r.Uint()}, 1
+	if ahead := r; ahead.Uint() == bundleMark {
+		r.Uint()
+		if items = r.Count("items", item.MaxBundle, item.HeaderSize); items < 2 {
+			r.Failf("a bundle has %d items", items)
+		}
+	}
+	for range items {
+		entry.Bodies = append(entry.Bodies, r.Body())
+	}
+	entry.Proof = bytes.Clone(r.Rest())
 	return entry, r.Finish()
 }
 

@@ -84,7 +84,7 @@ func (r *recovery) readItems() error {
 		entry, err := decodeItem(payload)
 		if err == nil && entry.Seq > r.found.Through {
 			r.found.Items = append(r.found.Items, entry)
-			foreign = cmp.Or(foreign, r.checkNetwork(entry.Body.Network()))
+			foreign = cmp.Or(foreign, r.checkNetwork(entry.Bodies[0].Network()))
 		}
 		return entry.Seq, err
 	})

@@ -1,0 +1,97 @@
+package credit
+
+import (
+	"math"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// A bundle can't be split, and may be many times what its relay's lease has room for. A busy relay's lease
+// has margins for its lumps. Beyond those, a builder lends for the whole bundle. journal/bundles.md has the races.
+
+// bundleLoans is the most that a relay takes on such loans in a tick, whatever its builders offer.
+const bundleLoans = 4 * item.MaxBundle
+
+// lumps is the bundles that a gate was offered, in this tick and then in those before.
+type lumps [span]struct{ largest, variance float64 }
+
+func (l *lumps) note(items int) {
+	n := float64(items)
+	l[0].largest, l[0].variance = max(l[0].largest, n-1), l[0].variance+n*(n-1)
+}
+
+func (l *lumps) tick() {
+	copy(l[1:], l[:])
+	l[0].largest, l[0].variance = 0, 0
+}
+
+// deviation is by how much chance moves a demand, in items a tick. Bundles
+// add at most half of the demand, so that all relays' margins together are bounded by the rating.
+func (l *lumps) deviation(demand float64) float64 {
+	variance := demand
+	for _, tick := range l {
+		variance += tick.variance / span
+	}
+	return max(math.Sqrt(demand), min(math.Sqrt(variance), demand/2))
+}
+
+// largest is by how many items a recent bundle was more than a single one.
+func (l *lumps) largest() (items float64) {
+	for _, tick := range l {
+		items = max(items, tick.largest)
+	}
+	return items
+}
+
+// MayBorrowWhole reports whether the relay may take so many more items of bundles on loan in this tick.
+func (g *Gate) MayBorrowWhole(items int) bool {
+	most := bundleLoans
+	if g.wary {
+		most = item.MaxBundle
+	}
+	return !g.terms.overloaded() && g.whole+items <= most
+}
+
+// BorrowWhole takes a builder's loan for some bundles, if it may. Their items then need no Room, and no Take.
+func (g *Gate) BorrowWhole(items int) bool {
+	may := g.MayBorrowWhole(items)
+	if may {
+		g.whole += items
+	}
+	return may
+}
+
+// wholeLoans is what a builder has lent for bundles. They are kept apart, so that bundles can't take the credit of single items.
+type wholeLoans struct {
+	unheard [1 + fresh]int           // in this tick, and then in those before
+	lately  map[genesis.Node]float64 // by feed, fading
+}
+
+func (w *wholeLoans) tick() {
+	copy(w.unheard[1:], w.unheard[:])
+	w.unheard[0] = 0
+	for feed := range w.lately {
+		if w.lately[feed] *= 1 - 1.0/window; w.lately[feed] < 1 {
+			delete(w.lately, feed)
+		}
+	}
+}
+
+// LendWhole returns all the items that a feed asks for, or none.
+//
+// Invariant: the loans that may not have been heard of yet are within the builder's part of the pooled spare, and in a calm
+// network one bundle more. A third of that part is kept from the feeds that have borrowed lately.
+func (l *Lender) LendWhole(feed genesis.Node, items int) int {
+	w, room := &l.whole, l.pooled()
+	room -= min(int(w.lately[feed]), room/3)
+	for _, lent := range w.unheard {
+		room -= lent
+	}
+	if terms := l.budget.terms; terms.overloaded() || room <= 0 || room < items && !terms.calm() {
+		return 0
+	}
+	w.unheard[0] += items
+	w.lately[feed] += float64(items)
+	return items
+}
