@@ -62,6 +62,20 @@ func TestAPageOnAnAllowedOriginSendsAndFollowsAnItem(t *testing.T) {
 	wantSaid(t, []byte(said), "It is from "+sender)
 }
 
+func TestAPageOnAnAllowedOriginPaysSeveralRecipientsInOneBundle(t *testing.T) {
+	needExample(t)
+	ctx := openBrowser(t)
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
+		chromedp.SendKeys("[name=relay]", devnet.Relays[2]), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
+		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)+" "+strings.Repeat("0a", 32)),
+		chromedp.SendKeys("[name=amount]", "4"), chromedp.SendKeys("[name=fee]", "3"), chromedp.Click("button")))
+	await(ctx, t, `/Failed|it costs.*it costs/.test(all("ol")[0].textContent)`)
+	said, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("ol").innerText`))
+	if check(t, err); strings.Count(said, "is included, and that is final.") != 2 {
+		t.Errorf("the page says:\n%s", said)
+	}
+}
+
 // silentRelay passes all but submissions on to a real one. Those it reads, and hangs up on.
 func silentRelay(t *testing.T, bodies chan<- []byte) string {
 	proxy := httputil.NewSingleHostReverseProxy(fixture.Must(url.Parse(devnet.Relays[2])))

@@ -33,7 +33,7 @@ type cli struct {
 	Version    versionCmd    `cmd:"" group:"Operating a network" help:"Print the version."`
 
 	// Wallets.
-	Submit submitCmd `cmd:"" group:"Sending items" help:"Sign, prove and submit an item, and with --wait follow it until it is included."`
+	Submit submitCmd `cmd:"" group:"Sending items" help:"Sign, prove and submit an item or a bundle, and with --wait follow it until it is included."`
 	Prove  proveCmd  `cmd:"" group:"Sending items" help:"Sign and prove items for another program to submit."`
 
 	// The lab.

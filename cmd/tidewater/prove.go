@@ -82,6 +82,7 @@ type proveCmd struct {
 	senderFlags `embed:""`
 	itemFields  `embed:""`
 	Stdin       bool     `help:"Make one item for each line of JSON on standard input." xor:"mode"`
+	Bundle      bool     `help:"Make those items into one bundle, under one proof." xor:"mode"`
 	Serve       string   `placeholder:"HOST:PORT" help:"Instead, prove the items that wallets have signed themselves, over HTTP." xor:"mode"`
 	AllowOrigin []string `placeholder:"ORIGIN" help:"With --serve, let the pages of these origins call it, or * for all."`
 }
@@ -96,7 +97,9 @@ With --stdin, each line is answered at once with one such body. To split them, r
 
     {"nonce": 7, "fee": 30, "payload": "cafe"}
 
-With --serve it holds no key. POST /prove takes an item, its sender's ML-DSA-44 public key and its signature, joined, and answers with the body of POST /v1/items.`
+With --bundle it reads such lines to their end, up to 1000, and writes the body of POST /v1/bundles?items=LINES. If any line is bad it writes nothing.
+
+With --serve it holds no key. POST /prove takes an item, its sender's ML-DSA-44 public key and its signature, joined, and answers with the body of POST /v1/items. POST /bundle takes several such, joined, and answers with the body of POST /v1/bundles.`
 }
 
 func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
@@ -109,6 +112,13 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	if f, ok := k.Stdout.(*os.File); ok && term.IsTerminal(int(f.Fd())) {
 		return errors.New("the output is binary: pipe it to a program, or redirect it to a file")
+	}
+	if c.Bundle {
+		bundle, err := c.bundle(ctx, wallet, os.Stdin)
+		if err == nil {
+			_, err = bundle.WriteTo(k.Stdout)
+		}
+		return err
 	}
 	if !c.Stdin {
 		s, err := c.prove(wallet)
@@ -184,11 +194,12 @@ func write(out io.Writer, s client.Submission) error {
 	return err
 }
 
-func (c *proveCmd) proveLine(wallet *client.Wallet, line []byte) (client.Submission, error) {
+// proveLine makes the item that a line of JSON describes. The fields fill in what it leaves out.
+func (f itemFields) proveLine(wallet *client.Wallet, line []byte) (client.Submission, error) {
 	request := struct {
 		itemFields
 		Seed *item.Hash `json:"seed"`
-	}{itemFields: c.itemFields}
+	}{itemFields: f}
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&request); err != nil {

@@ -16,6 +16,7 @@ type submitCmd struct {
 	Relay       []string      `required:"" placeholder:"URL" help:"A relay's API. Give several to fail over between them."`
 	Ack         client.Ack    `default:"replicated" enum:"replicated,logged" help:"Succeed once the item is replicated, and so outlives any one disk, or as soon as the relay has logged it."`
 	Wait        bool          `help:"Follow the item until it is included or expires."`
+	Bundle      bool          `help:"Make an item of each line of JSON on standard input, as prove --stdin does, and submit them all under one proof."`
 	Timeout     time.Duration `default:"150s" help:"Give up after this long (${default}), which outlasts any item."`
 	itemFields  `embed:""`
 }
@@ -40,6 +41,9 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 		return err
 	}
 	wallet.OnFailure = func(err error) { fmt.Fprintln(k.Stderr, err) }
+	if c.Bundle {
+		return c.submitBundle(ctx, k, wallet)
+	}
 	submission, err := c.prove(wallet)
 	if err != nil {
 		return err

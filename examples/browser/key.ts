@@ -3,7 +3,7 @@ import { ml_dsa44 } from "@noble/post-quantum/ml-dsa.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
-export type Payment = { target: string; amount: bigint; fee: bigint };
+export type Payment = { targets: string[]; amount: bigint; fee: bigint };
 
 const transaction = 1;
 const lifetimeMs = 60_000;
@@ -22,20 +22,31 @@ function u64(n: bigint): Uint8Array {
   return bytes;
 }
 
-/** Returns what a prover needs: the item, the public key and the signature. */
-export function sign(network: string, { target, amount, fee }: Payment): Blob {
+/** Returns what a prover needs: for each recipient an item, the public key and the signature. The items expire together. */
+export function sign(network: string, payment: Payment): Blob {
+  const expiry = BigInt(Date.now() + lifetimeMs);
+  return new Blob(payment.targets.map((target) => signItem(network, expiry, target, payment)));
+}
+
+function signItem(network: string, expiry: bigint, target: string, { amount, fee }: Payment): Blob {
   const nonce = BigInt(localStorage.nonce ?? 0);
   const item = concatBytes(
-    Uint8Array.of(transaction), hexToBytes(network), u64(BigInt(Date.now() + lifetimeMs)), hexToBytes(sender),
+    Uint8Array.of(transaction), hexToBytes(network), u64(expiry), hexToBytes(sender),
     u64(nonce), u64(fee), hexToBytes(target), u64(amount), Uint8Array.of(0, 0), // no payload
   );
   localStorage.nonce = nonce + 1n;
   return new Blob([concatBytes(item, publicKey, ml_dsa44.sign(item, secretKey, { context: utf8ToBytes("tidewater/item") }))]);
 }
 
-/** Returns the ID of the item that a submission begins with. Its header's last two bytes are its payload's length. */
-export async function idOf(submission: Blob): Promise<string> {
+/** Returns the IDs of the items that a submission begins with. A header's last two bytes are its payload's length. */
+export async function idsOf(submission: Blob, items: number): Promise<string[]> {
   const headerBytes = 107;
   const bytes = await submission.arrayBuffer();
-  return bytesToHex(sha256(new Uint8Array(bytes, 0, headerBytes + new DataView(bytes).getUint16(headerBytes - 2))));
+  const ids = [];
+  for (let at = 0; ids.length < items; ) {
+    const item = new Uint8Array(bytes, at, headerBytes + new DataView(bytes).getUint16(at + headerBytes - 2));
+    ids.push(bytesToHex(sha256(item)));
+    at += item.length;
+  }
+  return ids;
 }

@@ -1,9 +1,10 @@
 // Signs an item in a page, has it proven, submits it, follows its story, and reads it back from a builder.
 // api.d.ts is generated from the OpenAPI document: see README.md.
 import type { components } from "./api.js";
-import { idOf, sender, sign, type Payment } from "./key.js";
+import { idsOf, sender, sign, type Payment } from "./key.js";
 
 type Story = components["schemas"]["Story"];
+type Stories = components["schemas"]["Stories"];
 type Status = components["schemas"]["Status"];
 type Problem = components["schemas"]["Problem"];
 
@@ -42,17 +43,20 @@ async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503
   }
 }
 
-/** Submits an item, and returns its ID. Of one that the relay has only logged it asks by ID, which spares the upload. */
-async function submit(relay: string, ack: string, body: Blob, signed: Signed): Promise<string> {
-  const id = await idOf(body);
+/** Submits an item or a bundle, and returns the IDs. Of items that the relay has only logged it asks by ID, which spares the upload. */
+async function submit(relay: string, ack: string, body: Blob, items: number, signed: Signed): Promise<string[]> {
+  const ids = await idsOf(body, items);
+  const path = items === 1 ? `/v1/items?ack=${ack}` : `/v1/bundles?ack=${ack}&items=${items}`;
   const request = { method: "POST", headers: { "Content-Type": "application/octet-stream" }, body };
   try {
-    const story = await call<Story>(new URL(`/v1/items?ack=${ack}`, relay), request, undefined, signed);
-    if (story?.id !== id) throw new Error("the answer is no story of this item, so it is not a relay's");
+    const answer = await call<Story & Stories>(new URL(path, relay), request, undefined, signed);
+    const stories = items === 1 ? [answer] : answer?.items;
+    if (ids.some((id, i) => stories?.[i]?.id !== id)) throw new Error("the answer is no story of this item, so it is not a relay's");
   } catch (error) {
-    if (!(error instanceof Refusal && error.problem.code === "unconfirmed" && (await becomesReplicated(relay, id)))) throw error;
+    if (!(error instanceof Refusal && error.problem.code === "unconfirmed")) throw error;
+    for (const id of ids) if (!(await becomesReplicated(relay, id))) throw error;
   }
-  return id;
+  return ids;
 }
 
 async function becomesReplicated(relay: string, id: string): Promise<boolean> {
@@ -82,8 +86,8 @@ function follow(relay: string, id: string, changed: (story: Story) => void): Pro
 }
 
 /** Returns the body of a submission. The prover sees no secret, and can prove only what was signed. */
-async function prove(prover: string, signed: Blob): Promise<Blob> {
-  const response = await fetch(new URL("/prove", prover), { method: "POST", body: signed });
+async function prove(prover: string, signed: Blob, items: number): Promise<Blob> {
+  const response = await fetch(new URL(items === 1 ? "/prove" : "/bundle", prover), { method: "POST", body: signed });
   if (!response.ok) throw new Error(`the prover says: ${await response.text()}`);
   return response.blob();
 }
@@ -93,28 +97,31 @@ const unsettled = new Map<string, Signed>();
 
 async function send(relay: string, builder: string, prover: string, ack: string, payment: Payment): Promise<void> {
   // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
-  const signAndProve = async () => prove(prover, sign((await call<Status>(new URL("/v1/status", relay))).network, payment));
+  const signAndProve = async () => prove(prover, sign((await call<Status>(new URL("/v1/status", relay))).network, payment), payment.targets.length);
   // This comes before any await. A click that waited even for the relay's status could find the payment ended, and sign another.
-  const which = `${payment.target} ${payment.amount}`;
+  const which = `${payment.targets} ${payment.amount}`;
   const signed = unsettled.get(which) ?? { fee: payment.fee, proven: signAndProve(), senders: 0, taken: 0 };
   unsettled.set(which, signed);
   if (signed.fee !== payment.fee) throw new Error(`this payment has been sent with a fee of ${signed.fee}; send it with that fee again, to learn how it ends`);
   const forget = () => unsettled.get(which) === signed && unsettled.delete(which);
   signed.senders++;
-  const id = await signed.proven
-    .then((body) => submit(relay, ack, body, signed))
+  const ids = await signed.proven
+    .then((body) => submit(relay, ack, body, payment.targets.length, signed))
     .finally(() => --signed.senders === 0 && signed.taken === 0 && forget());
-  say(`The relay has item ${id} on its disk${ack === "logged" ? "" : ", and so have over a third of the builders"}.`);
+  say(`The relay has item ${ids.join(" and item ")} on its disk${ack === "logged" ? "" : ", and so have over a third of the builders"}.`);
 
-  const ending = await follow(relay, id, (story) => say(`It is ${story.state}${story.final ? ", and that is final" : ""}.`));
+  const endings = [];
+  for (const id of ids) endings.push(await follow(relay, id, (story) => say(`${ids.length === 1 ? "It" : id} is ${story.state}${story.final ? ", and that is final" : ""}.`)));
   // With no chain, every story ends so.
-  if (ending.state === "undecided") return say("A builder may have sealed it: look in their batches. This page won't sign that payment again until it is reloaded.");
+  if (endings.some((ending) => ending.state === "undecided")) return say("A builder may have sealed it: look in their batches. This page won't sign that payment again until it is reloaded.");
   forget();
-  if (ending.state !== "included") return;
+  for (const ending of endings) if (ending.state === "included") await describe(builder, ending);
+}
 
+async function describe(builder: string, ending: Story): Promise<void> {
   try {
     // This builder may be a moment behind the relay.
-    const { item } = await call<Story>(new URL(`/v1/items/${id}`, builder), undefined, [404, 429, 503]);
+    const { item } = await call<Story>(new URL(`/v1/items/${ending.id}`, builder), undefined, [404, 429, 503]);
     if (item) say(`Batch ${ending.height} has it. It is from ${item.sender}. With its fee, it costs ${BigInt(item.amount) + BigInt(item.fee)}.`);
   } catch {
     say(`It is paid, in batch ${ending.height}, so don't send it again. The builder gave no details.`);

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Send items to a Tidewater network and follow them, using only its HTTP API.
 
-    wallet.py DIR [COUNT [replicated|logged]]
+    wallet.py DIR [COUNT [replicated|logged [singly|bundle]]]
 
 DIR holds genesis.json and endpoints.json, as `tidewater devnet --dir DIR` writes
 them. Signing and proving need a prover, so `tidewater prove` does those; set
@@ -11,6 +11,7 @@ TIDEWATER if the binary is not on the PATH.
 import contextlib
 import hashlib
 import http.client
+import io
 import itertools
 import json
 import os
@@ -52,14 +53,43 @@ def code_of(answer):
     return code if isinstance(code, str) and answer.get("type") == f"urn:tidewater:problem:{code}" else None
 
 
+def id_of(item):
+    return hashlib.sha256(item).hexdigest()
+
+
+def ids_in(answer):
+    """Lists the IDs of the stories in an answer, which may be anybody's."""
+    stories = answer.get("items", [answer])
+    return [story.get("id") for story in stories if isinstance(story, dict)] if isinstance(stories, list) else []
+
+
+def read_item(stream):
+    header = stream.read(HEADER_BYTES)
+    if not header:
+        sys.exit("the prover stopped")
+    return header + stream.read(int.from_bytes(header[-2:], "big"))
+
+
+def prove_bundle(command, payments):
+    """Returns some items, and one proof of them all."""
+    lines = "".join(json.dumps(fields) + "\n" for fields in payments)
+    proven = io.BytesIO(subprocess.run([*command, "--bundle"], input=lines.encode(), stdout=subprocess.PIPE, check=False).stdout)
+    return [read_item(proven) for _ in payments], proven.read()
+
+
+def prove_singly(command, payments):
+    """Yields each item as a list of one, with its proof."""
+    with subprocess.Popen([*command, "--stdin"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as prover:
+        for fields in payments:
+            item, proof = prove(prover, **fields)
+            yield [item], proof
+
+
 def prove(prover, **fields):
     """Returns an item and its proof."""
     prover.stdin.write(json.dumps(fields).encode() + b"\n")
     prover.stdin.flush()
-    header = prover.stdout.read(HEADER_BYTES)
-    if not header:
-        sys.exit("the prover stopped")
-    item = header + prover.stdout.read(int.from_bytes(header[-2:], "big"))
+    item = read_item(prover.stdout)
     proof = prover.stdout.read(PROOF_BYTES)
     if item[0] == 0:  # no item: the payload says what was wrong with the line
         raise ValueError(item[HEADER_BYTES:].decode(errors="replace"))
@@ -67,13 +97,17 @@ def prove(prover, **fields):
 
 
 def submit(relays, item, proof, ack="replicated", tick=0.5):
-    """Returns the relay that accepted. Sending the same bytes again is always safe."""
-    item_id, doubt = hashlib.sha256(item).hexdigest(), ""
+    """Returns the relay that accepted an item, or all of a bundle's list of them. Sending the same bytes again is always safe."""
+    items = item if isinstance(item, list) else [item]
+    item_ids, doubt = [id_of(item) for item in items], ""
+    path = f"/v1/items?ack={ack}" if len(items) == 1 else f"/v1/bundles?ack={ack}&items={len(items)}"
     for relay in relays * 10:
         due = time.monotonic() + 20 * tick  # even in a shortage. Another relay's copy would only add work before then
-        status, answer = call(f"{relay}/v1/items?ack={ack}", item + proof, timeout=3 + max(2, 4 * tick))
+        status, answer = call(relay + path, b"".join(items) + proof, timeout=3 + max(2, 4 * tick))
         code = code_of(answer)
-        if status in (200, 202) and answer.get("id") == item_id or code == "unconfirmed" and await_replicated(relay, item_id, due):
+        if status in (200, 202) and ids_in(answer) == item_ids:
+            return relay
+        if code == "unconfirmed" and all(await_replicated(relay, item_id, due) for item_id in item_ids):
             return relay
         if code not in NOT_ACCEPTED:
             doubt = MAY_BE_INCLUDED
@@ -132,21 +166,21 @@ def await_final(relay, item_id):
     sys.exit(f"item {item_id} has no final story{MAY_BE_INCLUDED}")
 
 
-def main(folder, count="3", ack="replicated"):
+def main(folder, count="3", ack="replicated", mode="singly"):
     genesis_path = os.path.join(folder, "genesis.json")
     with open(genesis_path) as genesis, open(os.path.join(folder, "endpoints.json")) as endpoints:
         settings, nodes = json.load(genesis), json.load(endpoints)
     has_chain, tick = settings["block_interval_ms"] > 0, settings.get("tick_ms", 500) / 1000
-    command = [os.environ.get("TIDEWATER", "tidewater"), "prove", "--stdin", "--genesis", genesis_path]
+    command = [os.environ.get("TIDEWATER", "tidewater"), "prove", "--genesis", genesis_path]
+    payments = [{"nonce": nonce, "amount": 250, "fee": 3, "payload": b"hello".hex()} for nonce in range(int(count))]
 
     # The stream is opened first, so that it can't miss the items.
     accepted_by = {}
     with urllib.request.urlopen(nodes["builders"][0] + "/v1/stream", timeout=30) as stream:
-        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as prover:
-            for nonce in range(int(count)):
-                item, proof = prove(prover, nonce=nonce, amount=250, fee=3, payload=b"hello".hex())
-                item_id = hashlib.sha256(item).hexdigest()
-                accepted_by[item_id] = submit(nodes["relays"], item, proof, ack, tick)
+        for items, proof in [prove_bundle(command, payments)] if mode == "bundle" else prove_singly(command, payments):
+            relay = submit(nodes["relays"], items, proof, ack, tick)
+            for item_id in map(id_of, items):
+                accepted_by[item_id] = relay
                 print(item_id, "accepted by", accepted_by[item_id])
         if covered := await_covered(stream, accepted_by):
             print("all covered at", nodes["builders"][0])
@@ -161,6 +195,6 @@ def main(folder, count="3", ack="replicated"):
 
 
 if __name__ == "__main__":
-    if len(sys.argv) not in (2, 3, 4):
+    if len(sys.argv) not in (2, 3, 4, 5):
         sys.exit(__doc__)
     main(*sys.argv[1:])
