@@ -115,6 +115,7 @@ func (r *relayRole) apply(effect core.Effect) bool {
 		delete(r.onLogged, e.Request)
 		r.submissions.take(e.Request)(e)
 	case core.Log:
+		loggedBytes.Add(int64(len(e.Proof)))
 		r.disk.Append(e, func(err error) { r.post(core.Logged{Seq: e.Seq, Err: withoutPath(r.noteWrite(err))}) })
 	case core.Checkpoint:
 		r.disk.Checkpoint(e, r.now().Steady, func(err error) { r.post(core.Checkpointed{Err: r.noteWrite(err)}) })

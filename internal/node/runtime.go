@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"sync/atomic"
+	"time"
 )
 
 // spareThreads run the loop, the links and the API while every core is proving.
@@ -28,7 +30,12 @@ const (
 	// all the time; but by a share of what is live that lies between these. So clients' proofs, which hold no
 	// pointers, cost a relay little more than their size.
 	leastGrowthShare, mostGrowthShare = 0.08, 0.33
+	// Each proof that a relay logs is soon garbage. A gateway's heap has room for those of loggedFor, or it would be collected twenty times a second.
+	loggedFor = 400 * time.Millisecond
 )
+
+// loggedBytes counts the proofs that the process has logged since the last collection.
+var loggedBytes atomic.Int64
 
 // TuneRuntime sets the Go runtime up for a process that runs this node and
 // nothing else, and fills in o.Cores. It leaves the collector alone if the
@@ -53,23 +60,24 @@ func tune(cores int, budget float64) int {
 		if budget >= relayHeapBytes { // they would add 4 MB to a shard's relay, and save it little
 			askForHugePages(int(budget))
 		}
-		paceCollector(budget)
+		paceCollector(budget, time.Now())
 	}
 	return cores
 }
 
 // paceCollector sets when the next collection starts, and runs again after it.
-func paceCollector(budget float64) {
+func paceCollector(budget float64, last time.Time) {
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	runtimemetrics.Read(heap)
-	debug.SetGCPercent(growthPercent(float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64()), budget))
-	runtime.AddCleanup(new(*byte), paceCollector, budget)
+	proofs := float64(loggedBytes.Swap(0)) * float64(loggedFor) / float64(max(time.Since(last), loggedFor/4))
+	debug.SetGCPercent(growthPercent(float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64()), budget, proofs))
+	runtime.AddCleanup(new(*byte), func(last time.Time) { paceCollector(budget, last) }, time.Now())
 }
 
 // growthPercent is how far a heap may grow beyond what is live: as far as Go
-// would let it, unless that is beyond the budget.
-func growthPercent(live, scanned, budget float64) int {
+// would let it, unless that is beyond the budget; and by some bytes at least.
+func growthPercent(live, scanned, budget, least float64) int {
 	live = max(live, 4e6) // Go counts any smaller heap as this
-	growth := min(max(live, leastGrowthBytes), budget-live)
+	growth := max(least, min(max(live, leastGrowthBytes), budget-live))
 	return int(100 * max(growth/live, leastGrowthShare, min(scanned/live, mostGrowthShare)))
 }

@@ -15,8 +15,14 @@ func TestHeapGrowsWithinItsBudget(t *testing.T) {
 		{"nor does it double", 500e6, 400e6, 33},
 		{"proofs beyond the budget leave little garbage", 200e6, 5e6, 8},
 	} {
-		if got := growthPercent(c.live, c.scanned, 175e6); got != c.want {
+		if got := growthPercent(c.live, c.scanned, 175e6, 0); got != c.want {
 			t.Errorf("%s: %.0f MB may grow by %d%%, want %d%%", c.why, c.live/1e6, got, c.want)
 		}
+	}
+}
+
+func TestAGatewaysHeapHasRoomForTheProofsThatItLogs(t *testing.T) {
+	if got := growthPercent(200e6, 5e6, 175e6, 100e6); got != 50 {
+		t.Errorf("it may grow by %d%%", got)
 	}
 }
