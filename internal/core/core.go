@@ -182,7 +182,11 @@ func (a Answer) Story() Story {
 	return a.Stories[0]
 }
 
-// Places is how many proofs' worth of memory a submission of so many items may hold. Queues are bounded by it.
+// MostPlaces bounds each of a relay's queues of submissions: those being uploaded, those that wait for their check, and those that wait for room.
+// It is 32 MB, or what the relay's cores can prove in half a second.
+func MostPlaces(cores int) int { return max(256, 64*cores) }
+
+// Places is how many proofs' worth of memory a submission of so many items may hold.
 func Places(items int) int { return 1 + items*item.MaxSize/proof.Size }
 
 // The standings of a client, by how its proofs have turned out. Only a check tells a

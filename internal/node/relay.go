@@ -164,7 +164,7 @@ func withoutPath(err error) error {
 	return err
 }
 
-func (r *relayRole) expose(cfg *api.Config) { cfg.Relay, cfg.Now = r, r.time }
+func (r *relayRole) expose(cfg *api.Config) { cfg.Relay, cfg.Now, cfg.Cores = r, r.time, r.opts.Cores }
 
 func (r *relayRole) time() item.Time { return item.Time(r.lead.Load()).Add(r.now().Steady) }
 

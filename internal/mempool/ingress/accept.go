@@ -16,8 +16,6 @@ const (
 	AnswerWithin = 1250 * time.Millisecond
 	// syncWithin is the least that the disk is given, after an item has waited for room.
 	syncWithin = 250 * time.Millisecond
-	// maxUnchecked bounds the proofs that wait for their check, at 32 MB.
-	maxUnchecked = 256
 	// maxSought items are put up for a search at a time, which is more than one takes.
 	maxSought = 1024
 	// checksPerCore are under way at once. That keeps the lane busy while their results
@@ -87,7 +85,7 @@ func (in *Ingress) submitted(e core.Submitted) {
 	var evicted []*request
 	q.queued, evicted = in.unchecked.Push(q.Source, core.Places(len(q.ids)), q)
 	for _, loser := range evicted {
-		in.answer(loser, core.Refuse(core.CodeProverBusy, "this relay has %d proofs to check, and your address has its share of them; try again, or try another", maxUnchecked))
+		in.answer(loser, core.Refuse(core.CodeProverBusy, "this relay has %d proofs to check, and your address has its share of them; try again, or try another", core.MostPlaces(in.cfg.Cores)))
 	}
 	in.startChecks()
 }

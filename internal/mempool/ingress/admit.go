@@ -6,13 +6,10 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
-	// maxHeld bounds the proofs that wait for room, at 32 MB. The busiest relay of the target gets 200 while one may wait.
-	maxHeld = wire.MaxAsked
 	// ReceiptWithin is how long a segment may take over one link. Any longer, and all builders could not have it in time.
 	ReceiptWithin set.Ticks = 2.5
 	// ShortageOver is how long a relay must go without refusing before a want of room is taken for a new one. In
@@ -49,7 +46,7 @@ func (in *Ingress) hasRoom(from fair.Source, used, places int) bool {
 // mayWait reports whether an obstacle is worth waiting out. In a shortage that lasts, only
 // as many wait as are taken in half a tick: that evens out chance, and makes nobody late.
 func (in *Ingress) mayWait(n need, obstacle core.Code) bool {
-	places, filled := maxHeld, in.filled+core.Places(n.items)-1
+	places, filled := core.MostPlaces(in.cfg.Cores), in.filled+core.Places(n.items)-1
 	switch lasting := in.mesh.Steady() < in.shortUntil || in.window.short > ShortageOver; {
 	case obstacle == core.CodeNotReady, obstacle == core.CodeDisk: // a slow disk needs all of an item's time
 		return false

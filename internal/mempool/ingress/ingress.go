@@ -78,7 +78,7 @@ func New(cfg core.Config, r Relay) *Ingress {
 	gate := credit.NewGate(r.Ledger, g.Seat(cfg.Self).Origin)
 	return &Ingress{
 		cfg: cfg, mesh: r.Mesh, status: r.Status, outbox: r.Outbox, notReady: r.NotReady, corroborated: r.Corroborated,
-		unchecked: fair.NewQueue[*request](maxUnchecked), logging: make(map[uint64]entry), writing: make(map[item.ID]uint64), gate: gate,
+		unchecked: fair.NewQueue[*request](core.MostPlaces(cfg.Cores)), logging: make(map[uint64]entry), writing: make(map[item.ID]uint64), gate: gate,
 		stalls:   stalls{mesh: r.Mesh, tick: g.Tick()},
 		borrower: borrower{mesh: r.Mesh, tick: g.Tick(), gate: gate},
 		terms:    terms{genesis: g, mesh: r.Mesh, ledger: r.Ledger},

@@ -19,8 +19,6 @@ const (
 	// A bundle is at most one part in bundlesPerSegment of the ceiling. Larger ones
 	// pack badly, and a relay near its ceiling then never clears a backlog.
 	bundlesPerSegment = 6
-	// maxBundlers is enough cores to fill the largest segment in a tick.
-	maxBundlers = 12
 )
 
 // run is a part, with its items as they were logged.
@@ -121,7 +119,7 @@ func (o *Outbox) enqueue(logged core.Log) {
 	o.waiting = append(o.waiting, run{Part: part, bodies: logged.Bodies, seqs: []uint64{logged.Seq}, since: o.mesh.Ticks(), asLogged: true})
 }
 
-func (o *Outbox) maxBundlers() int { return min(max(o.cfg.Cores-1, 1), maxBundlers) }
+func (o *Outbox) maxBundlers() int { return max(o.cfg.Cores-1, 1) }
 
 // takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
 func (o *Outbox) takeWaiting(n, room int) (parts []proof.Part, joined run) {

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/internal/world/index"
 	"github.com/tidewater-chain/tidewater/item"
@@ -28,9 +29,8 @@ import (
 const (
 	// maxConnections keeps clients to about 60 MB of buffers and stacks.
 	maxConnections = 2048
-	// maxUploads proofs may be arriving at once: 32 MiB. That is 160 items a
-	// second, the busiest relay's load, from clients that each take 1.6 s.
-	maxUploads = 256
+	// A gateway has connectionsPerCore, if those are more. A core proves 130 items a second, and their clients may wait for 2 s.
+	connectionsPerCore = 512
 	// maxStreams is generous for an audience of a builder's own programs.
 	maxStreams = 64
 	// maxDownloadBytes bounds the answers that wait in memory for their readers: 45 of
@@ -72,6 +72,8 @@ type Config struct {
 	NoBuilderYet error
 	// Now, unless it is nil, is a relay's own time, which the wall clock may contradict.
 	Now func() item.Time
+	// Cores are those of a relay's prover. The bounds on its clients grow with them.
+	Cores int
 	// Final says that the builder's batches are finalized by a chain.
 	Final bool
 	// Index finds the items in those batches. It is nil if there is no chain.
@@ -117,8 +119,8 @@ func New(config Config) *Server {
 	s := &Server{
 		Config:      config,
 		metrics:     newMetrics(config.Registry),
-		connections: edge.NewPool(maxConnections),
-		uploads:     edge.NewPool(maxUploads),
+		connections: edge.NewPool(max(maxConnections, connectionsPerCore*config.Cores)),
+		uploads:     edge.NewPool(core.MostPlaces(config.Cores)),
 		streams:     edge.NewPool(maxStreams),
 		downloads:   edge.NewPool(maxDownloadBytes),
 		followers:   edge.NewPool(maxFollowers),

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
@@ -234,4 +236,16 @@ func awaitTaken(t *testing.T, p *edge.Pool, want int) {
 			t.Fatalf("%d seats are taken, want %d", taken, want)
 		}
 	}
+}
+
+func TestAGatewayTakesAsManyUploadsAsItsCoresCanProve(t *testing.T) {
+	r := newRig(t, func(s *Server) {
+		s.Cores, s.Registry = 8, prometheus.NewRegistry()
+		s.uploads = New(s.Config).uploads
+	})
+	const uploads = 300 // more than a small relay has places for
+	for range uploads {
+		r.dial().upload(newBody(), 1)
+	}
+	awaitTaken(t, r.server.uploads, uploads)
 }

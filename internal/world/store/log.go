@@ -46,9 +46,9 @@ const (
 	maxGroup = 32
 	// slowSync is a wait that no burst explains. After it a group takes all that waits, since syncs are what the disk lacks.
 	slowSync = 50 * time.Millisecond
-	// maxWaiting is 64 MB of proofs, and 3 s of the busiest relay. A disk that
-	// is further behind could not answer in time anyway.
-	maxWaiting = 512
+	// maxWaiting is 256 MB of proofs, and half a second of the busiest gateway. A relay
+	// whose disk is slow refuses items long before that.
+	maxWaiting = 2048
 
 	// clockSlack delays whatever is deleted by age, in case the clock has stepped.
 	clockSlack = time.Minute
