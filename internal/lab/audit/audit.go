@@ -62,6 +62,7 @@ type audit struct {
 	plan       *scenario.Plan
 	seen       *record.Record // all the records as one, which ends when the first of them did
 	target     target
+	gateways   map[int]int
 	world      *world
 	ledger     *ledger
 	injections []record.Sample
@@ -86,7 +87,7 @@ func Check(records []*record.Record) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := audit{ticked: ticksOf(plan), plan: plan, seen: seen, target: targetOf(plan), ledger: newLedger(plan)}
+	a := audit{ticked: ticksOf(plan), plan: plan, seen: seen, target: targetOf(plan), gateways: plan.Gateways(), ledger: newLedger(plan)}
 	machines := machinesOf(plan, records)
 	if err := a.checkNumbers(machines); err != nil {
 		return nil, err
@@ -125,6 +126,7 @@ func (a audit) judge(records []*record.Record, machines []machine, spells []spel
 	a.checkReplicated()
 	a.checkStories()
 	a.countFates()
+	a.countBundles()
 	a.checkPairs()
 	a.checkBuildersLeft(machines)
 	a.checkProofRates()

@@ -62,6 +62,7 @@ type entry struct {
 	witnessed        record.Time // when that batch was first seen to be, or never
 	height           uint64
 	first            int32 // its first send; a duplicate follows it
+	bundled          int16 // as in scenario.Send
 	copies           uint8
 	defect           scenario.Defect
 }
@@ -71,7 +72,7 @@ func newLedger(plan *scenario.Plan) *ledger {
 	for s := range plan.Sends() {
 		l.sends = append(l.sends, send{item: s.Item, relay: s.Relay, ack: s.Ack})
 		if !s.Duplicate {
-			l.items = append(l.items, entry{intended: record.At(s.At), expiry: record.At(s.Expiry), included: never, witnessed: never, first: s.Seq, defect: s.Defect})
+			l.items = append(l.items, entry{intended: record.At(s.At), expiry: record.At(s.Expiry), included: never, witnessed: never, first: s.Seq, bundled: s.Bundled, defect: s.Defect})
 		}
 		l.items[s.Item].copies++
 	}

@@ -31,6 +31,7 @@ type pairCounts struct {
 	onShortMachines     histogram
 	lateOnShortMachines int
 	ackToCovered        record.Time
+	atGateways          histogram
 }
 
 func (a *audit) newPairCounts() pairCounts {
@@ -50,6 +51,7 @@ func (c *pairCounts) merge(other *pairCounts) {
 		c.lateness[i] = lateness{c.lateness[i].pairs + l.pairs, c.lateness[i].late + l.late}
 	}
 	c.onShortMachines.merge(&other.onShortMachines)
+	c.atGateways.merge(&other.atGateways)
 	c.lateOnShortMachines += other.lateOnShortMachines
 	c.ackToCovered = max(c.ackToCovered, other.ackToCovered)
 }
@@ -85,6 +87,7 @@ func (a *audit) checkPairs() {
 	r := a.result
 	r.PairsChecked, r.AckToCoveredTicks = r.Accepted*len(found), float64(all.ackToCovered)/float64(a.tick)
 	a.summarizeWaits(all.waits)
+	r.GatewayWaitTicks = all.atGateways.spread(a.tick)
 	a.summarizeApart(&all)
 	a.checkSpells(&all)
 }
@@ -190,7 +193,9 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 			}
 		}
 	default:
-		b.waits[e.intended/second].add(wait)
+		if b.waits[e.intended/second].add(wait); b.gateways[int(sends[0].relay)] > 0 {
+			b.atGateways.add(wait)
+		}
 	}
 }
 

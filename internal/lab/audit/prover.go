@@ -40,7 +40,7 @@ func (a *audit) checkProversPaid() {
 }
 
 // impliedCharges prices the work that each honest node must have finished within its
-// samples: checking and folding each item that came to a builder from it alone, and
+// samples: checking and folding each item or bundle that came to a builder from it alone, and
 // proving each batch that it sealed.
 func (a *audit) impliedCharges() []time.Duration {
 	profile, sampled := profileOf(a.plan), a.sampledUntil()
@@ -53,7 +53,7 @@ func (a *audit) impliedCharges() []time.Duration {
 	for i := range a.ledger.items {
 		e := &a.ledger.items[i]
 		if s := &a.ledger.sends[e.first]; e.copies == 1 && s.outcome == record.Accepted && a.coveredBetween(int32(i), 0, until(int(s.relay), s.sent)) {
-			charges[s.relay] += profile.Check + profile.PerInput
+			charges[s.relay] += (profile.Check + profile.PerInput) / time.Duration(max(1, e.bundled))
 		}
 	}
 	for _, b := range a.seen.Batches {

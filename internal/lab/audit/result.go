@@ -77,6 +77,9 @@ type Result struct {
 	PairsNeverCovered int            `json:"pairs_never_covered"` // and not excused
 
 	ShortMachines ShortMachines `json:"short_machines"`
+	Bundles       Bundles       `json:"bundles,omitzero"`
+	// GatewayWaitTicks is of the pairs whose items went to gateways.
+	GatewayWaitTicks Spread `json:"gateway_wait_ticks,omitzero"`
 
 	WaitTicks         Wait    `json:"wait_ticks"`
 	AckToCoveredTicks float64 `json:"ack_to_covered_ticks_max"`

@@ -12,7 +12,7 @@ type target struct {
 	// the rows that depend on the machine are only reported.
 	strict bool
 
-	waitTicks, replicatedTicks, loggedMs byHealth
+	waitTicks, gatewayTicks, replicatedTicks, loggedMs byHealth
 
 	relayIn, relayInMean, relayInDisturbed, relayOut float64
 	setPerLinkTick                                   int
@@ -53,7 +53,7 @@ func targetOf(plan *scenario.Plan) target {
 	switch plan.Expect.Target {
 	case scenario.Fast:
 		t.waitTicks, t.replicatedTicks, t.loggedMs[healthy] = byHealth{2, 2.5, 3.5}, byHealth{2.5, 4, 4}, 100
-		t.builderCores, t.machinesCores = 4*scale, 1280*scale
+		t.builderCores, t.machinesCores, t.gatewayTicks[healthy] = 4*scale, 1280*scale, 3
 	case scenario.Large:
 		t.waitTicks, t.replicatedTicks = byHealth{3, 4, 4}, byHealth{3.5, 4, 4}
 		t.builderIn, t.builderCores, t.builderMB, t.machinesCores = 90e6*scale, 8*scale, 8000*scale, 2048*scale
@@ -89,6 +89,7 @@ func (a *audit) checkTarget() {
 		got, bound float64
 	}{
 		{"the wait's p99, in ticks", r.WaitTicks.P99, t.waitTicks[health]},
+		{"the wait of gateways' items, p99 in ticks", r.GatewayWaitTicks.P99, t.gatewayTicks[health]},
 		{"acknowledgement to covered, in ticks", r.AckToCoveredTicks, float64(a.coverWithin / a.tick)},
 		{"send to acknowledgement, p99 in ms", max(r.AckMs.P99, r.SyncMs.P99), t.loggedMs[health]},
 		{"send to replicated, p99 in ms", r.ReplicatedMs.P99, t.replicatedTicks[health] * float64(a.tick)},

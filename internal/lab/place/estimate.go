@@ -24,7 +24,7 @@ const (
 	uploadCost = time.Millisecond
 	// hashesPerItem is 60,000 for a tick of 10,000 new items.
 	hashesPerItem = 6
-	// mostUploadCores is where a relay is taken to refuse, not to use more cores.
+	// mostUploadCores is where a relay that is no gateway is taken to refuse, not to use more cores.
 	mostUploadCores = 4
 	// admitted is the most that a network accepts, as a multiple of its rating.
 	admitted = 1.25
@@ -55,9 +55,10 @@ func estimate(plan *scenario.Plan) ([]float64, error) {
 	peers := min(n.FanIn, n.Relays/n.Shards-1)
 	relay := carrying(peers, carried/float64(n.Shards))
 	var need []float64
-	for _, rate := range offered {
+	gateways := plan.Gateways()
+	for i, rate := range plan.PeakSingles() {
 		proving := rate * carried / max(total, 1) * (profile.Check + profile.PerInput).Seconds()
-		need = append(need, relay+rate*uploadCost.Seconds()+min(mostUploadCores, proving))
+		need = append(need, relay+rate*uploadCost.Seconds()+min(float64(max(mostUploadCores, gateways[i])), proving))
 	}
 
 	feeds := len(plan.Neighbours(n.Relays)) // the first builder's

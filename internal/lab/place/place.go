@@ -40,26 +40,30 @@ type Layout struct {
 	Need []float64
 
 	machine []int // by node
+	loners  map[genesis.Node]int
+	gateway map[genesis.Node]int // as in Plan.Gateways
+	commons []int                // the machines that may play any relay's clients
 }
 
 // New spreads a plan's nodes over hosts. Each outage in apart is applied from
 // outside, which can only be done to whole machines: its nodes share no machine
-// with others. Host 0 is hit by none of them. Under a target each builder has a host
-// to itself, if that leaves the relays any.
+// with others. Host 0 is hit by none of them. Under a target, builders and
+// gateways have hosts to themselves: those after host 0, gateways first.
 func New(plan *scenario.Plan, hosts []Host, apart []scenario.Outage) (*Layout, error) {
 	need, err := estimate(plan)
 	if err != nil {
 		return nil, err
 	}
-	l := &Layout{Need: need, machine: make([]int, len(need))}
+	l := &Layout{Need: need, machine: make([]int, len(need)), loners: loners(plan, len(hosts)), gateway: plan.Gateways()}
 	for _, host := range hosts {
 		l.Machines = append(l.Machines, Machine{Host: host})
 	}
-	groups := groupNodes(need, apart, func(n genesis.Node) bool {
-		return plan.IsBuilder(n) && plan.Expect.Target != "" && len(hosts) > plan.Network.Builders
-	})
+	groups := groupNodes(need, apart, func(n genesis.Node) bool { return l.loners[n] > 0 })
 	if err := shareHosts(groups, hosts); err != nil {
 		return nil, err
+	}
+	if len(apart) == 0 { // or a fault from outside would come between a client and its relay
+		l.commons = groups[0].hosts
 	}
 	for _, g := range groups {
 		l.pack(g, plan)
@@ -81,13 +85,13 @@ func (l *Layout) MachineOf(n genesis.Node) int { return l.machine[n] }
 
 // Cores is how many cores a node is told that it has: twice its estimated need, and one
 // for the tick. A hundred processes that each take the whole machine for theirs spend it
-// on spinning threads. A node that is alone on its machine has all of it.
+// on spinning threads. A gateway has what its load needs, and a node that is alone on its machine has all of it.
 func (l *Layout) Cores(n genesis.Node) int {
 	m := l.Machines[l.machine[n]]
 	if len(m.Nodes) == 1 {
 		return m.Cores
 	}
-	return min(m.Cores, int(math.Ceil(2*l.Need[n]))+1)
+	return min(m.Cores, cmp.Or(l.gateway[n], int(math.Ceil(2*l.Need[n]))+1))
 }
 
 // MachinesOf returns the indexes of the machines that run any of the nodes, in order.

@@ -212,3 +212,16 @@ func TestUnderATargetEachBuilderHasAMachine(t *testing.T) {
 		t.Errorf("on one machine: %v", err)
 	}
 }
+
+func TestAGatewayHasItsCoresAndItsClientsElsewhere(t *testing.T) {
+	if l := fixture.Must(New(read(t, "gateway"), hosts(1, 32), nil)); l.Cores(5) != 17 {
+		t.Errorf("2,000 submissions a second got %d cores", l.Cores(5))
+	}
+	l := fixture.Must(New(read(t, "large"), hosts(240, 8), nil))
+	if own := l.MachineOf(0); len(l.Machines[own].Nodes) != 1 || l.Allowed(0) != 32 || l.ClientOf(scenario.Upload{{Relay: 0}}) == own {
+		t.Errorf("the busiest relay is allowed %d cores, on a machine with the nodes %v, or with its clients", l.Allowed(0), l.Machines[own].Nodes)
+	}
+	if l.ClientOf(scenario.Upload{{Relay: 99}}) != l.MachineOf(99) {
+		t.Error("a quiet relay's single items come from another machine")
+	}
+}

@@ -128,6 +128,13 @@ func figures(r *audit.Result) []figure {
 		{"links", fmt.Sprintf("at most %d relays and %d builders a relay", links.RelayToRelays, links.RelayToBuilders)},
 		{"sets", fmt.Sprintf("at most %.1f KB a link and tick%s", float64(r.SetBytesMax)/1000, wholeSets(r))},
 	}
+	if b := r.Bundles; b.Sent > 0 {
+		list = append(list, figure{"bundles", fmt.Sprintf("%s items came in %s; before any wait, a client's core folds one for p50 %s, worst %s",
+			count(b.Items), count(b.Sent), ms(b.FoldMs.P50), ms(b.FoldMs.Max))})
+	}
+	if w := r.GatewayWaitTicks; w.Max > 0 {
+		list = append(list, figure{"gateways", fmt.Sprintf("their items waited p50 %s, p99 %s ticks", ticks(w.P50), ticks(w.P99))})
+	}
 	if r.RelayRSSMB.Max > 0 {
 		list = append(list, figure{"relay cost", fmt.Sprintf("cores %s, without the prover %s, MB %s",
 			usage(r.RelayCores, 1), usage(r.RelayCoresWithoutProver, 1), usage(r.RelayRSSMB, 1))})

@@ -18,6 +18,7 @@ const (
 	maxBuilders  = 1_000
 	maxSends     = 100_000_000
 	maxSenders   = 10_000_000
+	maxBundle    = 1000
 	maxSkew      = 10.0
 	maxExtraWork = 10.0
 	maxCores     = 100_000
@@ -32,6 +33,7 @@ const (
 	defaultProver      = "rated"
 	defaultSenders     = 10_000
 	defaultLoggedShare = 0.5
+	defaultMostSingles = 4000
 )
 
 func (c *checker) fillDefaults(s *Scenario) {
@@ -54,6 +56,12 @@ func (c *checker) fillDefaults(s *Scenario) {
 		}
 		if load.LoggedShare == 0 && !c.has(tableKey("load", i)+".logged_share") {
 			load.LoggedShare = defaultLoggedShare
+		}
+		if load.BundleItems == nil {
+			load.BundleItems = []int{2, maxBundle}
+		}
+		if load.MostSinglesPerS == 0 && !c.has(tableKey("load", i)+".most_singles_per_s") {
+			load.MostSinglesPerS = defaultMostSingles
 		}
 	}
 }
@@ -125,6 +133,11 @@ func (c *checker) checkLoad(key string, l Load) {
 	within(c, key+".blob_share", l.BlobShare, 0, 1)
 	within(c, key+".duplicate_share", l.DuplicateShare, 0, 1)
 	within(c, key+".invalid_share", l.InvalidShare, 0, maxSends)
+	within(c, key+".bundle_share", l.BundleShare, 0, 1)
+	within(c, key+".most_singles_per_s", l.MostSinglesPerS, 0, maxSends)
+	sizes := l.BundleItems
+	c.require(len(sizes) == 2 && 2 <= sizes[0] && sizes[0] <= sizes[1] && sizes[1] <= maxBundle,
+		key+".bundle_items", "is %v, want the least and the most, from 2 to %d", sizes, maxBundle)
 }
 
 func (c *checker) checkFault(key string, f Fault) {

@@ -107,6 +107,8 @@ const (
 	streamAck
 	streamTheft
 	streamResend
+	streamBundles
+	streamBundleAcks
 )
 
 func (p *Plan) stream(kind, index int) *rand.Rand {

@@ -106,6 +106,10 @@ type Load struct {
 	InvalidShare   float64    `toml:"invalid_share"`
 	LoggedShare    float64    `toml:"logged_share"` // ask for `logged`; the rest for `replicated`
 	Resend         bool       `toml:"resend"`
+	BundleShare    float64    `toml:"bundle_share"` // of the items
+	BundleItems    []int      `toml:"bundle_items"` // least and most
+	// MostSinglesPerS is what one relay is offered singly at most, if there are bundles. The rest comes in those.
+	MostSinglesPerS float64 `toml:"most_singles_per_s"`
 }
 
 // Fault is something that happens to honest nodes, as the file states it.

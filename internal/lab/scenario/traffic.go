@@ -26,6 +26,7 @@ type Send struct {
 	Blob      bool // a blob root, not a transaction
 	Duplicate bool
 	Load      int16
+	Bundled   int16 // how many items its bundle has, or 0 if it goes alone
 	// Try counts the client's earlier tries: see Plan.Retry. After the first, FirstRelay is the planned one.
 	Try        int16
 	FirstRelay int32
@@ -60,25 +61,27 @@ func (p *Plan) Sends() iter.Seq[Send] {
 	return func(yield func(Send) bool) {
 		var sources []*source
 		for i := range p.Loads {
-			sources = append(sources, p.newSource(i))
+			sources = append(sources, p.newSources(i)...)
 		}
-		var seq int32
-		for item := int32(0); ; item++ {
-			from := earliest(sources)
-			if from == nil {
-				return
-			}
+		var seq, item int32
+		for from := earliest(sources); from != nil; from = earliest(sources) {
 			send, second := from.draw()
-			send.Seq, send.Item = seq, item
-			if seq++; !yield(send) {
-				return
-			}
-			if second == send.Relay {
-				continue
-			}
-			send.Seq, send.Relay, send.Duplicate = seq, second, true
-			if seq++; !yield(send) {
-				return
+			for i := range max(1, send.Bundled) {
+				if i > 0 {
+					from.drawItem(&send)
+				}
+				send.Seq, send.Item = seq, item
+				if seq, item = seq+1, item+1; !yield(send) {
+					return
+				}
+				if second == send.Relay {
+					continue
+				}
+				duplicate := send
+				duplicate.Seq, duplicate.Relay, duplicate.Duplicate = seq, second, true
+				if seq++; !yield(duplicate) {
+					return
+				}
 			}
 		}
 	}
@@ -86,10 +89,17 @@ func (p *Plan) Sends() iter.Seq[Send] {
 
 // PeakRates gives the most valid items a second that each relay is offered, on
 // average over the loads in force together.
-func (p *Plan) PeakRates() []float64 {
+func (p *Plan) PeakRates() []float64 { return p.peak(p.RatesAt) }
+
+// PeakSingles is like PeakRates, but leaves out the items of bundles.
+func (p *Plan) PeakSingles() []float64 {
+	return p.peak(func(t time.Duration) []float64 { return p.ratesAt(t, (*Load).singles) })
+}
+
+func (p *Plan) peak(ratesAt func(time.Duration) []float64) []float64 {
 	peak := make([]float64, p.Network.Relays)
 	for _, load := range p.Loads {
-		for relay, rate := range p.RatesAt(load.From.Duration) {
+		for relay, rate := range ratesAt(load.From.Duration) {
 			peak[relay] = max(peak[relay], rate)
 		}
 	}
@@ -99,6 +109,10 @@ func (p *Plan) PeakRates() []float64 {
 // RatesAt gives the valid items a second that each relay is offered at t, on
 // average, without duplicates.
 func (p *Plan) RatesAt(t time.Duration) []float64 {
+	return p.ratesAt(t, func(_ *Load, items float64) float64 { return items })
+}
+
+func (p *Plan) ratesAt(t time.Duration, count func(l *Load, items float64) float64) []float64 {
 	rates := make([]float64, p.Network.Relays)
 	for i, load := range p.Loads {
 		if t < load.From.Duration || t >= load.Until.Duration {
@@ -106,7 +120,7 @@ func (p *Plan) RatesAt(t time.Duration) []float64 {
 		}
 		z := newZipf(len(p.loadRelays[i]), load.RelaySkew)
 		for rank, relay := range p.loadRelays[i] {
-			rates[relay] += load.ItemsPerS * z.share(rank)
+			rates[relay] += count(&load, load.ItemsPerS*z.share(rank))
 		}
 	}
 	return rates
@@ -120,11 +134,13 @@ type source struct {
 	relayZipf, senderZipf zipf
 	rng, acks             *rand.Rand
 	next                  time.Duration
+	perS                  float64 // valid uploads
+	bundles               bool
 }
 
 func (p *Plan) newSource(index int) *source {
 	load := &p.Loads[index]
-	s := &source{
+	return &source{
 		load:       load,
 		index:      index,
 		relays:     p.loadRelays[index],
@@ -133,7 +149,11 @@ func (p *Plan) newSource(index int) *source {
 		rng:        p.stream(streamTraffic, index),
 		acks:       p.stream(streamAck, index),
 		next:       load.From.Duration,
+		perS:       load.ItemsPerS,
 	}
+}
+
+func (s *source) started() *source {
 	s.advance()
 	return s
 }
@@ -150,22 +170,17 @@ func earliest(sources []*source) *source {
 }
 
 func (s *source) advance() {
-	gap := s.rng.ExpFloat64() / (s.load.ItemsPerS * (1 + s.load.InvalidShare))
+	gap := s.rng.ExpFloat64() / (s.perS * (1 + s.load.InvalidShare))
 	s.next += time.Duration(min(gap, maxTime.Seconds()) * float64(time.Second))
 }
 
 // draw returns the next send, and the relay that gets its duplicate: the send's
 // own if there is none.
 func (s *source) draw() (send Send, second int32) {
-	least, most := s.load.Lifetime[0].Duration, s.load.Lifetime[1].Duration
 	rank := s.relayZipf.draw(s.rng)
-	send = Send{
-		Load:   int16(s.index),
-		At:     s.next,
-		Relay:  int32(s.relays[rank]),
-		Sender: int32(s.senderZipf.draw(s.rng)),
-		Expiry: (s.next + least + time.Duration(s.rng.Int64N(int64(most-least)+1))).Truncate(time.Millisecond),
-		Blob:   s.rng.Float64() < s.load.BlobShare,
+	send = Send{Load: int16(s.index), At: s.next, Relay: int32(s.relays[rank])}
+	if s.drawItem(&send); s.bundles {
+		send.Bundled = int16(s.load.drawBundle(s.rng))
 	}
 	if s.acks.Float64() < s.load.LoggedShare {
 		send.Ack = core.AckLogged
@@ -181,6 +196,15 @@ func (s *source) draw() (send Send, second int32) {
 		rank = (rank + 1 + s.rng.IntN(len(s.relays)-1)) % len(s.relays)
 	}
 	return send, int32(s.relays[rank])
+}
+
+// drawItem draws all that differs between the items of a bundle.
+func (s *source) drawItem(send *Send) {
+	least, most := s.load.Lifetime[0].Duration, s.load.Lifetime[1].Duration
+	if send.Sender = int32(s.senderZipf.draw(s.rng)); send.Defect != Expired {
+		send.Expiry = (send.At + least + time.Duration(s.rng.Int64N(int64(most-least)+1))).Truncate(time.Millisecond)
+	}
+	send.Blob = s.rng.Float64() < s.load.BlobShare
 }
 
 // zipf holds the running totals of the weights 1/rank^exponent. The standard
