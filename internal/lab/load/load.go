@@ -25,9 +25,6 @@ import (
 )
 
 const (
-	// headStart is how long before its time a send is signed and proven, which is
-	// the user's cost and no part of the wait.
-	headStart = 100 * time.Millisecond
 	// Patience is how long a client waits for an answer: twice what a relay is
 	// allowed. It bounds the sends in flight, each with a socket and a proof.
 	Patience = 4 * time.Second
@@ -41,56 +38,68 @@ type Generator struct {
 	Items    *scenario.Items
 	Prover   *proof.StandIn
 	Relays   map[genesis.Node]*client.Node
-	Client   func(genesis.Node) *client.Node // of a relay on another machine, for a client that resends
+	Client   func(genesis.Node) *client.Node // of a relay on another machine
+	Makes    func(scenario.Upload) bool      // nil for all
 	Clock    record.Clock
 	Recorder *record.Recorder
 
 	mu       sync.Mutex
 	accepted []scenario.Send
 	unsure   sync.Map // by try: those that a relay which had just started took as undecided
-
-	// provers has a place for each send that is being proven. One that waits for a
-	// place holds no proof yet, so falling behind costs no memory, and leaves cores for the replies.
-	provers chan struct{}
 }
 
 // spaces recycles the memory of proofs. At thousands a second, faulting in new
 // pages took three quarters of the generator's CPU, and more the further it fell behind.
 var spaces sync.Pool
 
-// Send makes the plan's sends to the generator's relays, and returns when each
+// Send makes the generator's share of the plan's uploads, and returns when each
 // has its answer in the record.
 func (g *Generator) Send(ctx context.Context) {
+	var clients sync.WaitGroup
+	if g.Plan.HasBundles() { // they take far longer to make, and must hold up no single item
+		clients.Go(func() { g.send(ctx, true) })
+	}
+	g.send(ctx, false)
+	clients.Wait()
+}
+
+func (g *Generator) send(ctx context.Context, bundles bool) {
 	var inFlight sync.WaitGroup
 	defer inFlight.Wait()
-	g.provers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
-	for send := range g.Plan.Sends() {
-		if g.Relays[genesis.Node(send.Relay)] == nil {
+	// provers has a place for each upload that is being proven. One that waits for a
+	// place holds no proof yet, so falling behind costs no memory, and leaves cores for the replies.
+	provers := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	for u := range g.Plan.Uploads() {
+		if len(u) > 1 != bundles || g.Makes != nil && !g.Makes(u) {
 			continue
 		}
-		if !g.Clock.SleepUntil(ctx, send.At-headStart) {
+		if !g.Clock.SleepUntil(ctx, u[0].At-g.Plan.HeadStart(bundles)) {
 			return
 		}
-		inFlight.Go(func() { g.insist(ctx, send) })
+		inFlight.Go(func() { g.insist(ctx, u, provers) })
 	}
 }
 
-// insist makes a send, and every later try of its client's. The item is proven once, as a wallet's is.
-func (g *Generator) insist(ctx context.Context, send scenario.Send) {
-	g.provers <- struct{}{}
+// insist makes an upload, and every later try of its client's. It is proven once, as a wallet's is.
+func (g *Generator) insist(ctx context.Context, u scenario.Upload, provers chan struct{}) {
+	provers <- struct{}{}
 	space, _ := spaces.Get().(*proof.Proof)
 	if most := g.Plan.ProofSizes().Most; space == nil || len(*space) < most {
 		space = new(make(proof.Proof, most))
 	}
-	body, itemProof, err := g.Items.Submission(send, g.Clock.Start(), g.Prover.Into(*space))
-	<-g.provers
+	prover, send := g.Prover, u.Lead()
+	if len(u) == 1 {
+		prover = prover.Into(*space)
+	}
+	bodies, itemProof, err := g.Items.Upload(u, g.Clock.Start(), prover)
+	<-provers
 	if err != nil {
 		g.Recorder.Problem(err.Error())
 		return
 	}
 	inUse := false
 	for again := true; again && g.Clock.SleepUntil(ctx, send.At); send, again = g.Plan.Retry(send, g.Clock.Elapsed()) {
-		a, written := g.submit(ctx, send, body, itemProof)
+		a, written := g.submit(ctx, u.As(send), bodies, itemProof)
 		inUse = inUse || !written
 		if failed := a.Outcome == record.Refused || a.Outcome == record.Unanswered; !failed || a.Code == string(core.CodeUnconfirmed) && g.awaitReplicas(ctx, send, a) {
 			break
@@ -115,7 +124,8 @@ func (g *Generator) awaitReplicas(ctx context.Context, send scenario.Send, a rec
 }
 
 // submit also reports whether the transport has done with the proof.
-func (g *Generator) submit(ctx context.Context, send scenario.Send, body item.Body, itemProof proof.Proof) (answer record.Answer, done bool) {
+func (g *Generator) submit(ctx context.Context, u scenario.Upload, bodies []item.Body, itemProof proof.Proof) (answer record.Answer, done bool) {
+	send := u[0]
 	ctx, cancel := context.WithTimeout(ctx, Patience+core.ReplicatedWithin(g.Plan.Tick())-core.ClientPatience)
 	defer cancel()
 	// A refusal can come back while the proof is still on its way out.
@@ -124,22 +134,33 @@ func (g *Generator) submit(ctx context.Context, send scenario.Send, body item.Bo
 		GetConn:      func(string) { written.Store(false) }, // a request may be sent twice
 		WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(true) },
 	})
-	if answer = (record.Answer{Seq: send.Seq, Try: send.Try, Sent: g.Clock.Now()}); send.Try > 0 {
+	if answer = (record.Answer{Try: send.Try, Sent: g.Clock.Now()}); send.Try > 0 {
 		answer.Relay = send.Relay
 	}
-	receipt, err := g.relay(send).WithAck(client.Ack(send.Ack.String())).Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
+	stories, err := post(context.WithValue(ctx, answerKey{}, &answer), g.relay(send).WithAck(client.Ack(send.Ack.String())), bodies, itemProof)
 	answer.Answered = g.Clock.Now()
-	if receipt.State == client.StateUndecided || answer.Taken && err != nil { // an unconfirmed one has no story
-		g.unsure.Store(try{send.Seq, send.Try}, true)
-	}
 	answer.Outcome, answer.Code = classify(err)
-	g.Recorder.Answer(answer)
+	for i, s := range u {
+		if err == nil && stories[i].State == client.StateUndecided || answer.Taken && err != nil { // an unconfirmed one has no story
+			g.unsure.Store(try{s.Seq, s.Try}, true)
+		}
+		answer.Seq = s.Seq
+		g.Recorder.Answer(answer)
+	}
 	if answer.Outcome == record.Accepted || answer.Taken {
 		g.mu.Lock()
-		g.accepted = append(g.accepted, send)
+		g.accepted = append(g.accepted, u...)
 		g.mu.Unlock()
 	}
 	return answer, answer.Outcome != record.Unanswered && written.Load()
+}
+
+func post(ctx context.Context, relay *client.Node, bodies []item.Body, p proof.Proof) ([]client.Story, error) {
+	if len(bodies) > 1 {
+		return relay.SubmitBundle(ctx, bodies, p)
+	}
+	story, err := relay.Submit(ctx, bodies[0], p)
+	return []client.Story{story}, err
 }
 
 func (g *Generator) relay(send scenario.Send) *client.Node {

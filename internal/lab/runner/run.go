@@ -87,7 +87,7 @@ func (m *machine) launchAlone(ctx context.Context) (*session, *fleet.Fleet, erro
 		return m.newSession(item.TimeOf(time.Now())), nodes, err
 	}
 	m.say("all were ready after %v", time.Since(began).Round(100*time.Millisecond))
-	wait := lead
+	wait := lead + m.Plan.HeadStart(true)
 	for range m.Plan.Sends() {
 		wait += leadPerItem
 	}

@@ -54,6 +54,7 @@ func (m *machine) newSession(start item.Time) *session {
 	}
 	s.clients = &load.Generator{
 		Plan: m.Plan, Items: m.items, Prover: m.prover, Relays: m.clientsHere(), Client: m.client, Clock: s.clock, Recorder: s.recorder,
+		Makes: func(u scenario.Upload) bool { return m.layout.ClientOf(u) == m.Index },
 	}
 	if slices.ContainsFunc(m.here.Nodes, m.Plan.IsBuilder) {
 		s.builders = &observe.Builders{

@@ -119,3 +119,8 @@ func (p *Plan) HeadStart(bundle bool) time.Duration {
 	}
 	return 100*time.Millisecond + time.Duration(most)*4*time.Millisecond
 }
+
+// HasBundles reports whether any load has.
+func (p *Plan) HasBundles() bool {
+	return slices.ContainsFunc(p.Loads, func(l Load) bool { return l.BundleShare > 0 })
+}

@@ -18,7 +18,6 @@ const (
 	maxBuilders  = 1_000
 	maxSends     = 100_000_000
 	maxSenders   = 10_000_000
-	maxBundle    = 1000
 	maxSkew      = 10.0
 	maxExtraWork = 10.0
 	maxCores     = 100_000
@@ -58,7 +57,7 @@ func (c *checker) fillDefaults(s *Scenario) {
 			load.LoggedShare = defaultLoggedShare
 		}
 		if load.BundleItems == nil {
-			load.BundleItems = []int{2, maxBundle}
+			load.BundleItems = []int{2, item.MaxBundle}
 		}
 		if load.MostSinglesPerS == 0 && !c.has(tableKey("load", i)+".most_singles_per_s") {
 			load.MostSinglesPerS = defaultMostSingles
@@ -136,8 +135,8 @@ func (c *checker) checkLoad(key string, l Load) {
 	within(c, key+".bundle_share", l.BundleShare, 0, 1)
 	within(c, key+".most_singles_per_s", l.MostSinglesPerS, 0, maxSends)
 	sizes := l.BundleItems
-	c.require(len(sizes) == 2 && 2 <= sizes[0] && sizes[0] <= sizes[1] && sizes[1] <= maxBundle,
-		key+".bundle_items", "is %v, want the least and the most, from 2 to %d", sizes, maxBundle)
+	c.require(len(sizes) == 2 && 2 <= sizes[0] && sizes[0] <= sizes[1] && sizes[1] <= item.MaxBundle,
+		key+".bundle_items", "is %v, want the least and the most, from 2 to %d", sizes, item.MaxBundle)
 }
 
 func (c *checker) checkFault(key string, f Fault) {

@@ -20,6 +20,8 @@ const (
 	// cachedKeys bounds the expanded keys that are kept, at about 50 KB each. Senders
 	// are numbered busiest first, so the lowest numbers are the ones worth keeping.
 	cachedKeys = 1024
+	// foldedAtOnce bounds the proofs that a bundle's client holds.
+	foldedAtOnce = 16
 )
 
 // Items makes the contents of a plan's sends. They follow from a nonce and a start
@@ -60,14 +62,41 @@ func (it *Items) Body(s Send, start item.Time) item.Body {
 // Submission returns the item that a send carries and the proof that goes with it,
 // defect and all. A request is the one followed by the other.
 func (it *Items) Submission(s Send, start item.Time, prover proof.System) (item.Body, proof.Proof, error) {
+	bodies, p, err := it.Upload(Upload{s}, start, prover)
+	if err != nil {
+		return nil, nil, err
+	}
+	return bodies[0], p, nil
+}
+
+// Upload is like Submission, for a bundle too.
+func (it *Items) Upload(u Upload, start item.Time, prover proof.System) (bodies []item.Body, _ proof.Proof, _ error) {
+	var parts []proof.Part
+	for _, s := range u {
+		part, err := it.part(s, start, prover)
+		bodies, parts = append(bodies, it.Body(s, start)), append(parts, part)
+		if err == nil && len(u) > 1 && (len(parts) == foldedAtOnce || len(bodies) == len(u)) {
+			part, err = prover.Bundle(parts)
+			parts = []proof.Part{part}
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("proving item %d: %w", s.Item, err)
+		}
+	}
+	return bodies, it.spoil(u[0], parts[0].Proof), nil
+}
+
+func (it *Items) part(s Send, start item.Time, prover proof.System) (proof.Part, error) {
 	proven := it.contents(s, start)
 	if s.Defect == WrongProof {
 		proven.Nonce, proven.Payload = ^proven.Nonce, nil
 	}
-	p, err := it.prove(s.Sender, mustEncode(proven), prover)
-	if err != nil {
-		return nil, nil, fmt.Errorf("proving item %d: %w", s.Item, err)
-	}
+	body := mustEncode(proven)
+	p, err := it.prove(s.Sender, body, prover)
+	return proof.Part{IDs: []item.ID{body.ID()}, Proof: p}, err
+}
+
+func (it *Items) spoil(s Send, p proof.Proof) proof.Proof {
 	switch s.Defect {
 	case ForgedProof:
 		p = make(proof.Proof, len(p))
@@ -77,7 +106,7 @@ func (it *Items) Submission(s Send, start item.Time, prover proof.System) (item.
 	case Oversized:
 		p = slices.Concat(p, make(proof.Proof, 2*item.MaxSize))
 	}
-	return it.Body(s, start), p, nil
+	return p
 }
 
 func (it *Items) prove(sender int32, body item.Body, prover proof.System) (proof.Proof, error) {

@@ -14,41 +14,60 @@ import (
 )
 
 const (
-	// headStart is as in package load, and the others as in package api.
-	headStart     = 100 * time.Millisecond
+	// These are as in package api.
 	answerTimeout = 1800 * time.Millisecond
 	voucherGrace  = 125 * time.Millisecond
 	codeTimeout   = "timeout"
+	codeOversized = "oversized"
 )
 
-// A request is one send, from when its client has made it.
+// A request is one upload, from when its client has made it.
 type request struct {
-	*scenario.Send
-	sent     time.Duration
-	answered bool
-	taken    time.Duration // when the relay had the item on its disk, if that was in time; or 0
+	*scenario.Send // the first of all
+	all            scenario.Upload
+	sent           time.Duration
+	answered       bool
+	taken          time.Duration // when the relay had the item on its disk, if that was in time; or 0
 	// timedOut is when the API gave up on the machine and refused, or 0. That is recorded only
 	// once the machine has answered too, so that the timeout hides no request that it has lost.
 	timedOut time.Duration
 }
 
-// awaitClient makes the host's next submission when it is due, and so on.
-func (h *host) awaitClient() {
-	if len(h.unsent) == 0 {
+// seatClients gives each upload to the host whose machine makes it.
+func (w *world) seatClients() {
+	for u := range w.plan.Uploads() {
+		h := w.hosts[u[0].Relay]
+		h.uploads = append(h.uploads, u)
+		if w.layout != nil {
+			if m := w.machines[w.layout.ClientOf(u)]; m != h.machine && len(m.nodes) > 0 {
+				h = w.hosts[m.nodes[0]]
+			}
+		}
+		if len(u) == 1 {
+			h.singles = append(h.singles, u)
+		} else {
+			h.bundles = append(h.bundles, u)
+		}
+	}
+}
+
+// awaitClient makes the first of some uploads when it is due, and so on.
+func (h *host) awaitClient(unsent []scenario.Upload) {
+	if len(unsent) == 0 {
 		return
 	}
-	s := &h.unsent[0]
-	h.unsent = h.unsent[1:]
-	h.after(s.At-headStart-h.now, func() {
-		h.awaitClient()
-		h.upload(s)
+	u := unsent[0]
+	h.after(u[0].At-h.plan.HeadStart(len(u) > 1)-h.now, func() {
+		h.awaitClient(unsent[1:])
+		h.upload(u, len(u))
 	})
 }
 
-func (h *host) upload(s *scenario.Send) {
-	h.chargeLab(cost.Send, 1, func() {
-		r := &request{Send: s, sent: max(s.At, h.now)}
-		h.after(r.sent+h.uploadTime()-h.now, func() { h.serveClient(r) })
+// upload first pays for making so many items.
+func (h *host) upload(u scenario.Upload, made int) {
+	h.chargeLab(cost.Send, made, func() {
+		r, to := &request{Send: &u[0], all: u, sent: max(u[0].At, h.now)}, h.hosts[u[0].Relay]
+		h.post(to.actor, r.sent+h.uploadTime(len(u))-h.now, func() { to.serveClient(r) })
 	})
 }
 
@@ -56,8 +75,8 @@ func (h *host) upload(s *scenario.Send) {
 func requestOf(s *scenario.Send) uint64 { return uint64(s.Try)<<32 | uint64(s.Seq) }
 
 // uploadTime is from a client's sending to its relay's having the request.
-func (h *host) uploadTime() time.Duration {
-	return time.Duration(item.MaxSize+h.genesis.ProofSizes().Mean()) * time.Second / portSpeed
+func (h *host) uploadTime(items int) time.Duration {
+	return time.Duration(items*item.MaxSize+h.genesis.ProofSizes().Mean()) * time.Second / portSpeed
 }
 
 // serveClient does what the HTTP API does with a request.
@@ -87,27 +106,47 @@ func (p *process) timeOut(r *request) {
 }
 
 func (p *process) submit(r *request) {
-	body, request := p.items.Body(*r.Send, wallAt(0)), requestOf(r.Send)
-	p.usage.Uploads += int64(len(body) + p.genesis.ProofSizes().Mean())
+	bodies, itemProof, err := p.items.Upload(r.all, wallAt(0), p.standIn)
+	if err != nil {
+		p.recorder.Problem(err.Error())
+	}
+	request := requestOf(r.Send)
+	p.usage.Uploads += int64(bytesOf(bodies) + p.genesis.ProofSizes().Mean())
 	if r.timedOut != 0 {
 		delete(p.requests, request)
 		p.reply(r, record.Refused, codeTimeout)
 		return
 	}
-	if refusal := p.relay.Screen(p.clocks(), fair.Source{}, wallAt(r.sent), []item.Body{body}); refusal != nil {
+	if len(bodies) > p.genesis.MaxBundle() {
+		p.answer(core.Answer{Request: request, Refusal: core.Reject(codeOversized, "the bundle has too many items")})
+		return
+	}
+	if refusal := p.relay.Screen(p.clocks(), fair.Source{}, wallAt(r.sent), bodies); refusal != nil {
 		p.answer(core.Answer{Request: request, Refusal: refusal})
 		return
 	}
-	_, itemProof, err := p.items.Submission(*r.Send, wallAt(0), p.standIn)
-	if err != nil {
-		p.recorder.Problem(err.Error())
+	// An upload's price includes one item. Each of the others is hashed, and indexed as at a builder.
+	spent := p.charge(cost.BodyByteIn, bytesOf(bodies[1:])) + p.charge(cost.CoveredItem, len(bodies)-1)
+	p.stepAfter(spent, core.Submitted{Request: request, Sent: wallAt(r.sent), Ack: r.Ack, Bodies: bodies, Proof: itemProof})
+}
+
+func bytesOf(bodies []item.Body) (bytes int) {
+	for _, body := range bodies {
+		bytes += len(body)
 	}
-	p.step(core.Submitted{Request: request, Sent: wallAt(r.sent), Ack: r.Ack, Bodies: []item.Body{body}, Proof: itemProof})
+	return bytes
+}
+
+func (h *host) noteAccepted(r *request) {
+	for i := range r.all {
+		h.accepted = append(h.accepted, &r.all[i])
+	}
 }
 
 func (p *process) taken(t core.Taken) {
 	if r := p.requests[t.Request]; r.timedOut == 0 {
-		r.taken, p.accepted = p.now, append(p.accepted, r.Send)
+		r.taken = p.now
+		p.noteAccepted(r)
 	}
 }
 
@@ -117,8 +156,10 @@ func (p *process) answer(a core.Answer) {
 		panic("the relay answered a request twice, or one that was never made")
 	}
 	delete(p.requests, a.Request)
-	if a.Story().State == core.StateUndecided || a.Refusal != nil && r.taken != 0 {
-		p.unsure[a.Request] = true
+	for i := range r.all {
+		if i < len(a.Stories) && a.Stories[i].State == core.StateUndecided || a.Refusal != nil && r.taken != 0 {
+			p.unsure[requestOf(&r.all[i])] = true
+		}
 	}
 	switch {
 	case a.Refusal == nil:
@@ -153,26 +194,30 @@ func (h *host) reply(r *request, outcome record.Outcome, code core.Code) {
 		}
 	}
 	if r.answered = true; outcome == record.Accepted && r.taken == 0 {
-		h.accepted = append(h.accepted, r.Send)
+		h.noteAccepted(r)
 	}
-	a := record.Answer{Seq: r.Seq, Try: r.Try, Sent: record.At(r.sent), Answered: record.At(at), Outcome: outcome, Code: string(code)}
+	a := record.Answer{Try: r.Try, Sent: record.At(r.sent), Answered: record.At(at), Outcome: outcome, Code: string(code)}
 	if r.taken != 0 {
 		a.Taken, a.Waited = true, a.Answered-record.At(r.taken)
 	}
 	if r.Try > 0 {
 		a.Relay = r.Relay
 	}
-	h.recorder.Answer(a)
+	for _, s := range r.all {
+		a.Seq = s.Seq
+		h.recorder.Answer(a)
+	}
 	switch {
 	case code == core.CodeUnconfirmed:
-		h.askIfReplicated(r.Send, h.plan.Questions(*r.Send, r.taken))
+		h.askIfReplicated(r.all, h.plan.Questions(r.all.Lead(), r.taken))
 	case outcome == record.Refused, outcome == record.Unanswered:
-		h.resend(r.Send)
+		h.resend(r.all)
 	}
 }
 
 // askIfReplicated asks by ID at some times, and then gives the relay up.
-func (h *host) askIfReplicated(s *scenario.Send, times []time.Duration) {
+func (h *host) askIfReplicated(u scenario.Upload, times []time.Duration) {
+	s := &u[0]
 	h.after(times[0]-h.now, func() {
 		var story core.Story
 		if p := h.process; p != nil && p.running() {
@@ -183,17 +228,17 @@ func (h *host) askIfReplicated(s *scenario.Send, times []time.Duration) {
 		switch {
 		case story.Replicated:
 		case len(times) > 1:
-			h.askIfReplicated(s, times[1:])
+			h.askIfReplicated(u, times[1:])
 		default:
-			h.resend(s)
+			h.resend(u)
 		}
 	})
 }
 
-func (h *host) resend(failed *scenario.Send) {
-	if s, ok := h.plan.Retry(*failed, h.now); ok {
+func (h *host) resend(failed scenario.Upload) {
+	if s, ok := h.plan.Retry(failed.Lead(), h.now); ok {
 		next := h.hosts[s.Relay]
-		h.post(next.actor, s.At-h.now, func() { next.upload(&s) })
+		h.post(next.actor, s.At-h.now, func() { next.upload(failed.As(s), 1) })
 	}
 }
 
@@ -242,8 +287,21 @@ func (h *host) askStory(s *scenario.Send, until time.Duration) {
 func (h *host) recordStory(s *scenario.Send, story core.Story, asClient bool) {
 	h.recorder.Story(record.Story{
 		Seq: s.Seq, Try: s.Try, Asked: record.At(h.now), State: storyStates[story.State], Final: story.Final, Height: story.Height,
-		Replicated: story.Replicated, Unsure: asClient && (h.unsure[requestOf(s)] || h.process.requests[requestOf(s)] != nil),
+		Replicated: story.Replicated, Unsure: asClient && (h.unsure[requestOf(s)] || h.process.owesAnswer(s)),
 	})
+}
+
+// owesAnswer reports whether the relay has yet to answer a send, which may be any of a bundle.
+func (p *process) owesAnswer(s *scenario.Send) bool {
+	if s.Bundled == 0 {
+		return p.requests[requestOf(s)] != nil
+	}
+	for _, r := range p.requests {
+		if r.Try == s.Try && r.Item <= s.Item && s.Item < r.Item+int32(len(r.all)) {
+			return true
+		}
+	}
+	return false
 }
 
 // pollStories lets the audit see whether a final story ever changes.

@@ -66,7 +66,7 @@ func (c contents) recover() core.Recovered {
 }
 
 func (d *disk) log(entry core.Log, done func(error)) {
-	d.write(write{func(c *contents) { c.Items = append(c.Items, entry) }, done, 0})
+	d.write(write{func(c *contents) { c.Items = append(c.Items, entry) }, done, max(0, bytesOf(entry.Bodies)-item.MaxSize)})
 }
 
 func (d *disk) checkpoint(point core.Checkpoint, done func(error)) {

@@ -73,8 +73,8 @@ func (h *host) note(format string, args ...any) {
 
 func (h *host) carries(what any, item int32) (found bool) {
 	isRequest := func(seq uint64) bool {
-		i, ok := slices.BinarySearchFunc(h.sends, int32(seq), func(s scenario.Send, seq int32) int { return cmp.Compare(s.Seq, seq) })
-		return ok && h.sends[i].Item == item
+		i, ok := slices.BinarySearchFunc(h.uploads, int32(seq), func(u scenario.Upload, seq int32) int { return cmp.Compare(u[0].Seq, seq) })
+		return ok && slices.ContainsFunc(h.uploads[i], func(s scenario.Send) bool { return s.Item == item })
 	}
 	switch e := what.(type) {
 	case core.Submitted:
