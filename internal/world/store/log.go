@@ -9,6 +9,7 @@
 //
 //	N-X.items     a journal of accepted items with their proofs
 //	checkpoint    the relay's own segments with one proof, which replaces older items
+//	X.segments    those segments' items, if they are many
 //	N-X.stories   a journal of what became of items
 //	manifest      how long each of those should be
 //
@@ -91,6 +92,7 @@ type Log struct {
 	trouble     trouble
 
 	// These are the checkpoint goroutine's own.
+	column    column
 	stuck     stall
 	forfeited []journalFile
 	// storyRank is the latest expiry of any story so far, and each new record's rank.
@@ -117,6 +119,7 @@ func OpenLog(disk vfs.FS, path string, network item.Network, logger *slog.Logger
 		dir: dir, manifest: m, lock: lock, network: network, logger: logger,
 		items:       &journal{dir: dir, manifest: m, index: itemJournal, suffix: ".items", fileBytes: itemFileBytes, fileGroups: itemFileGroups},
 		stories:     &journal{dir: dir, manifest: m, index: storyJournal, suffix: ".stories", fileBytes: storyFileBytes},
+		column:      column{dir, inlineBytes, make(map[item.Hash]string)},
 		appends:     make(chan appendRequest, maxWaiting),
 		checkpoints: make(chan func(), 1),
 		probes:      make(chan func()),
@@ -271,10 +274,17 @@ func (l *Log) writeCheckpoint(c core.Checkpoint) error {
 	if err := l.writeStories(c.Stories); err != nil {
 		return err
 	}
+	var err error
+	if c.Column.Set, err = l.column.file(c.Column.Set); err != nil {
+		return fmt.Errorf("write the checkpoint's segments: %w", err)
+	}
 	if err := l.dir.replace(checkpointFile, encodeCheckpoint(l.network, c)); err != nil {
 		return fmt.Errorf("write the checkpoint: %w", err)
 	}
 	_ = l.manifest.update(func() { l.manifest.checkpointed, l.manifest.damaged = true, false }) // prune commits it
+	if err := l.column.prune(c.Column.Set); err != nil {
+		l.logger.Warn("old segments will be deleted at a later checkpoint", "error", err)
+	}
 	return nil
 }
 

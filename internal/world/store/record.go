@@ -67,6 +67,10 @@ func encodeCheckpoint(network item.Network, c core.Checkpoint) []byte {
 	return w.Buffer()
 }
 
+func anySegmentsIn(payload []byte) codec.SegmentLimits {
+	return codec.SegmentLimits{Origins: set.MaxOrigins, Items: math.MaxUint16, Bytes: len(payload)}
+}
+
 func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, err error) {
 	r := codec.NewReader(payload)
 	r.Fill(network[:])
@@ -75,7 +79,7 @@ func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, 
 		c.Names = append(c.Names, core.Span{First: set.Tick(r.Int()), Last: set.Tick(r.Int())})
 	}
 	c.Column.Cutoff = item.Time(r.Int())
-	segments := r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: math.MaxUint16, Bytes: len(payload)})
+	segments := r.Segments(anySegmentsIn(payload))
 	if len(segments) > 0 {
 		c.Column.Proof = r.Proof()
 	}

@@ -68,7 +68,14 @@ func (r *recovery) readCheckpoint() error {
 	if network, r.found.Checkpoint, err = decodeCheckpoint(payload); err != nil {
 		return fmt.Errorf("its checkpoint is in a format that this version can't read: %w", err)
 	}
-	return r.checkNetwork(network)
+	if err := r.checkNetwork(network); err != nil {
+		return err
+	}
+	if r.found.Column.Set, err = r.column.fill(r.found.Column.Set); isDamage(err) { // its one proof is of all the segments
+		r.found.Checkpoint, r.damage = core.Checkpoint{}, append(r.damage, err)
+		return nil
+	}
+	return err
 }
 
 func (r *recovery) checkNetwork(network item.Network) error {
