@@ -87,6 +87,15 @@ We checked the model against the real runs made since it was priced.
 The simulated machines lie between the real sets, so we changed nothing. They depart in one way, which flatters the system: real hosts steal in far sharper bursts.
 The reports keep only each machine's mean and worst second, which is too little to price those from.
 
+| `sharded-quarter`, simulated, one run each | pairs apart, % | verdict |
+| --- | --- | --- |
+| f369974 | 17.6 | void |
+| f814b45: fewer vouchers, and crowded relays take two peers | 17.1 | void |
+| that, judged with a slow builder apart only while it has less than the others use | 11.6 | void |
+| f814b45, with every relay always taking two peers | 5.9 | pass |
+
+We did not keep the third row's reading of the concession. The last row shows that the cause is the relays' CPU. It was not run under faults or attack.
+
 ## What we got wrong
 
 - **One thread for all of a node's links.** At the new prices a full-size builder's needed more than a core, and ca3703d collapsed with nine million late pairs. Real links have their own goroutines.

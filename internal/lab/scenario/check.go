@@ -113,6 +113,7 @@ func (c *checker) checkNetwork(n Network) {
 		c.require(n.ProverSocket, "network.prover_killed_every", "needs prover_socket")
 		within(c, "network.prover_killed_every", every, time.Second, maxTime)
 	}
+	within(c, "network.most_cores", n.MostCores, 0, maxCores)
 	within(c, "network.pool_items", n.PoolItems, 0, maxSends)
 	within(c, "network.keep_batches", n.KeepBatches, 0, maxSends)
 	if n.RoundTrip != nil {

@@ -58,6 +58,8 @@ type Network struct {
 	ProverKilledEvery Duration `toml:"prover_killed_every"` // on average; zero: never
 	Lockstep          bool     `toml:"lockstep"`
 	FoldMs            int64    `toml:"fold_ms"` // zero: the nodes' default
+	// MostCores sizes a simulated builder's own machine, and the largest of a relay's, for a slow prover. Zero: as usual.
+	MostCores int `toml:"most_cores"`
 }
 
 // Nodes counts relays and builders. Relays are numbered first.
