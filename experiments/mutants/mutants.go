@@ -23,9 +23,9 @@ var mutants = []mutant{
 	{"removed-keeps-calls", "world/p2p/members.go", "if !h.seated(c) {", "if false {", links},
 
 	{"foreign-shard-offer", "mempool/fetch/view.go", "case change.Shard != s.seat.Shard:", "case change.Shard >= f.g.ShardCount():", builder},
-	{"patch-unpaced", "machine/builder/exchange.go", " && b.mesh.Steady() >= to.nextProof", "", builder},
-	{"column-unpaced", "machine/builder/exchange.go", " || b.mesh.Steady() < to.nextProof", "", builder},
-	{"patch-unbounded", "machine/builder/exchange.go", "b.patching >= b.patchTime()", "false", builder},
+	{"patch-unpaced", "machine/builder/exchange.go", " && x.mesh.Steady() >= to.nextProof", "", builder},
+	{"column-unpaced", "machine/builder/exchange.go", " || x.mesh.Steady() < to.nextProof", "", builder},
+	{"patch-unbounded", "machine/builder/exchange.go", "x.patching >= x.patchTime()", "false", builder},
 
 	{"rider-not-carried", "mempool/export/ride.go", " && !slices.ContainsFunc(p.segments, lacks)", "", "./internal/mempool/export"},
 	{"ride-never-ends", "mempool/export/ride.go", "p.ride.Until <= now", "p.ride.Until <= now-now", "./internal/mempool/export"},
