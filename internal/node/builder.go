@@ -121,7 +121,7 @@ func (b *builderRole) apply(effect core.Effect) bool {
 	case core.Covered:
 		now := b.builder.Time(b.now())
 		b.feed.Covered(now, e.Segments)
-		b.waits.observe(now, e.Segments)
+		b.waits.observe(now, e.Segments, b.builder.Closes)
 	case core.Replica:
 		b.replicas.Append(e, func(err error) { b.post(core.ReplicaSynced{Seq: e.Seq, Err: b.noteReplica(err)}) })
 	case core.Sealed:

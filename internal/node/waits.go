@@ -1,11 +1,12 @@
 package node
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -27,12 +28,12 @@ func newWaits(with promauto.Factory, g *genesis.Genesis) waits {
 	})}
 }
 
-func (w waits) observe(now item.Time, covered []*set.Segment) {
+func (w waits) observe(now item.Time, covered []*set.Segment, closes func(relay genesis.Node) time.Duration) {
 	g := w.genesis
 	for _, s := range covered {
 		name := s.Name()
 		relay := g.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
-		wait := max(0, now.Sub(g.Tick().Start(name.Tick))-overlay.Phase(g, relay)).Seconds()
+		wait := max(0, now.Sub(g.Tick().Start(name.Tick))-closes(relay)).Seconds()
 		for range s.Len() {
 			w.seconds.Observe(wait)
 		}

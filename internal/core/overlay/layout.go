@@ -149,9 +149,8 @@ func Phase(g *genesis.Genesis, self genesis.Node) time.Duration {
 }
 
 func seatPhase(g *genesis.Genesis, seat genesis.Seat) time.Duration {
-	// They keep clear of a tick's ends, where a small correction of the clock would change a segment's row.
-	const first, spread = 0.05, 0.4
-	phase := first + spread*(set.Ticks(seat.Shard)+0.5)/set.Ticks(g.ShardCount())
+	const spread = 0.4
+	phase := clearOfEnds + spread*(set.Ticks(seat.Shard)+0.5)/set.Ticks(g.ShardCount())
 	if !g.Lockstep {
 		phase += set.Ticks(seat.Origin%2) / 2
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -111,6 +112,8 @@ func drawPull(t *rapid.T) wire.Message {
 var messages = rapid.OneOf(
 	rapid.Map(rapid.Make[wire.Beat](), func(m wire.Beat) wire.Message {
 		if m.Report != nil {
+			m.Report.Landed = (m.Report.Landed % (wire.MaxLanded/time.Millisecond + 1)).Abs() * time.Millisecond
+			m.Report.Slot = (m.Report.Slot % (wire.MaxLanded/time.Millisecond + 1)).Abs() * time.Millisecond
 			m.Report.Reached &= codec.MaxTick - 1
 			m.Report.Level, m.Report.Spare = min(m.Report.Level, wire.Unlimited), min(m.Report.Spare, wire.Unlimited)
 		}

@@ -114,7 +114,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 }
 
 func (d *Decoder) beat(r *codec.Reader) *Beat {
-	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying|clockFresh|hasApplied|shedding)+1)
+	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying|clockFresh|hasApplied|shedding|aligns)+1)
 	m := &Beat{
 		Time:       item.Time(at),
 		Echo:       item.Time(echo),
@@ -124,6 +124,7 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Fresh:      clock&clockFresh != 0,
 		Surveying:  clock&surveying != 0,
 		Shedding:   clock&shedding != 0,
+		Aligns:     clock&aligns != 0,
 		Lead:       item.Time(r.Int()),
 		Offers:     r.Uint(),
 		Wanted:     r.Bool(),
@@ -138,7 +139,13 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		d.witnessing(r, m)
 	}
 	if r.Bool() {
-		m.Report = &Report{Reached: r.Tick(new(set.Tick)), Level: uint32(r.Index("level", Unlimited+1)), Spare: uint32(r.Index("spare", Unlimited+1))}
+		milliseconds := func(what string) time.Duration {
+			return time.Duration(r.Index(what, int(MaxLanded.Milliseconds())+1)) * time.Millisecond
+		}
+		m.Report = &Report{
+			Reached: r.Tick(new(set.Tick)), Landed: milliseconds("landed"), Slot: milliseconds("slot"),
+			Level: uint32(r.Index("level", Unlimited+1)), Spare: uint32(r.Index("spare", Unlimited+1)),
+		}
 	}
 	for range r.Index("reports passed on", MaxHearsay+1) {
 		m.Hearsay = append(m.Hearsay, Hearsay{r.Index("builder", d.nodes), uint32(r.Index("level", Unlimited+1)), uint32(r.Index("spare", Unlimited+1))})

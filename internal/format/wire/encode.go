@@ -140,6 +140,9 @@ func (m *Beat) encode(w *codec.Writer) {
 	if m.Shedding {
 		clock |= shedding
 	}
+	if m.Aligns {
+		clock |= aligns
+	}
 	if m.Surveying {
 		clock |= surveying
 	}
@@ -166,6 +169,8 @@ func (m *Beat) encode(w *codec.Writer) {
 	}
 	if w.Bool(m.Report != nil); m.Report != nil {
 		w.Tick(m.Report.Reached, new(set.Tick))
+		w.Uint(uint64(m.Report.Landed.Milliseconds()))
+		w.Uint(uint64(m.Report.Slot.Milliseconds()))
 		w.Uint(uint64(m.Report.Level))
 		w.Uint(uint64(m.Report.Spare))
 	}

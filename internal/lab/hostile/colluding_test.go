@@ -170,6 +170,10 @@ func (l *lookout) heard(node, from genesis.Node, message wire.Message) {
 		l.note(from, "out of place", l.plan.IsBuilder(node))
 		l.note(from, "same pull twice", len(m.Rows) > 0 && reflect.DeepEqual(m, h.pull))
 		h.pull = m
+	case *wire.Have:
+		l.note(from, "out of place", true)
+	case *wire.Want, *wire.Export:
+		l.note(from, "out of place", !l.plan.IsBuilder(node))
 	case *wire.Segments:
 		l.delivered(from, m.Segments)
 	}

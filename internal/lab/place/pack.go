@@ -79,12 +79,13 @@ func (l *Layout) pack(g *group, plan *scenario.Plan) {
 	need, taken, crowds := l.room(plan), make([]float64, len(l.Machines)), make([]crowd, len(l.Machines))
 	fold := slices.Min(l.Need[:plan.Network.Relays]) // what a busier one needs besides is spread over the tick
 	var all crowd
+	slot := slotsOf(plan)
 	for n := range plan.Network.Relays {
-		all.add(slotOf(plan, n), fold)
+		all.add(slot[n], fold)
 	}
 	slices.SortStableFunc(g.nodes, func(a, b int) int { return cmp.Compare(need[b], need[a]) })
 	for _, n := range g.nodes {
-		at := slotOf(plan, n)
+		at := slot[n]
 		fullness := func(h int) float64 {
 			cores := taken[h] + need[n]
 			if !plan.IsBuilder(n) {
@@ -123,8 +124,11 @@ func (l *Layout) room(plan *scenario.Plan) []float64 {
 // slots divides a tick into parts about as long as a fold.
 const slots = 8
 
-func slotOf(plan *scenario.Plan, n int) int {
-	return int(plan.Phase(n) * slots / plan.Tick().Length() % slots)
+func slotsOf(plan *scenario.Plan) (byNode []int) {
+	for _, phase := range plan.Phases() {
+		byNode = append(byNode, int(phase*slots/plan.Tick().Length()%slots))
+	}
+	return byNode
 }
 
 // A crowd is the cores that some relays need, by the slot in which they fold.

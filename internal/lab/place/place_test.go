@@ -83,10 +83,11 @@ func TestEachMachineHasItsShareOfEveryPhase(t *testing.T) {
 		t.Fatal(err)
 	}
 	var all crowd
+	folds := slotsOf(plan)
 	crowds := make([]crowd, len(l.Machines))
 	for n := range plan.Network.Relays {
-		all.add(slotOf(plan, n), l.Need[n])
-		crowds[l.MachineOf(n)].add(slotOf(plan, n), l.Need[n])
+		all.add(folds[n], l.Need[n])
+		crowds[l.MachineOf(n)].add(folds[n], l.Need[n])
 	}
 	for i, c := range crowds { // each machine's first node is its busiest relay
 		for slot, need := range c.bySlot {

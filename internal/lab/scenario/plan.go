@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/mempool/export"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // Never is the end of a fault that is not undone.
@@ -207,8 +209,20 @@ func (p *Plan) Neighbours(node int) []int {
 	return slices.DeleteFunc(overlay.Peers(p.seating, node), p.IsBuilder)
 }
 
-// Phase is how long after a tick's start a node does its tick's work.
-func (p *Plan) Phase(node int) time.Duration { return overlay.Phase(p.seating, node) }
+// Phases says for each node how long after a tick's start it does its tick's work. Relays
+// align with builders that have the cores for it, as those with machines to themselves may.
+func (p *Plan) Phases() []time.Duration {
+	profile, _ := proof.ProfileNamed(p.Network.Prover)
+	aligned := p.Expect.Target != "" && export.Aligns(p.seating, profile, BuilderMachineCores)
+	layout, phases := overlay.NewLayout(p.seating), make([]time.Duration, p.seating.Nodes())
+	for node := range phases {
+		if phases[node] = layout.Phase(node); aligned && !p.IsBuilder(node) {
+			_, closes := overlay.Aligned(p.seating, layout.Home(node))
+			phases[node] = closes % p.Tick().Length()
+		}
+	}
+	return phases
+}
 
 // Seat returns a relay's shard, and its place in it.
 func (p *Plan) Seat(relay int) genesis.Seat { return p.seating.Seat(relay) }

@@ -37,8 +37,11 @@ type aggregation struct {
 // With no exports, other builders often ask for what is young, and should find it there. With them, only old covers
 // need to be let go. Then the shards take turns, so that one feed's proof serves for several rows and no step has them all.
 func (b *Builder) aggregate() {
-	folder := b.mesh.Folder()
-	if b.mesh.Ticks() == b.foldedAt || b.mesh.UntilTick() > b.cfg.Genesis.Tick().Of(0.8) || folder.Folding() {
+	folder, left := b.mesh.Folder(), set.Ticks(0.8)
+	if b.schedule.aligned { // until its cut, the export needs the cores
+		left = 0.3
+	}
+	if b.mesh.Ticks() == b.foldedAt || b.mesh.UntilTick() > b.cfg.Genesis.Tick().Of(left) || folder.Folding() {
 		return
 	}
 	b.foldedAt, b.folds = b.mesh.Ticks(), b.folds+1

@@ -11,6 +11,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 	if !b.seconded {
 		beat.Lead = 0
 	}
+	beat.Aligns = b.schedule.aligned
 	if !p.IsRelay() {
 		beat.Shedding = b.relief.shed > 0
 		beat.Feeds, beat.Fresh = b.feeds, true
@@ -24,6 +25,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 	if _, behind := b.mesh.Behind(); !behind && b.mesh.Clock().Trusted() {
 		terms := b.budget.Terms()
 		beat.Report = &wire.Report{Reached: b.mesh.Reached(b.cfg.Genesis.Seat(p.Node)), Level: wire.Thousandths(terms.Level), Spare: wire.Thousandths(terms.Spare)}
+		b.schedule.tell(p.Node, beat.Report)
 	}
 }
 

@@ -12,6 +12,7 @@
 package builder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -56,6 +57,7 @@ type Builder struct {
 	backfill *backfill.Backfill
 	exporter *export.Exporter
 	exchange *exchange
+	schedule schedule
 	relief   *relief
 	courier  *courier.Courier
 	replicas *replica.Log
@@ -89,9 +91,14 @@ func New(cfg core.Config) *Builder {
 	b.index.pool = b.mesh.Pool()
 	b.finality.Follower.Consult(func(id item.ID) bool { story, _ := b.Story(id); return story.State == core.StateCovered })
 	b.backfill = backfill.New(g, cfg.Self, b.mesh.Pool(), func(id set.RowID) set.Bitmap { return b.ledgers[id.Shard].Waiting(id.Tick) })
+	b.schedule = newSchedule(cfg)
+	if _, closes := overlay.Aligned(g, cfg.Self); b.schedule.aligned {
+		b.mesh.StartAt(closes % g.Tick().Length())
+	}
 	b.relief = &relief{cfg: cfg, mesh: b.mesh, load: b}
 	b.exchange = &exchange{cfg: cfg, mesh: b.mesh, backfill: b.backfill, relief: b.relief, load: b, partners: map[*peers.Peer]*partner{}}
-	b.exporter = export.New(g, cfg.Cores, role{b})
+	b.exchange.line = line{tick: g.Tick(), uplink: cmp.Or(cfg.Uplink, usualUplink)}
+	b.exporter = export.New(g, cfg.Cores, b.schedule.aligned, role{b})
 	b.orphans, b.will = orphan.New(cfg, b.mesh), bequest.NewWill(cfg, b.mesh.Emit)
 	b.replicas = replica.New(cfg, b.mesh, b.orphans, b.courier.Synced)
 	return b
@@ -141,6 +148,7 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 		}
 	}
 	b.courier.Flush()
+	b.keepTime()
 	return b.mesh.Effects()
 }
 
@@ -231,6 +239,8 @@ func (b role) Emit(effect core.Effect) { b.mesh.Emit(effect) }
 
 func (b role) Time() item.Time { return b.mesh.Time() }
 
+func (b role) Steady() time.Duration { return b.mesh.Steady() }
+
 func (b role) UntilTick() time.Duration { return b.mesh.UntilTick() }
 
 func (b role) Within(d time.Duration) int { return b.mesh.Folder().Within(d) }
@@ -245,6 +255,7 @@ func (b role) Account() {
 	}
 	b.judgeRows()
 	b.listFeeds()
+	b.schedule.deal(b.mesh.Peers().Linked())
 	b.courier.Tick()
 }
 

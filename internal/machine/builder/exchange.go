@@ -39,6 +39,7 @@ type exchange struct {
 	relief   *relief
 	load     load
 
+	line     line
 	partners map[*peers.Peer]*partner
 	pressing bool          // a patch could not reach all that was wanted
 	patching time.Duration // the price of the patches begun, less the time that past ticks had for them
@@ -223,18 +224,19 @@ func (x *exchange) prove(e fold.Extract, to ...*peers.Peer) {
 	x.mesh.Emit(e.Task(core.LaneSpare, x.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{to, a} }))
 }
 
-// send keeps each peer's proofs a tick apart on average, and never less than half of one.
+// send keeps each peer's proofs a tick apart on average. One may be three quarters of a tick sooner than an earlier one would have it,
+// since an aligned builder's cut varies.
 func (x *exchange) send(to []*peers.Peer, a proof.Aggregate) {
-	tick, export, proof := x.cfg.Genesis.Tick().Length(), &wire.Export{Cutoff: a.Cutoff, Set: a.Set}, &wire.Proof{Proof: a.Proof}
+	var heard []*peers.Peer
+	tick, now := x.cfg.Genesis.Tick().Length(), x.mesh.Steady()
 	for _, p := range to {
 		partner := x.partner(p)
 		if partner.proving = false; p.Heard() {
-			partner.nextProof = max(partner.nextProof, x.mesh.Steady()-tick/2) + tick
-			p.Send(export)
-			p.Send(proof)
+			partner.nextProof, heard = max(partner.nextProof, now-tick*3/4)+tick, append(heard, p)
 			x.backfill.Sent(p, a.Set)
 		}
 	}
+	x.line.add(now, heard, a)
 }
 
 // returnColumn gives a feed that has lost its disk its own segments back. Its peers would, unless they are all hostile.

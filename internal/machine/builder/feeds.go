@@ -20,6 +20,8 @@ const (
 	meshAge = 1 + rideLead + 0.35
 	// oneHop is when a segment would come that had made two hops through the mesh: a tick, and the least for a fold and a link.
 	oneHop set.Ticks = 1.1
+	// Aligned relays are at any phases to each other. By alignedHop most of those that take a segment have passed it on.
+	alignedHop set.Ticks = 1.5
 	// overdueAfter is how long after its relay closed it a builder expects a segment, when it gives a place by need.
 	overdueAfter = backfill.DueAge
 	// From a feed's tick, its proof usually takes less than rideLead to come and be opened. After ridePatience it is not waited for.
@@ -113,6 +115,9 @@ func (b *Builder) route(c fold.Claim, segments []*set.Segment) {
 		if shard := &b.shards[name.Shard]; name.Tick <= shard.judged && b.mesh.Pool().Fresh(name.Row()) {
 			shard.strays.Add(name.Origin)
 		}
+		if b.relayAt(name) == c.Peer() {
+			b.schedule.note(c.Peer(), s, b.mesh.Time())
+		}
 		switch {
 		case !exporting:
 		case b.firstHand(name, c.Peer()):
@@ -129,7 +134,7 @@ func (b *Builder) route(c fold.Claim, segments []*set.Segment) {
 // ride finds a carrier for a feed's new segment: another feed that takes this one's proofs, and whose next proof is
 // the last to come in time for an export. So half of the feeds ride, and wait little longer than they would alone.
 func (b *Builder) ride(feed genesis.Node, segments []*set.Segment) *export.Ride {
-	if len(segments) != 1 || b.relayAt(segments[0].Name()) != feed {
+	if b.schedule.aligned || len(segments) != 1 || b.relayAt(segments[0].Name()) != feed {
 		return nil
 	}
 	tick, name := b.cfg.Genesis.Tick(), segments[0].Name()
@@ -164,7 +169,11 @@ func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
 // When all links are slow, so does any that gets it while it is fresh: to hear of the segment and ask for it would take two more crossings.
 func (b *Builder) standsIn(name set.Name) bool {
 	tick := b.cfg.Genesis.Tick()
-	soon := b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(b.relayAt(name))+tick.Of(oneHop)+2*b.relief.slowdown
+	hop := oneHop
+	if b.schedule.aligned {
+		hop = alignedHop
+	}
+	soon := b.mesh.Time().Sub(tick.Start(name.Tick)) < b.Closes(b.relayAt(name))+tick.Of(hop)+2*b.relief.slowdown
 	delayed := b.relief.slowdown > tick.Of(longestWait) && b.mesh.Pool().Fresh(name.Row())
 	return b.shards[name.Shard].strays.Has(name.Origin) && (soon || delayed)
 }
@@ -180,7 +189,7 @@ func (b *Builder) inNeed(relay genesis.Node, column wire.Column) bool {
 	if b.mesh.Peers().HomeOf(relay) {
 		return true
 	}
-	seat, closed := g.Seat(relay), b.mesh.Time().Add(-g.Tick().Of(overdueAfter)-b.mesh.Phase(relay))
+	seat, closed := g.Seat(relay), b.mesh.Time().Add(-g.Tick().Of(overdueAfter)-b.Closes(relay))
 	for id := (set.RowID{Tick: g.Tick().At(closed), Shard: seat.Shard}); pool.Current(id); id.Tick-- {
 		if column.Has(id.Tick) && !pool.Find(id).Known.Has(seat.Origin) && !pool.Find(id).Deferred.Has(seat.Origin) {
 			return true

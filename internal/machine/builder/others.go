@@ -26,7 +26,9 @@ func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 		b.noteExported(a.Set, b.cfg.Self, b.feeds)
 		b.replicas.Exported(a)
 	}
-	b.exchange.serve(a, b.builders((*peers.Peer).Heard))
+	if b.relief.shed < b.relief.lastStep() { // or else it was begun before the builder gave up, and the others have stopped waiting
+		b.exchange.serve(a, b.builders((*peers.Peer).Heard))
+	}
 }
 
 func (b *Builder) ask() {
@@ -47,6 +49,10 @@ func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 		if p.IsRelay() {
 			offence := mesh.CheckColumn(b.cfg.Genesis.Seat(p.Node), message.Set)
 			return offence != nil, offence
+		}
+	case *wire.Offer:
+		if p.IsRelay() {
+			b.expect(p, message)
 		}
 	case *wire.Ask:
 		if p.IsRelay() {

@@ -99,7 +99,7 @@ func (r *Relay) handle(event core.Event) {
 		r.followered(e)
 	case core.Wake:
 		r.mesh.Handle(e)
-		r.outbox.Pace()
+		r.outbox.Wake()
 		r.ingress.Wake()
 	default:
 		r.mesh.Handle(e)
@@ -247,9 +247,7 @@ func (r role) Tick() {
 	r.status.Search()
 	r.status.LoseUnsignable()
 	r.custody.Rescue()
-	if r.mesh.MayFold() {
-		r.outbox.Fold()
-	}
+	r.outbox.Tick()
 	r.custody.LoseUnkept()
 	r.outbox.Bundle()
 	r.custody.Checkpoint()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/export"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -137,8 +138,13 @@ func (b *Backfill) wait(peer *peers.Peer, pace Pace) (wait time.Duration, now bo
 	tick := b.g.Tick()
 	way := min(max(peer.RoundTrip, 0), tick.Length()) / 2
 	arrives := b.time.Add(way - overlay.Phase(b.g, peer.Node))
+	var held time.Duration
+	if peer.Beat != nil && peer.Beat.Aligns { // its cut comes when its feeds have landed
+		_, closes := overlay.Aligned(b.g, peer.Node)
+		arrives, held = b.time.Add(way-closes-tick.Of(overlay.LandBy)), tick.Of(export.LastCut-overlay.LandBy)
+	}
 	ahead := tick.Start(tick.At(arrives) + 1).Sub(arrives)
-	return way + ahead, !pace.Exports || ahead <= tick.Of(askAhead)
+	return way + ahead + held, !pace.Exports || ahead <= tick.Of(askAhead)
 }
 
 // review ends the asks that have been met, and those whose time is up.

@@ -4,8 +4,10 @@
 // bytes and of its inputs. Nothing waits for long: what the prover can't take in time is left to the mesh.
 //
 // Each feed's proof is an input, which is most of a builder's proving. So they are folded into
-// parts as they come, and at the tick only the parts and the last few are left to join.
-// And where one feed's proof has another's segment in time, it serves for both (ride.go).
+// parts as they come, and at the cut only the parts and the last few are left to join (tree.go).
+//
+// The shape follows the builder's cores. With enough, it has its feeds align, and cuts when their proofs have landed (cut.go).
+// With few, it cuts at its tick, and where one feed's proof has another's segment in time, that proof serves for both (ride.go).
 package export
 
 import (
@@ -23,11 +25,6 @@ import (
 )
 
 const (
-	// Each part is one more input later, and an export waits for the last. So a part is begun when
-	// what is waiting would take half of the time that is left, but never for fewer than leastPart.
-	leastPart = 8
-	// foldTime bounds any one fold.
-	foldTime set.Ticks = 0.3
 	// staleAfter is when the mesh has brought what is still waiting here.
 	staleAfter = 2
 	// feedInputs in a tick is one for a feed's proof, and one for what had to be pulled first.
@@ -50,6 +47,7 @@ func Pays(g *genesis.Genesis, prover proof.Profile, feeds, cores int) bool {
 type Owner interface {
 	Emit(core.Effect)
 	Time() item.Time
+	Steady() time.Duration
 	UntilTick() time.Duration
 	// Within is how many inputs are likely to be folded in some time.
 	Within(time.Duration) int
@@ -61,15 +59,19 @@ type Owner interface {
 type Exporter struct {
 	g       *genesis.Genesis
 	owner   Owner
-	workers int // that may make parts at once
+	aligned bool
 
 	ticks   uint64
 	waiting []piece                      // oldest first
 	awaited map[genesis.Node][]set.RowID // by carrier
-	parts   []fold.Extract               // that are proven
-	running int                          // parts
-	closing bool                         // the tick has come, and the export waits for them
-	joining bool                         // it is being proven
+
+	stage      stage         // of the export that is being filled
+	tickAt     time.Duration // of the last tick, by the steady clock
+	behind     bool          // that tick's export has yet to be begun
+	joining    bool          // the root of the one before is being proven
+	unfinished int           // exports whose ticks have come
+	cut        cut
+	tree
 
 	// Of the export that is being filled.
 	claims        []fold.Claim
@@ -80,6 +82,14 @@ type Exporter struct {
 	share int // that a feed may have whatever the others do
 	level int // that it may have while there is room: the max-min share, going by the last export
 }
+
+type stage uint8
+
+const (
+	open    stage = iota // its tick has yet to come
+	due                  // it waits for its cut
+	closing              // it waits for its parts
+)
 
 // piece is what one feed's claim has for the export.
 type piece struct {
@@ -99,11 +109,12 @@ type Proven struct {
 }
 
 // New returns an exporter for a builder with so many cores.
-func New(g *genesis.Genesis, cores int, owner Owner) *Exporter {
+func New(g *genesis.Genesis, cores int, aligned bool, owner Owner) *Exporter {
 	rated := int(g.RatedPerTick()) * item.TypicalSize / len(g.Builders)
 	room := min(max(allCopies/len(g.Builders), ratedParts*rated), mostRoom)
 	return &Exporter{
-		g: g, owner: owner, workers: max(1, cores/2), used: map[genesis.Node]*usage{}, awaited: map[genesis.Node][]set.RowID{},
+		g: g, owner: owner, aligned: aligned, cut: newCut(g.Tick(), aligned), tree: newTree(cores, aligned),
+		used: map[genesis.Node]*usage{}, awaited: map[genesis.Node][]set.RowID{},
 		room: room, share: spareBytes / (overlay.MaxFeeds(g) * g.ShardCount()), level: room,
 	}
 }
@@ -114,6 +125,9 @@ func (x *Exporter) Add(c fold.Claim, segments, others []*set.Segment, ride *Ride
 	for _, s := range segments {
 		x.usage(c.Peer()).offered += wire.Weight(s)
 	}
+	if name, ok := x.cut.coming[c.Peer()]; ok && c.Origins(name.Row()).Has(name.Origin) {
+		delete(x.cut.coming, c.Peer())
+	}
 	x.board(c)
 	if len(segments)+len(others) > 0 {
 		x.waiting = append(x.waiting, piece{c, c, segments, others, x.ticks, ride})
@@ -121,16 +135,28 @@ func (x *Exporter) Add(c fold.Claim, segments, others []*set.Segment, ride *Ride
 	x.advance()
 }
 
-// Tick closes an export. It reports false, and closes none, if the last is still being proven.
+// Tick makes an export due. It reports false, and makes none due, if an earlier one is still being proven a tick or so after its cut.
 func (x *Exporter) Tick() bool {
 	x.ticks++
 	x.waiting = slices.DeleteFunc(x.waiting, func(p piece) bool { return x.ticks-p.since > staleAfter })
-	if x.closing || x.joining {
+	if x.stage == due { // the builder has been held up past the cut
+		x.advance()
+	}
+	if x.unfinished > 1 || x.unfinished > 0 && !x.aligned {
 		return false
 	}
-	x.closing = true
+	x.unfinished++
+	x.tickAt = x.owner.Steady() + x.owner.UntilTick() - x.g.Tick().Length()
+	if x.behind = x.stage != open; !x.behind {
+		x.stage = due
+	}
 	x.advance()
 	return true
+}
+
+// NextCut says when Wake must next be called, if the export is waiting for its cut.
+func (x *Exporter) NextCut() (at time.Duration, waits bool) {
+	return x.tickAt + x.cut.next(), x.stage == due
 }
 
 // Wake is for a few times in a tick.
@@ -139,46 +165,12 @@ func (x *Exporter) Wake() { x.advance() }
 // Proven takes the outcome of a fold.
 func (x *Exporter) Proven(e Proven) {
 	if e.madeFrom != nil {
-		x.joining = false
-		x.owner.Exported(e.aggregate, e.madeFrom)
+		x.exported(e.aggregate, e.madeFrom)
 	} else {
 		x.running--
-		x.parts = append(x.parts, fold.All(e.aggregate))
+		x.parts = append(x.parts, e.aggregate)
 	}
 	x.advance()
-}
-
-func (x *Exporter) advance() {
-	x.endRides()
-	most := x.owner.Within(x.g.Tick().Of(foldTime))
-	switch {
-	case x.closing && x.running == 0:
-		x.join(most)
-	case !x.closing && x.running < x.workers && x.ready() >= min(max(leastPart, x.owner.Within(x.owner.UntilTick()/2)), most):
-		// A part takes in the one before, so that there are few to join.
-		e := x.take(most)
-		if n := len(x.parts); n > 0 {
-			e, x.parts = e.Join(x.parts[n-1]), x.parts[:n-1]
-		}
-		x.running++
-		x.owner.Emit(e.Task(core.LaneSpare, x.owner.Time(), func(a proof.Aggregate) core.Event { return Proven{a, nil} }))
-	}
-}
-
-func (x *Exporter) join(most int) {
-	e := x.take(max(1, most-len(x.parts)))
-	for _, part := range x.parts {
-		e = e.Join(part)
-	}
-	claims := x.claims
-	x.parts, x.claims, x.closing, x.bytes, x.others = nil, nil, false, 0, 0
-	x.relevel()
-	if len(e.Segments) == 0 {
-		x.owner.Exported(proof.Aggregate{}, nil)
-		return
-	}
-	x.joining = true
-	x.owner.Emit(e.Task(core.LaneTick, x.owner.Time(), func(a proof.Aggregate) core.Event { return Proven{a, claims} }))
 }
 
 // ready counts the inputs that the export being filled may have.
@@ -190,6 +182,9 @@ func (x *Exporter) ready() int {
 		if fits && !x.held(p) && !slices.Contains(inputs, p.input) {
 			inputs = append(inputs, p.input)
 		}
+	}
+	if x.stage == closing {
+		return min(len(inputs), x.late)
 	}
 	return len(inputs)
 }
@@ -247,6 +242,7 @@ func (x *Exporter) take(most int) (e fold.Extract) {
 		}
 	}
 	x.waiting = slices.DeleteFunc(x.waiting, func(p piece) bool { return len(p.segments)+len(p.others) == 0 })
+	x.late -= len(inputs)
 	for _, c := range inputs {
 		e = e.Join(fold.From(c, taken[c]))
 	}

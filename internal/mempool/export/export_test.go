@@ -33,12 +33,13 @@ type builder struct {
 
 func newBuilder() *builder {
 	b := &builder{System: network.Prover}
-	b.Exporter = export.New(network.Genesis, 4, b)
+	b.Exporter = export.New(network.Genesis, 4, false, b)
 	return b
 }
 
 func (b *builder) Emit(e core.Effect)                         { b.tasks = append(b.tasks, e.(core.Task)) }
 func (b *builder) Time() item.Time                            { return fixture.Now.Add(b.now) }
+func (b *builder) Steady() time.Duration                      { return b.now }
 func (b *builder) UntilTick() time.Duration                   { return 100 * time.Millisecond }
 func (b *builder) Within(d time.Duration) int                 { return int(d / (5 * time.Millisecond)) }
 func (b *builder) Exported(a proof.Aggregate, _ []fold.Claim) { b.exports = append(b.exports, a) }
@@ -69,6 +70,9 @@ var bulk = slices.Repeat(network.Body(0), 200)
 func TestEachFeedHasItsShareWhateverTheOthersBring(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		b, honest, row := newBuilder(), network.Segment(fixture.Tick, 0, 0), fixture.Tick
+		if rapid.Bool().Draw(t, "aligned") {
+			b = newAligned(8)
+		}
 		before := rapid.IntRange(0, 30).Draw(t, "claims before the honest one")
 		for i := range before + 10 {
 			if i == before {
@@ -82,6 +86,7 @@ func TestEachFeedHasItsShareWhateverTheOthersBring(t *testing.T) {
 			b.prove()
 		}
 		b.Tick()
+		b.at(0, export.FirstCut)
 		b.prove()
 		a := b.exports[0]
 		if a.Set.Segment(honest.Name()) != honest || network.Prover.Verify(a.Statement(), a.Proof) != nil {

@@ -52,5 +52,5 @@ func (x *Exporter) endRides() {
 
 // held reports whether a piece is waiting for its carrier, or for the rest of what would let it carry another.
 func (x *Exporter) held(p piece) bool {
-	return p.ride != nil || !x.closing && x.awaited[p.input.Peer()] != nil
+	return p.ride != nil || x.stage != closing && x.awaited[p.input.Peer()] != nil
 }

@@ -210,6 +210,16 @@ func (m *Mesh) keepPhase() {
 	}
 }
 
+// StartAt gives a mesh that has not started another phase than the layout's.
+func (m *Mesh) StartAt(phase time.Duration) { m.phase = phase }
+
+// Aim is for a role's Tick. It moves the node's phase a step towards another, by lengthening this tick. The step is too short for peers to miss a beat.
+func (m *Mesh) Aim(phase time.Duration) {
+	tick := m.cadence.Length()
+	step := min((phase-m.phase+tick)%tick, tick/4)
+	m.phase, m.tickAt = (m.phase+step)%tick, m.tickAt+step
+}
+
 // Handle takes any event that is not the role's own.
 func (m *Mesh) Handle(event core.Event) {
 	switch e := event.(type) {

@@ -31,11 +31,12 @@ type delivery struct {
 type sent struct {
 	name   set.Name
 	at     time.Duration
+	likely time.Duration // to be folded in
 	folded bool
 }
 
-func (o *Outbox) noteClosed(name set.Name) {
-	o.sent = append(o.sent[max(0, len(o.sent)-sentKept+1):], sent{name: name, at: o.mesh.Steady()})
+func (o *Outbox) noteClosed(name set.Name, parts int) {
+	o.sent = append(o.sent[max(0, len(o.sent)-sentKept+1):], sent{name: name, at: o.mesh.Steady(), likely: o.likelyFold(parts)})
 }
 
 // current reports whether a peer that the relay's column has reached so far lacks nothing that it should have had by some time.

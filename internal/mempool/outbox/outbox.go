@@ -1,8 +1,8 @@
 // Package outbox proves a relay's accepted items, and sends them on.
 //
 // An item is bundled if the relay is busy, closed into a segment under a name that was never used (names.go), and folded (segment.go).
-// The same fold takes in what the mesh has brought, and its proof goes to the peers (spread.go). The outbox then watches whether the
-// relay's builders pass the segment on (builders.go), and tries others if they don't (pursue.go).
+// The same fold takes in what the mesh has brought, and its proof goes to the peers (spread.go), in time for the export of the relay's builder (align.go).
+// The outbox then watches whether the relay's builders pass the segment on (builders.go), and tries others if they don't (pursue.go).
 //
 // Invariant: the log keeps an item until the item is in an aggregate, or no clock could still want it (aside.go).
 package outbox
@@ -59,6 +59,7 @@ type Outbox struct {
 	names
 	delivery
 	pursuit
+	alignment
 }
 
 // New returns an outbox that carries on from what the disk held. Recover follows, once the disk's proofs have been checked.
@@ -80,7 +81,9 @@ func (o *Outbox) Handle(event core.Event) bool {
 	case closedAhead:
 		o.closedAhead(e)
 	case columnExported:
-		o.publisher.Export(e.column, e.aggregate)
+		if !o.due { // or else its tick is over
+			o.publisher.Export(e.column, e.aggregate)
+		}
 	default:
 		return false
 	}

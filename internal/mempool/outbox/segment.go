@@ -26,7 +26,7 @@ type run struct {
 	proof.Part
 	bodies   []item.Body
 	seqs     []uint64
-	since    uint64 // the relay's count of ticks when the oldest item was logged
+	since    uint64 // the relay's count of closings when the oldest item was logged
 	asLogged bool   // it is one record, with the proof that its client sent
 }
 
@@ -79,6 +79,7 @@ func (o *Outbox) Cancel(seq uint64) { o.unfolded.remove(seq) }
 // Enqueue implements ingress.Outbox.
 func (o *Outbox) Enqueue(logged core.Log) {
 	o.enqueue(logged)
+	o.closeInTime()
 	o.Bundle()
 }
 
@@ -108,7 +109,7 @@ func (o *Outbox) Recovering() bool { return o.backlog }
 
 // Requeue lines up items that are on the disk in an earlier segment. They go in no log.
 func (o *Outbox) Requeue(part proof.Part, bodies []item.Body) {
-	o.waiting = append(o.waiting, run{Part: part, bodies: bodies, since: o.mesh.Ticks()})
+	o.waiting = append(o.waiting, run{Part: part, bodies: bodies, since: o.closings()})
 }
 
 func (o *Outbox) enqueue(logged core.Log) {
@@ -116,14 +117,14 @@ func (o *Outbox) enqueue(logged core.Log) {
 	for i, id := range part.IDs {
 		o.status.Accepted(id, logged.Bodies[i].Expiry())
 	}
-	o.waiting = append(o.waiting, run{Part: part, bodies: logged.Bodies, seqs: []uint64{logged.Seq}, since: o.mesh.Ticks(), asLogged: true})
+	o.waiting = append(o.waiting, run{Part: part, bodies: logged.Bodies, seqs: []uint64{logged.Seq}, since: o.closings(), asLogged: true})
 }
 
 func (o *Outbox) maxBundlers() int { return max(o.cfg.Cores-1, 1) }
 
 // takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
 func (o *Outbox) takeWaiting(n, room int) (parts []proof.Part, joined run) {
-	joined.since = o.mesh.Ticks()
+	joined.since = o.closings()
 	o.waiting = slices.DeleteFunc(o.waiting, func(w run) bool {
 		if len(parts) == n || len(w.IDs) > room {
 			return false
@@ -159,7 +160,7 @@ func (o *Outbox) sortOldestFirst() {
 func (o *Outbox) takeOverdue() []run {
 	o.sortOldestFirst()
 	n := 0
-	for n < min(len(o.waiting), o.mostParts()) && o.waiting[n].since < o.mesh.Ticks() {
+	for n < min(len(o.waiting), o.mostParts()) && o.waiting[n].since < o.closings() {
 		n++
 	}
 	overdue := slices.Clone(o.waiting[:n])
@@ -176,7 +177,7 @@ func (o *Outbox) Bundle() {
 	size := min(bundleParts, o.mostParts()+1)
 	room := o.cfg.Genesis.SegmentCeiling() / min(bundlesPerSegment, o.mostParts())
 	for len(o.waiting) >= size && o.bundlers < o.maxBundlers() {
-		if o.mesh.FoldTime(size)*3/2 > o.mesh.UntilTick() && len(o.waiting) <= min(o.mostParts(), 3*size) {
+		if o.mesh.FoldTime(size)*3/2 > o.untilClosing() && len(o.waiting) <= min(o.mostParts(), 3*size) {
 			return
 		}
 		// Smallest first: those merge most evenly, and put the fewest items at risk of missing the tick.
@@ -200,8 +201,8 @@ func (o *Outbox) bundled(e bundled) {
 	o.Bundle()
 }
 
-// Fold closes this tick's segment, and starts the tick's fold.
-func (o *Outbox) Fold() {
+// fold closes this tick's segment, and starts the tick's fold.
+func (o *Outbox) fold() {
 	o.owner.Folding()
 	o.foldAndOffer(o.closeSegment())
 	if len(o.waiting) == 0 && o.bundlers == 0 {
@@ -226,7 +227,7 @@ func (o *Outbox) closeSegment() *proof.Own {
 	o.closedLogged = o.unfolded.itemsOf(o.closed.seqs...)
 	own := o.sign(name, o.owner.Demand(), parts, o.closed.bodies)
 	o.useName(name.Tick)
-	o.noteClosed(name)
+	o.noteClosed(name, len(parts))
 	return own
 }
 

@@ -70,14 +70,14 @@ func (o *Outbox) foldAndOffer(own *proof.Own) {
 // Folded sends the proof of the fold that has just ended.
 func (o *Outbox) Folded() {
 	o.publisher.Prove(o.mesh.Steady(), o.mesh.Aggregate().Proof, o.mesh.Peers().Linked())
-	o.Pace()
+	o.pace()
 	o.exportColumns()
 	o.noteFolded()
 	o.segmentFolded()
 }
 
-// Pace sends the proofs whose turns on a thin line have come.
-func (o *Outbox) Pace() {
+// pace sends the proofs whose turns on a thin line have come.
+func (o *Outbox) pace() {
 	if next, more := o.publisher.Pace(o.mesh.Steady()); more {
 		o.mesh.WakeBy(next)
 	}
@@ -100,7 +100,7 @@ func (o *Outbox) exportColumns() {
 
 // Heard acts on a peer's beat.
 func (o *Outbox) Heard(p *peers.Peer) {
-	o.publisher.Heard(p, o.mesh.UntilTick() > o.cfg.Genesis.Tick().Of(lastWelcome))
+	o.publisher.Heard(p, !o.due && o.mesh.UntilTick() > o.cfg.Genesis.Tick().Of(lastWelcome))
 	if !p.IsRelay() {
 		o.exportColumns()
 	}

@@ -1,0 +1,67 @@
+package builder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// usualUplink is a builder's line in bytes a second, unless its operator has said.
+	usualUplink = 125e6
+	// longestLine is about the most by which the ways to two builders differ. To spread an export's copies over more would gain nothing.
+	longestLine set.Ticks = 0.16
+)
+
+// line sends the copies of a proof in turn, the farthest builder's first. Copies that share
+// the uplink would all leave when the last does, and the farthest would then have its whole way to go.
+//
+// Invariant: a builder that claims to be far delays each of the others by one copy, and no copy waits longer than longestLine.
+type line struct {
+	tick   set.Cadence
+	uplink float64 // in bytes a second
+	turns  []turn  // by time
+}
+
+type turn struct {
+	at     time.Duration
+	to     *peers.Peer
+	link   *peers.Link
+	export *wire.Export
+	proof  *wire.Proof
+}
+
+// add lines up a copy for each of some linked peers.
+func (l *line) add(now time.Duration, to []*peers.Peer, a proof.Aggregate) {
+	export, proof := &wire.Export{Cutoff: a.Cutoff, Set: a.Set}, &wire.Proof{Proof: a.Proof}
+	bytes := wire.Split(export).Bodies + wire.Split(proof).Proof
+	each := min(time.Duration(float64(bytes)/l.uplink*float64(time.Second)), l.tick.Of(longestLine)/time.Duration(max(1, len(to))))
+	slices.SortStableFunc(to, func(p, q *peers.Peer) int { return cmp.Compare(oneWay(q), oneWay(p)) })
+	for i, p := range to {
+		l.turns = append(l.turns, turn{now + time.Duration(max(0, i-1))*each, p, p.Link, export, proof}) // two at first, so that the uplink never idles
+	}
+	slices.SortStableFunc(l.turns, func(s, t turn) int { return cmp.Compare(s.at, t.at) })
+}
+
+// pace sends the copies whose turns have come, and says when the next one's will, if there is one.
+func (l *line) pace(now time.Duration) (next time.Duration, more bool) {
+	for len(l.turns) > 0 {
+		t := l.turns[0]
+		if now < t.at {
+			return t.at, true
+		}
+		if l.turns = slices.Delete(l.turns, 0, 1); t.to.Link == t.link {
+			t.to.Send(t.export)
+			t.to.Send(t.proof)
+		}
+	}
+	return 0, false
+}
+
+// oneWay is how far off a linked peer is, apart from any queues. The peer can make it seem anything.
+func oneWay(p *peers.Peer) time.Duration { return (p.RoundTrip - p.In.Wait - p.Out.Wait) / 2 }

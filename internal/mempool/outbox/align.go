@@ -1,0 +1,145 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// easing is how much a relay forgets of a slow way with each proof that is quicker. A slower proof counts at once.
+const easing set.Ticks = 0.02
+
+// Each change of phase lengthens a few ticks. A relay makes one in moveEvery ticks, after a burst of moveBurst.
+const moveEvery, moveBurst = 16, 3
+
+// alignment has the relay's proof land just before its builder's export, if that builder asks for it.
+//
+// Invariant: genesis gives the phase, and a builder's word moves the closing of a segment by overlay.MostAdvance at most.
+// Whatever builders say, no tick is shortened, and each has one fold.
+type alignment struct {
+	home   *peers.Peer // the builder that it is aligned with, or nil
+	moves  peers.Bucket
+	way    time.Duration // the longest that recent proofs took to land, beyond the likely times of their folds
+	slot   time.Duration // see wire.Report
+	heeded set.Tick      // the newest segment by whose landing it has steered
+
+	due      bool          // this tick's fold is yet to begin
+	closesBy time.Duration // when it should at the latest, by the steady clock: at its builder's tick
+}
+
+// Tick plans this tick's fold, and begins it unless the relay is aligned and has time to spare.
+func (o *Outbox) Tick() {
+	if _, behind := o.mesh.Behind(); !behind && o.mesh.Ticks() > restartGap+1 { // longer ticks would put off its return
+		o.chooseHome()
+	}
+	phase, wait := o.mesh.Phase(o.cfg.Self), time.Duration(0)
+	if o.home != nil {
+		var closes time.Duration
+		phase, closes = overlay.Aligned(o.cfg.Genesis, o.home.Node)
+		o.steer()
+		wait = closes - phase
+	}
+	o.mesh.Aim(phase)
+	if o.due { // it was held up past its last closing, and those items have waited long enough
+		wait = 0
+	}
+	o.due, o.closesBy = true, o.mesh.Steady()+o.mesh.UntilTick()-o.cfg.Genesis.Tick().Length()+wait
+	o.foldIfDue()
+}
+
+// Wake is for every core.Wake, after the mesh has had it.
+func (o *Outbox) Wake() {
+	o.closeInTime()
+	o.pace()
+}
+
+// closeInTime is also for each new part, which brings the closing nearer.
+func (o *Outbox) closeInTime() {
+	if o.foldIfDue() {
+		o.Bundle()
+	} else if o.due {
+		o.mesh.WakeBy(o.closesAt())
+	}
+}
+
+func (o *Outbox) foldIfDue() bool {
+	if !o.due || o.mesh.Steady() < o.closesAt() || o.mesh.UntilTick() <= 0 { // after a stall, the next tick comes first
+		return false
+	}
+	if o.due = false; o.mesh.MayFold() {
+		o.fold()
+	}
+	return true
+}
+
+// closings counts the ticks whose segments have had their time to close.
+func (o *Outbox) closings() uint64 {
+	if o.due {
+		return o.mesh.Ticks() - 1
+	}
+	return o.mesh.Ticks()
+}
+
+// untilClosing is the time that is left for a part to get into the next segment.
+func (o *Outbox) untilClosing() time.Duration {
+	if o.due {
+		return o.closesAt() - o.mesh.Steady()
+	}
+	return max(o.mesh.UntilTick(), o.closesAt()+o.cfg.Genesis.Tick().Length()-o.mesh.Steady())
+}
+
+// chooseHome picks the builder that exports the relay's segments: the nearest, unless a stranger says that they need it.
+func (o *Outbox) chooseHome() {
+	var home *peers.Peer
+	standsIn := func(p *peers.Peer) bool { return p.Rank.Detour > 0 && p.Beat.Wanted }
+	for _, p := range o.mesh.Peers().Linked() {
+		if !p.IsRelay() && p.Serves() && (home == nil || standsIn(p) || !standsIn(home) && p.Rank.Compare(home.Rank) < 0) {
+			home = p
+		}
+	}
+	if home == nil {
+		return
+	}
+	if !home.Beat.Aligns {
+		home = nil
+	}
+	spend := func(n int) bool {
+		return o.moves.Spend(o.cfg.Genesis.Tick(), o.mesh.Steady(), n, 1.0/moveEvery, moveBurst-1)
+	}
+	if home != o.home && spend(0) {
+		spend(1)
+		o.home = home
+	}
+}
+
+// closesAt is sooner than the builder's tick if the fold, as large as it is by now, would land after its slot.
+func (o *Outbox) closesAt() time.Duration {
+	if o.home == nil {
+		return o.closesBy
+	}
+	tick, parts := o.cfg.Genesis.Tick(), min(len(o.waiting)+o.bundlers, o.mostParts())
+	late := o.likelyFold(parts) + o.way + o.slot - tick.Of(overlay.LandBy)
+	return o.closesBy - min(max(late, 0), tick.Of(overlay.MostAdvance))
+}
+
+func (o *Outbox) likelyFold(parts int) time.Duration {
+	return o.mesh.FoldTime(1 + o.Inputs() + parts)
+}
+
+// steer goes by the builder's word of when the last segment landed. That allows for a thin line, and for clocks that differ, as a round trip would not.
+func (o *Outbox) steer() {
+	if !o.home.Live() || o.home.Beat.Report == nil {
+		return
+	}
+	tick, report := o.cfg.Genesis.Tick(), o.home.Beat.Report
+	o.slot = report.Slot
+	i := slices.IndexFunc(o.sent, func(s sent) bool { return s.name.Tick == report.Reached })
+	if i < 0 || report.Reached == o.heeded || report.Landed == 0 {
+		return
+	}
+	way := tick.Start(report.Reached).Add(report.Landed).Sub(o.mesh.Clock().At(o.sent[i].at + o.sent[i].likely))
+	o.heeded, o.way = report.Reached, min(max(way, o.way-tick.Of(easing), 0), tick.Of(overlay.LandBy+overlay.MostAdvance))
+}
