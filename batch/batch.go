@@ -92,11 +92,15 @@ func (b *Batch) Len() int {
 // Set returns the set that the batch's proof is about, as stubs.
 func (b *Batch) Set() (set.Set, error) {
 	stubs := make([]*set.Segment, len(b.Parts))
-	for i, p := range b.Parts {
+	err := b.eachPart(func(i int, p *Part) error {
 		if i > 0 && b.Parts[i-1].Name.Compare(p.Name) >= 0 {
-			return set.Set{}, fmt.Errorf("%w: segment %v is out of order", ErrMalformed, p.Name)
+			return fmt.Errorf("%w: segment %v is out of order", ErrMalformed, p.Name)
 		}
 		stubs[i] = p.Stub()
+		return nil
+	})
+	if err != nil {
+		return set.Set{}, err
 	}
 	return set.Of(stubs...)
 }
@@ -138,15 +142,11 @@ func (b *Batch) verifyDecoded(network item.Network, system proof.System) (set.St
 	if b.Network != network {
 		return set.Statement{}, fmt.Errorf("%w: the batch is for %v, and this is %v", proof.ErrOtherNetwork, b.Network, network)
 	}
-	seen := make(map[item.ID]struct{}, b.Len())
-	for id, body := range b.Items() {
-		if err := b.checkItem(body); err != nil {
-			return set.Statement{}, fmt.Errorf("item %v: %w", id, err)
-		}
-		before := len(seen)
-		if seen[id] = struct{}{}; len(seen) == before {
-			return set.Statement{}, fmt.Errorf("item %v: %w", id, ErrRepeated)
-		}
+	if err := b.eachPart(b.checkPart); err != nil {
+		return set.Statement{}, err
+	}
+	if again := b.repeats(); len(again) > 0 {
+		return set.Statement{}, fmt.Errorf("item %v: %w", again[0].ID, ErrRepeated)
 	}
 	if err := b.Order.Fits(b); err != nil {
 		return set.Statement{}, err
@@ -159,12 +159,15 @@ func (b *Batch) verifyDecoded(network item.Network, system proof.System) (set.St
 	return statement, system.Verify(statement, b.Proof)
 }
 
-func (b *Batch) checkItem(body item.Body) error {
-	switch {
-	case body.Network() != b.Network:
-		return proof.ErrOtherNetwork
-	case body.Expiry() <= b.Time:
-		return fmt.Errorf("%w: %d, not after %d", ErrExpired, body.Expiry(), b.Time)
+func (b *Batch) checkPart(_ int, p *Part) error {
+	for _, e := range p.Entries {
+		switch {
+		case e.Body == nil:
+		case e.Body.Network() != b.Network:
+			return fmt.Errorf("item %v: %w", e.ID, proof.ErrOtherNetwork)
+		case e.Body.Expiry() <= b.Time:
+			return fmt.Errorf("item %v: %w: %d, not after %d", e.ID, ErrExpired, e.Body.Expiry(), b.Time)
+		}
 	}
 	return nil
 }

@@ -26,20 +26,32 @@ var anyNetwork = codec.SegmentLimits{Origins: set.MaxOrigins, Items: 1 << 16, By
 
 // MarshalBinary returns the batch's file. A batch has exactly one.
 func (b *Batch) MarshalBinary() ([]byte, error) {
-	size := codec.Measure()
-	b.encode(&size, nil)
-	w := codec.AppendTo(make([]byte, 0, size.Len()))
-	b.encode(&w, nil)
-	return w.Buffer(), nil
+	size, starts := codec.Measure(), make([]int, len(b.Parts))
+	b.encodeStart(&size)
+	for i := range b.Parts {
+		starts[i] = size.Len()
+		b.encodePart(&size, i, nil)
+	}
+	order := b.Order.Bytes()
+	file := append(make([]byte, size.Len(), size.Len()+len(order)), order...)
+	b.encodeStart(new(codec.AppendTo(file[:0])))
+	return file, b.eachPart(func(i int, _ *Part) error {
+		w := codec.AppendTo(file[:starts[i]])
+		b.encodePart(&w, i, nil)
+		return nil
+	})
 }
 
 // Locate calls found for each included item, with where its body is in the batch's file.
 func (b *Batch) Locate(found func(e Entry, offset int)) {
 	w := codec.Measure()
-	b.encode(&w, found)
+	b.encodeStart(&w)
+	for i := range b.Parts {
+		b.encodePart(&w, i, found)
+	}
 }
 
-func (b *Batch) encode(w *codec.Writer, found func(Entry, int)) {
+func (b *Batch) encodeStart(w *codec.Writer) {
 	w.Bytes([]byte(batchMagic))
 	w.Bytes(b.Network[:])
 	w.Uint(b.Height)
@@ -47,24 +59,27 @@ func (b *Batch) encode(w *codec.Writer, found func(Entry, int)) {
 	w.Int(int64(b.Time))
 	w.Proof(b.Proof)
 	w.Count(len(b.Parts))
-	var last set.Tick
-	for _, p := range b.Parts {
-		w.Name(p.Name, &last)
-		w.TitleAndDemand(p.Title, p.Demand)
-		w.Count(len(p.Entries))
-		for i := range p.Entries {
-			e := &p.Entries[i]
-			if w.Bool(e.Body != nil); e.Body == nil {
-				w.Bytes(e.ID[:])
-				continue
-			}
-			if found != nil {
-				found(*e, w.Len())
-			}
-			w.Bytes(e.Body)
-		}
+}
+
+func (b *Batch) encodePart(w *codec.Writer, index int, found func(Entry, int)) {
+	p, last := &b.Parts[index], set.Tick(0)
+	if index > 0 {
+		last = b.Parts[index-1].Name.Tick
 	}
-	w.Bytes(b.Order.Bytes())
+	w.Name(p.Name, &last)
+	w.TitleAndDemand(p.Title, p.Demand)
+	w.Count(len(p.Entries))
+	for i := range p.Entries {
+		e := &p.Entries[i]
+		if w.Bool(e.Body != nil); e.Body == nil {
+			w.Bytes(e.ID[:])
+			continue
+		}
+		if found != nil {
+			found(*e, w.Len())
+		}
+		w.Bytes(e.Body)
+	}
 }
 
 // Certify returns what goes before a finalized batch's file to show that it is final.
@@ -137,7 +152,11 @@ func decode(file []byte, hashed *Batch) (*Batch, error) {
 		p.Title, p.Demand = r.TitleAndDemand()
 		p.Entries = make([]Entry, r.Count("entries", anyNetwork.Items, minEntryBytes))
 		for j := range p.Entries {
-			p.Entries[j] = decodeEntry(&r, hashed.entry(i, j))
+			if r.Bool() {
+				p.Entries[j].Body = r.SharedBody()
+			} else {
+				p.Entries[j].ID = r.Hash()
+			}
 		}
 	}
 	order := r.Rest()
@@ -147,7 +166,12 @@ func decode(file []byte, hashed *Batch) (*Batch, error) {
 	if read.Order, err = ParseOrder(order); err != nil {
 		return nil, err
 	}
-	return read, nil
+	return read, read.eachPart(func(i int, p *Part) error {
+		for j := range p.Entries {
+			p.Entries[j].identify(hashed.entry(i, j))
+		}
+		return nil
+	})
 }
 
 // entry returns the zero value if there is no such entry, or no batch.
@@ -158,15 +182,15 @@ func (b *Batch) entry(part, position int) Entry {
 	return b.Parts[part].Entries[position]
 }
 
-func decodeEntry(r *codec.Reader, hashed Entry) Entry {
-	if !r.Bool() {
-		return Entry{ID: r.Hash()}
+// identify gives an entry its body's ID.
+func (e *Entry) identify(hashed Entry) {
+	switch {
+	case e.Body == nil:
+	case bytes.Equal(e.Body, hashed.Body):
+		e.ID = hashed.ID
+	default:
+		e.ID = e.Body.ID()
 	}
-	body := r.SharedBody()
-	if bytes.Equal(body, hashed.Body) {
-		return Entry{ID: hashed.ID, Body: body}
-	}
-	return Entry{ID: body.ID(), Body: body}
 }
 
 func expect(r *codec.Reader, magic string) {

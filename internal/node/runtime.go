@@ -8,12 +8,14 @@ import (
 	runtimemetrics "runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/parallel"
 )
 
 // spareThreads run the loop, the links and the API while every core is proving.
 // The kernel gives a thread that wakes its turn at once, whereas Go would make a
 // goroutine wait out the prover's 10 ms slices.
-const spareThreads = 2
+const spareThreads = parallel.SpareThreads
 
 // Go lets a heap grow to twice what is live, which at rated load puts a relay
 // over its 250 MB. These budgets leave room for code, stacks and fragmentation

@@ -10,6 +10,7 @@ import (
 	"sort"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/parallel"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -98,19 +99,45 @@ func (c *Census) at(e entry) (id []byte, height uint64) {
 }
 
 func (c *Census) close() {
-	slices.SortFunc(c.entries, func(a, b entry) int {
-		if a.start != b.start {
-			return cmp.Compare(a.start, b.start)
+	var groups [][]entry
+	c.entries, groups = grouped(c.entries, 256, func(e *entry) int { return int(e.start >> 24) })
+	parallel.Each(len(groups), len(c.entries), func(i int) { slices.SortFunc(groups[i], c.compare) })
+	c.tree = make(tree, 2<<depthFor(c.leaves()))
+	const share = 64 // leaves that take turns in one buffer
+	parallel.Each((c.leaves()+share-1)/share, len(c.entries), func(i int) {
+		var leaf []byte
+		for index := i * share; index < min(c.leaves(), (i+1)*share); index++ {
+			leaf = c.appendLeaf(leaf[:0], index)
+			c.tree.setLeaf(index, leaf)
 		}
-		first, _ := c.at(a)
-		second, _ := c.at(b)
-		return bytes.Compare(first, second)
 	})
-	var leaf []byte
-	c.tree = newTreeOf(depthFor(c.leaves()), c.leaves(), func(index int) []byte {
-		leaf = c.appendLeaf(leaf[:0], index)
-		return leaf
-	})
+	c.tree.join()
+}
+
+func (c *Census) compare(a, b entry) int {
+	if a.start != b.start {
+		return cmp.Compare(a.start, b.start)
+	}
+	first, _ := c.at(a)
+	second, _ := c.at(b)
+	return bytes.Compare(first, second)
+}
+
+// grouped is a counting sort. It returns a sorted copy, and each group's stretch of that.
+func grouped[T any](values []T, count int, groupOf func(*T) int) (sorted []T, groups [][]T) {
+	sizes := make([]int, count)
+	for i := range values {
+		sizes[groupOf(&values[i])]++
+	}
+	sorted, groups = make([]T, len(values)), make([][]T, count)
+	for i, rest := 0, sorted; i < count; i++ {
+		groups[i], rest = rest[:0:sizes[i]], rest[sizes[i]:]
+	}
+	for i := range values {
+		group := &groups[groupOf(&values[i])]
+		*group = append(*group, values[i])
+	}
+	return sorted, groups
 }
 
 func (c *Census) leaves() int { return max(1, (len(c.entries)+leafEntries-1)/leafEntries) }

@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/parallel"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -18,8 +20,11 @@ type inclusions struct {
 	next    serial
 	// serials finds an item by its key, or by the first that was free after that. It also has
 	// some that are closed. They are filed by expiry, so as to be dropped a map at a time.
-	serials map[item.Time]map[uint32]serial
+	serials [stripes]map[item.Time]map[uint32]serial
 }
+
+// stripes of the keys have maps of their own, so that as many cores can add to them at once.
+const stripes = 16
 
 // serial numbers the items as they are added. It wraps around, long after they are closed.
 type serial uint32
@@ -29,8 +34,18 @@ type included struct {
 	height uint64
 	date   item.Time
 	first  serial
-	items  []inclusion
+	items  []inclusion // by the second in which they expire
+	open   []cohort    // those that have an open item
 }
+
+// A cohort is a batch's items that expire within about a second. A block reads only the cohorts that it may close.
+type cohort struct {
+	from, to int // their positions
+	expiries Span
+}
+
+// cohortShift makes that 1,024 ms.
+const cohortShift = 10
 
 type inclusion struct {
 	id   item.ID
@@ -51,35 +66,86 @@ func keyOf(id item.ID) uint32 { return uint32(maphash.Comparable(keySeed, id)) }
 
 // add takes those of a batch's items whose expiries the tip has not closed.
 func (x *inclusions) add(head Head, b *batch.Batch, tip Head) {
-	if x.serials == nil {
-		x.serials = make(map[item.Time]map[uint32]serial)
+	added := &included{height: head.Height, date: head.Date(), first: x.next}
+	items := collect(b, func(e *batch.Entry) inclusion { return inclusion{e.ID, int32(e.Body.Expiry() - added.date)} })
+	if tip != head { // which includes nothing that it closes
+		items = slices.DeleteFunc(items, func(in inclusion) bool { return tip.Closed(added.expiry(&in)) })
 	}
-	added := &included{height: head.Height, date: head.Date(), first: x.next, items: make([]inclusion, 0, b.Len())}
-	for id, body := range b.Items() {
-		expiry := body.Expiry()
-		if tip.Closed(expiry) {
-			continue
-		}
-		file := x.serials[fileOf(expiry)]
-		if file == nil {
-			file = make(map[uint32]serial)
-			x.serials[fileOf(expiry)] = file
-		}
-		key := keyOf(id)
-		for _, taken := file[key]; taken; _, taken = file[key] {
-			key++
-		}
-		file[key], x.next = x.next, x.next+1
-		added.items = append(added.items, inclusion{id, int32(expiry - added.date)})
+	if len(items) == 0 {
+		return
 	}
-	if len(added.items) > 0 {
-		x.batches = append(x.batches, added)
+	added.sort(items)
+	keys := make([]uint32, len(items))
+	parallel.Each(len(keys), len(keys), func(i int) { keys[i] = keyOf(added.items[i].id) })
+	parallel.Each(stripes, len(keys), func(stripe int) {
+		for i, key := range keys {
+			if int(key%stripes) == stripe {
+				x.file(key, added.expiry(&added.items[i]), added.first+serial(i))
+			}
+		}
+	})
+	x.batches, x.next = append(x.batches, added), x.next+serial(len(items))
+}
+
+// sort gives a batch its items, in cohorts.
+func (b *included) sort(items []inclusion) {
+	const last = int32(Horizon / time.Millisecond >> cohortShift)
+	var groups [][]inclusion
+	b.items, groups = grouped(items, int(last)+1, func(in *inclusion) int { return int(min(max(0, in.life>>cohortShift), last)) })
+	from := 0
+	for _, group := range groups {
+		c := cohort{from, from + len(group), Span{math.MaxInt64, math.MinInt64}}
+		for i := range group {
+			expiry := b.expiry(&group[i])
+			c.expiries = Span{min(c.expiries.After, expiry-1), max(c.expiries.Until, expiry)}
+		}
+		if from = c.to; len(group) > 0 {
+			b.open = append(b.open, c)
+		}
 	}
+}
+
+func (x *inclusions) file(key uint32, expiry item.Time, n serial) {
+	files := &x.serials[key%stripes]
+	if *files == nil {
+		*files = make(map[item.Time]map[uint32]serial)
+	}
+	file := (*files)[fileOf(expiry)]
+	if file == nil {
+		file = make(map[uint32]serial)
+		(*files)[fileOf(expiry)] = file
+	}
+	for _, taken := file[key]; taken; _, taken = file[key] {
+		key++
+	}
+	file[key] = n
+}
+
+// collect returns a value for each item that a batch includes, in order.
+func collect[T any](b *batch.Batch, valueOf func(*batch.Entry) T) []T {
+	starts := make([]int, len(b.Parts)+1)
+	for i, p := range b.Parts {
+		starts[i+1] = starts[i]
+		for j := range p.Entries {
+			starts[i+1] += min(1, len(p.Entries[j].Body))
+		}
+	}
+	values := make([]T, starts[len(b.Parts)])
+	parallel.Each(len(b.Parts), len(values), func(i int) {
+		own := values[:starts[i]]
+		for j := range b.Parts[i].Entries {
+			if e := &b.Parts[i].Entries[j]; len(e.Body) > 0 {
+				own = append(own, valueOf(e))
+			}
+		}
+	})
+	return values
 }
 
 // height returns that of the batch that included a live item, or 0.
 func (x *inclusions) height(id item.ID, expiry item.Time) uint64 {
-	for file, key := x.serials[fileOf(expiry)], keyOf(id); ; key++ {
+	key := keyOf(id)
+	for file := x.serials[key%stripes][fileOf(expiry)]; ; key++ {
 		n, taken := file[key]
 		if !taken {
 			return 0
@@ -95,9 +161,15 @@ func (x *inclusions) height(id item.ID, expiry item.Time) uint64 {
 // closing yields the positions of the items that are open here and closed by a head.
 func (b *included) closing(head Head) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i := range b.items {
-			if in := &b.items[i]; in.life != closed && head.Closed(b.expiry(in)) && !yield(i) {
-				return
+		for _, c := range b.open {
+			if !head.closedAny(c.expiries) {
+				continue
+			}
+			all := c.expiries.Until <= head.Cleared()
+			for i := c.from; i < c.to; i++ {
+				if in := &b.items[i]; in.life != closed && (all || head.Closed(b.expiry(in))) && !yield(i) {
+					return
+				}
 			}
 		}
 	}
@@ -105,15 +177,18 @@ func (b *included) closing(head Head) iter.Seq[int] {
 
 // close forgets what a head closes. It leaves the IDs as they are, since a census may share them.
 func (x *inclusions) close(head Head) {
-	for _, b := range x.batches {
+	x.batches = slices.DeleteFunc(x.batches, func(b *included) bool {
 		for i := range b.closing(head) {
 			b.items[i].life = closed
 		}
+		b.open = slices.DeleteFunc(b.open, func(c cohort) bool {
+			return head.closedAny(c.expiries) && !slices.ContainsFunc(b.items[c.from:c.to], func(in inclusion) bool { return in.life != closed })
+		})
+		return len(b.open) == 0
+	})
+	for _, files := range x.serials {
+		maps.DeleteFunc(files, func(file item.Time, _ map[uint32]serial) bool {
+			return file < fileOf(head.Cleared()) || fileOf(head.Leap.Closing.After) < file && file < fileOf(head.Leap.Closing.Until)
+		})
 	}
-	x.batches = slices.DeleteFunc(x.batches, func(b *included) bool {
-		return !slices.ContainsFunc(b.items, func(in inclusion) bool { return in.life != closed })
-	})
-	maps.DeleteFunc(x.serials, func(file item.Time, _ map[uint32]serial) bool {
-		return file < fileOf(head.Cleared()) || fileOf(head.Leap.Closing.After) < file && file < fileOf(head.Leap.Closing.Until)
-	})
 }

@@ -75,6 +75,12 @@ func (h Head) Closed(expiry item.Time) bool {
 	return expiry <= h.Cleared() || h.Leap.Date != 0 && (h.Leap.Closing.has(expiry) || h.Leap.bridge().has(expiry) || h.Leap.closedBefore(expiry))
 }
 
+// closedAny reports whether some expiry of a span is Closed.
+func (h Head) closedAny(s Span) bool {
+	meets := func(t Span) bool { return max(s.After, t.After) < min(s.Until, t.Until) }
+	return s.After < h.Cleared() || h.Leap.Date != 0 && (meets(h.Leap.Closing) || meets(h.Leap.bridge()) || slices.ContainsFunc(h.Leap.Closed[:], meets))
+}
+
 // Closes reports whether this is the batch that closes an expiry.
 func (h Head) Closes(expiry item.Time) bool {
 	return h.clearedBefore() < expiry && h.Closed(expiry) && !h.Leap.closedBefore(expiry)

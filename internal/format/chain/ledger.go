@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/parallel"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -60,7 +61,7 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 // It takes that head's cleared time too, if it has one: see [Watch]. A roster, if there is one, says which segments are void.
 func (l *Ledger) DraftWith(claimed Head, seats *roster.Roster, network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
 	at := cmp.Or(claimed.Cleared(), a.Cutoff)
-	items, err := l.measure(seats, limits, at, a)
+	items, segments, err := l.measure(seats, limits, at, a)
 	if err != nil {
 		return nil, err
 	}
@@ -75,40 +76,69 @@ func (l *Ledger) DraftWith(claimed Head, seats *roster.Roster, network item.Netw
 	l.drafted = l.census(head)
 	head.Census = l.drafted.Root()
 	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Date(), Proof: a.Proof}
-	taken := make(map[item.ID]struct{}, items)
+	rows := make([]draftedRow, len(a.Set.Rows()))
+	b.Parts = slices.Grow(b.Parts, segments)
+	for i, row := range a.Set.Rows() {
+		from := len(b.Parts)
+		b.Parts = b.Parts[:from+len(row.Segments())]
+		rows[i] = draftedRow{Row: row, parts: b.Parts[from:]}
+	}
+	parallel.Each(len(rows), items, func(i int) { l.sift(&head, &rows[i]) })
+	b.DropRepeats()
+	parallel.Each(len(rows), items, func(i int) { rows[i].tag(head.Root) })
 	settler := settler{printer: printerFor(head.Root), barring: head.bars(), seats: seats}
-	for _, row := range a.Set.Rows() {
-		var repeats, tags []byte
-		var deferred set.Bitmap
-		for _, s := range row.Segments() {
-			position := -1
-			b.Parts = append(b.Parts, batch.NewPart(s, func(id item.ID, body item.Body) bool {
-				position++
-				if head.tooLateFor(body.Expiry()) {
-					if body.Expiry() > head.Date() && !head.Closed(body.Expiry()) {
-						deferred.Add(s.Name().Origin)
-					}
-					return false
-				}
-				if earlier := l.includedAt(id, body.Expiry()); earlier != 0 {
-					repeats = appendRepeat(repeats, s.Name().Origin, position, head.Height-earlier)
-					return false
-				}
-				before := len(taken)
-				if taken[id] = struct{}{}; len(taken) == before {
-					return false
-				}
-				t := tagOf(head.Root, id)
-				tags, head.LastExpiry = append(tags, t[:]...), max(head.LastExpiry, body.Expiry())
-				return true
-			}))
-		}
-		settler.add(row, repeats, tags, deferred)
+	for _, row := range rows {
+		settler.add(row.Row, row.repeats, row.tags, row.deferred)
+		head.Items, head.LastExpiry = head.Items+uint32(len(row.tags)/tagBytes), max(head.LastExpiry, row.lastExpiry)
 	}
 	encoded, root := settler.finish()
-	head.Items, head.Included, head.Settlement = uint32(len(taken)), IncludedIn(b).Root(), root
+	head.Included, head.Settlement = IncludedIn(b).Root(), root
 	settlement, err := ParseSettlement(head, encoded)
 	return &Draft{Block{Head: head, Settlement: settlement, Proof: a.Proof}, b}, err
+}
+
+// A draftedRow is what one row comes to in a batch.
+type draftedRow struct {
+	*set.Row
+	parts         []batch.Part
+	repeats, tags []byte
+	deferred      set.Bitmap
+	lastExpiry    item.Time
+}
+
+// sift fills in a row's parts, with the items that are live and in no earlier batch.
+func (l *Ledger) sift(head *Head, row *draftedRow) {
+	var lastExpiry item.Time
+	for i, s := range row.Segments() {
+		position := -1
+		row.parts[i] = batch.NewPart(s, func(id item.ID, body item.Body) bool {
+			position++
+			expiry := body.Expiry()
+			if head.tooLateFor(expiry) {
+				if expiry > head.Date() && !head.Closed(expiry) {
+					row.deferred.Add(s.Name().Origin)
+				}
+				return false
+			}
+			if earlier := l.includedAt(id, expiry); earlier != 0 {
+				row.repeats = appendRepeat(row.repeats, s.Name().Origin, position, head.Height-earlier)
+				return false
+			}
+			lastExpiry = max(lastExpiry, expiry)
+			return true
+		})
+	}
+	row.lastExpiry = lastExpiry
+}
+
+func (r *draftedRow) tag(root item.Hash) {
+	included := batch.Batch{Parts: r.parts}
+	tags := make([]byte, 0, tagBytes*included.Len())
+	for id := range included.Items() {
+		t := tagOf(root, id)
+		tags = append(tags, t[:]...)
+	}
+	r.tags = tags
 }
 
 // Includes reports whether a batch has a live item; and if not, whether one may whose tags are lacking.
@@ -133,29 +163,28 @@ func (l *Ledger) includedAt(id item.ID, expiry item.Time) uint64 {
 }
 
 // measure counts an aggregate's items, and checks it against a batch's limits.
-func (l *Ledger) measure(seats *roster.Roster, limits Limits, at item.Time, a proof.Aggregate) (items int, err error) {
+func (l *Ledger) measure(seats *roster.Roster, limits Limits, at item.Time, a proof.Aggregate) (items, segments int, err error) {
 	if at < l.tip.Cleared().Add(minGap) || at > a.Cutoff {
-		return 0, fmt.Errorf("%w: time %d is not after the last batch's, %d, or is after its date, %d", ErrUnfit, at, l.tip.Cleared(), a.Cutoff)
+		return 0, 0, fmt.Errorf("%w: time %d is not after the last batch's, %d, or is after its date, %d", ErrUnfit, at, l.tip.Cleared(), a.Cutoff)
 	}
 	if fit := l.tip.fit(a.Cutoff); fit != a.Cutoff {
-		return 0, fmt.Errorf("%w: date %d is just before the first of a far run, %d", ErrUnfit, a.Cutoff, fit)
+		return 0, 0, fmt.Errorf("%w: date %d is just before the first of a far run, %d", ErrUnfit, a.Cutoff, fit)
 	}
-	segments := 0
 	for s := range a.Set.Segments() {
 		if !Fits(s, a.Cutoff) {
-			return 0, fmt.Errorf("%w: segment %v has no bodies, or outlives the horizon of %v", ErrUnfit, s.Name(), Horizon)
+			return 0, 0, fmt.Errorf("%w: segment %v has no bodies, or outlives the horizon of %v", ErrUnfit, s.Name(), Horizon)
 		}
 		if seats != nil && seats.Lapsed(s, l.tip.Height+1) {
-			return 0, fmt.Errorf("%w: segment %v is signed by a key that left the roster over a trusting period before", ErrUnfit, s.Name())
+			return 0, 0, fmt.Errorf("%w: segment %v is signed by a key that left the roster over a trusting period before", ErrUnfit, s.Name())
 		}
 		if segments, items = segments+1, items+s.Len(); seats != nil && seats.Void(s) {
 			segments++
 		}
 	}
 	if segments > limits.Segments || items > limits.Items {
-		return 0, fmt.Errorf("%w: %d items in %d segments, at most %d in %d", ErrUnfit, items, segments, limits.Items, limits.Segments)
+		return 0, 0, fmt.Errorf("%w: %d items in %d segments, at most %d in %d", ErrUnfit, items, segments, limits.Items, limits.Segments)
 	}
-	return items, nil
+	return items, segments, nil
 }
 
 // Fits reports whether a segment may be in a batch of that time.

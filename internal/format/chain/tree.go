@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/parallel"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/zeebo/blake3"
 )
@@ -19,15 +20,27 @@ func depthFor(leaves int) int { return bits.Len(uint(max(leaves, 1) - 1)) }
 
 // newTree hashes the leaves. The places after them are zeros, which open to nothing.
 func newTree(depth int, leaves [][]byte) tree {
-	return newTreeOf(depth, len(leaves), func(i int) []byte { return leaves[i] })
+	t, bytes := make(tree, 2<<depth), 0
+	for _, leaf := range leaves {
+		bytes += len(leaf)
+	}
+	parallel.Each(len(leaves), bytes/hashBytes, func(i int) { t.setLeaf(i, leaves[i]) })
+	return t.join()
 }
 
 // newTreeOf asks for each leaf in turn, and keeps none.
 func newTreeOf(depth, leaves int, leaf func(int) []byte) tree {
 	t := make(tree, 2<<depth)
 	for i := range leaves {
-		t[len(t)/2+i] = blake3.Sum256(leaf(i))
+		t.setLeaf(i, leaf(i))
 	}
+	return t.join()
+}
+
+func (t tree) setLeaf(index int, leaf []byte) { t[len(t)/2+index] = blake3.Sum256(leaf) }
+
+// join fills in all that is above the leaves.
+func (t tree) join() tree {
 	for i := len(t)/2 - 1; i > 0; i-- {
 		t[i] = parent(t[2*i], t[2*i+1])
 	}
