@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A replace syncs a file and then its name, which on a slow disk is two waits. A placer syncs both at once. It writes
@@ -13,6 +15,9 @@ import (
 // One that is not whole was never said to be saved.
 
 const freshSuffix = ".fresh"
+
+// strideBytes of a large file are sent on to the disk while the next are copied.
+const strideBytes = 8 << 20
 
 // A placer is not safe for concurrent use.
 type placer struct {
@@ -60,7 +65,14 @@ func (d folder) finish(fresh, name, framedAs string) error {
 }
 
 // place makes name hold one record, durably. After a crash at any point it has its old contents or the new.
-func (p *placer) place(name, framedAs string, parts ...[]byte) error {
+func (p *placer) place(name, framedAs string, record []byte) error {
+	return p.placeIf(passed, name, framedAs, record)
+}
+
+func passed() error { return nil }
+
+// placeIf keeps back the last bytes until it has a verdict, so that no crash leaves a whole file that has not passed.
+func (p *placer) placeIf(verdict func() error, name, framedAs string, record []byte) error {
 	if err := p.tidy(); err != nil {
 		return err
 	}
@@ -68,13 +80,7 @@ func (p *placer) place(name, framedAs string, parts ...[]byte) error {
 	d, fresh := p.dir, fmt.Sprintf("%020d~%s%s", p.count, name, freshSuffix)
 	file, err := d.create(fresh)
 	if err == nil {
-		if err = writeAll(file, newFramer(framedAs).frame(parts)...); err == nil {
-			named := make(chan error)
-			go func() { named <- d.sync() }()
-			err = file.SyncData()
-			err = errors.Join(err, <-named)
-		}
-		err = errors.Join(err, file.Close())
+		err = errors.Join(d.fill(file, newFramer(framedAs).appendHeader(nil, [][]byte{record}), record, verdict), file.Close())
 	}
 	if err == nil {
 		err = d.fs.Rename(d.join(fresh), d.join(name))
@@ -84,6 +90,28 @@ func (p *placer) place(name, framedAs string, parts ...[]byte) error {
 		return errors.Join(err, p.tidy())
 	}
 	return nil
+}
+
+func (d folder) fill(file vfs.File, header, record []byte, verdict func() error) error {
+	for written := int64(0); len(record) > strideBytes; header, record = nil, record[strideBytes:] {
+		if err := writeAll(file, header, record[:strideBytes]); err != nil {
+			return err
+		}
+		written += int64(len(header) + strideBytes)
+		if _, err := file.SyncTo(written); err != nil {
+			return err
+		}
+	}
+	if err := verdict(); err != nil {
+		return err
+	}
+	if err := writeAll(file, header, record); err != nil {
+		return err
+	}
+	named := make(chan error)
+	go func() { named <- d.sync() }()
+	err := file.SyncData()
+	return errors.Join(err, <-named)
 }
 
 // tidy must succeed before any later change, which a crash could otherwise undo.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // From each step on, a few fail. The power is cut before every step.
@@ -42,5 +44,29 @@ func TestACellNeverFallsBelowWhatWasSaved(t *testing.T) {
 				t.Errorf("%d steps fail from %d, and the last value saved is %v", failing, first, saved)
 			}
 		}
+	}
+}
+
+func TestNoCrashStagesABatchThatFailsItsCheck(t *testing.T) {
+	unsound, file := errors.New("unsound"), make([]byte, 2*strideBytes)
+	for _, verdict := range []error{unsound, nil} {
+		disk, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+		want := func(staged bool) {
+			for _, left := range powerLosses(disk, rng) {
+				if got, _ := fixture.Must(OpenBatches(left, dir)).Staged(1, item.Hash{}); bytes.Equal(got, file) != staged {
+					t.Errorf("the check says %v, and %d bytes are staged", verdict, len(got))
+				}
+			}
+		}
+		b := fixture.Must(OpenBatches(beforeEachWrite(disk, func(op errorfs.Op) error {
+			if verdict != nil && op.Kind != errorfs.OpFileWrite {
+				want(false)
+			}
+			return nil
+		}), dir))
+		if err := b.StageIf(func() error { return verdict }, nil, 1, item.Hash{}, file); !errors.Is(err, verdict) {
+			t.Errorf("got %v, want %v", err, verdict)
+		}
+		want(verdict == nil)
 	}
 }

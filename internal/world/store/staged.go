@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -39,6 +41,26 @@ func (b *Batches) Stage(height uint64, tag item.Hash, encoded []byte) error {
 
 // StageOver is Stage, but takes only the place of a batch that is abandoned, or else returns ErrCrowded. Nil means that all are.
 func (b *Batches) StageOver(abandoned func(tag item.Hash) bool, height uint64, tag item.Hash, encoded []byte) error {
+	return b.stage(passed, abandoned, height, tag, encoded)
+}
+
+// StageIf is StageOver, but changes nothing unless a check passes. The check runs while the disk takes the batch.
+func (b *Batches) StageIf(check func() error, abandoned func(tag item.Hash) bool, height uint64, tag item.Hash, encoded []byte) error {
+	checked := make(chan error, 1)
+	verdict := sync.OnceValue(func() error { return <-checked })
+	go func() {
+		defer func() {
+			if cause := recover(); cause != nil { // a proposal must not end the process
+				checked <- fmt.Errorf("the check of batch %d panicked: %v", height, cause)
+			}
+		}()
+		checked <- check()
+	}()
+	err := b.stage(verdict, abandoned, height, tag, encoded)
+	return cmp.Or(verdict(), err)
+}
+
+func (b *Batches) stage(verdict func() error, abandoned func(tag item.Hash) bool, height uint64, tag item.Hash, encoded []byte) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	s := staged{height, tag}
@@ -55,7 +77,7 @@ func (b *Batches) StageOver(abandoned func(tag item.Hash) bool, height uint64, t
 			return fmt.Errorf("stage batch %d: %w: there are %d", height, ErrCrowded, len(rivals))
 		}
 	}
-	if err := b.placer.place(s.name(), batchName(height), encoded); err != nil {
+	if err := b.placer.placeIf(verdict, s.name(), batchName(height), encoded); err != nil {
 		return fmt.Errorf("stage batch %d: %w", height, err)
 	}
 	b.staged = append(b.staged, s)

@@ -276,10 +276,11 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	if err != nil {
 		return err
 	}
-	if _, err := p.Head.Open(file, v.Network, v.Prover, b); err != nil {
+	opens := func() error {
+		_, err := p.Head.Open(file, v.Network, v.Prover, b)
 		return err
 	}
-	if err := v.Batches.StageOver(p.Abandoned, p.Head.Height, p.Head.Hash(), file); err != nil || p.Endorsed {
+	if err := v.Batches.StageIf(opens, p.Abandoned, p.Head.Height, p.Head.Hash(), file); err != nil || p.Endorsed {
 		return err
 	}
 	return v.hold(ctx, p.Head.Date())
