@@ -3,12 +3,12 @@ package deposit
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 
 	"github.com/klauspost/reedsolomon"
 	"github.com/zeebo/blake3"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/parallel"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -39,7 +39,7 @@ type layout struct {
 func (l layout) needed() int { return ceilDiv(int(l.Notice)+int(l.File), l.size) }
 
 func (l layout) code() (reedsolomon.Encoder, error) {
-	return reedsolomon.New(l.needed(), int(l.Pieces)-l.needed(), reedsolomon.WithMaxGoroutines(1))
+	return reedsolomon.New(l.needed(), int(l.Pieces)-l.needed(), reedsolomon.WithMaxGoroutines(parallel.Cores()))
 }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }
@@ -70,18 +70,20 @@ func leaf(height uint64, share []byte) []byte {
 func cut(height uint64, notice, file []byte, count int, overlap bool) ([][]byte, error) {
 	size := ShareBytes(len(notice)+len(file), count, overlap)
 	l := label{Pieces: uint16(count), Notice: uint32(len(notice)), File: uint32(len(file))}
-	pieces, shares, data := make([][]byte, count), make([][]byte, count), io.MultiReader(bytes.NewReader(notice), bytes.NewReader(file))
-	for i := range pieces {
+	pieces, shares, leaves, items := make([][]byte, count), make([][]byte, count), make([][]byte, count), len(file)/item.TypicalSize
+	parallel.Each(count, items, func(i int) {
 		pieces[i] = make([]byte, labelBytes+1+size, pieceBytes(size, count))
 		pieces[i][labelBytes], shares[i] = byte(i), pieces[i][labelBytes+1:]
-		_, _ = io.ReadFull(data, shares[i]) // zeros follow its end
-	}
+		ofNotice := copy(shares[i], notice[min(i*size, len(notice)):])
+		copy(shares[i][ofNotice:], file[min(max(0, i*size-len(notice)), len(file)):]) // zeros follow its end
+	})
 	code, err := layout{l, size}.code()
 	if err == nil {
 		err = code.Encode(shares)
 	}
+	parallel.Each(count, items, func(i int) { leaves[i] = leaf(height, shares[i]) })
 	var paths [][]byte
-	l.Root, paths = chain.Paths(count, func(i int) []byte { return leaf(height, shares[i]) })
+	l.Root, paths = chain.Paths(count, func(i int) []byte { return leaves[i] })
 	for i, piece := range pieces {
 		_, _ = binary.Encode(piece, binary.BigEndian, l)
 		pieces[i] = append(append(piece, paths[i]...), sealFor([labelBytes]byte(piece), i)...)
