@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/parallel"
 )
 
@@ -45,7 +46,7 @@ var loggedBytes atomic.Int64
 func (o *Options) TuneRuntime() {
 	budget := relayHeapBytes
 	if o.Role == "builder" {
-		budget = builderHeapBytes
+		budget = float64(builderHeapBytes/2 + chain.ForRating(o.Genesis, builderHeapBytes/2)) // half is for items
 	} else if shards := o.Genesis.ShardCount(); shards > 1 {
 		budget = max(shardHeapBytes, relayHeapBytes/float64(shards))
 	}

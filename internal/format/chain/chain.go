@@ -98,11 +98,12 @@ func Hold(tick set.Cadence, dated, now item.Time) time.Duration {
 
 // ProposeTimeout is how long builders wait for a round's proposal before they
 // pass to the next proposer. It allows for a small fold, however slow the
-// prover, and a longer interval means a larger batch to derive.
+// prover. A longer interval or a higher rating means a larger block to derive and to send.
 func ProposeTimeout(g *genesis.Genesis, round int) time.Duration {
-	const inputs = 3
+	const inputs, perItem = 3, 4 * time.Microsecond
+	size := max(g.BlockInterval()/5, time.Duration(g.BlockInterval().Seconds()*float64(g.RatedItemsPerS))*perItem)
 	profile, _ := proof.ProfileNamed(g.Prover) // no node starts with an unknown one
-	return time.Second + profile.FoldCost(inputs, 0) + g.BlockInterval()/5 + time.Duration(round)*roundGrowth
+	return time.Second + profile.FoldCost(inputs, 0) + size + time.Duration(round)*roundGrowth
 }
 
 // Quorum is how many builders it takes to finalize a block: more than two thirds.

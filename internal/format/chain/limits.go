@@ -36,7 +36,7 @@ type Limits struct {
 
 // LimitsOf gives a block room for two intervals at the rating, so that the backlog
 // of a halt drains as fast as it grew. While that is quick to derive, it has
-// room for more, up to all that the rating can keep alive.
+// room for more, up to all that the rating can keep alive. It never has more than a client will read.
 func LimitsOf(g *genesis.Genesis) (l Limits) {
 	ratedIn := func(d time.Duration) int { return g.RatedItemsPerS * int(d.Milliseconds()) / 1000 }
 	alive := ratedIn(item.MaxLifetime) * 5 / 4 // admission allows 125%
@@ -45,8 +45,19 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	l.Segments = min(l.Items, max(cells, quickSegments))
 	l.CommitBytes = signatureBytes*len(g.Builders) + 4<<10
 	l.NoticeBytes = settledBytes*l.Segments + max(tagBytes, repeatBytes)*l.Items + l.CertificateBytes()
-	l.BatchBytes = (item.MaxSize+1)*l.Items + 48*l.Segments + 1<<20
+	// This comes after NoticeBytes, which each commit binds and so may not change for a genesis.
+	readable := (batch.MaxFileBytes - frameBytes(min(l.Segments, batch.MaxFileBytes/item.MaxSize))) / (item.MaxSize + 1)
+	l.Items, l.Segments = min(l.Items, readable), min(l.Segments, readable)
+	l.BatchBytes = (item.MaxSize+1)*l.Items + frameBytes(l.Segments)
 	return l
+}
+
+// frameBytes holds all of a batch's file but its items.
+func frameBytes(segments int) int { return 48*segments + 1<<20 }
+
+// ForRating scales up a budget that suits 20,000 items a second. A lower rating keeps it, since proofs and commits are no smaller there.
+func ForRating(g *genesis.Genesis, budget int) int {
+	return max(budget, budget*g.RatedItemsPerS/20_000)
 }
 
 // CertificateBytes holds a head, with an amendment, and its commit.

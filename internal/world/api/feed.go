@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -69,6 +71,12 @@ type event struct {
 // NewFeed returns an empty feed.
 func NewFeed() *Feed {
 	return &Feed{run: strings.ToLower(rand.Text()[:10]), limit: feedBytes, grown: make(chan struct{})}
+}
+
+// ForRating gives a new feed room for as many seconds at a higher rating.
+func (f *Feed) ForRating(g *genesis.Genesis) *Feed {
+	f.limit = chain.ForRating(g, feedBytes)
+	return f
 }
 
 // Covered announces segments that the builder covered at a time, without the items that had expired by then.

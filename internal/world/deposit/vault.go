@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
+// The room and the rate grow with a higher rating: see chain.ForRating.
 const (
 	// vaultBytes bounds a relay's pieces on its disk. At the rating they are those of eight minutes.
 	vaultBytes = 64 << 20
@@ -76,7 +77,7 @@ func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(gen
 	v.life, v.end = context.WithCancel(context.Background())
 	dealers := overlay.Dealers(g, self)
 	for _, dealer := range dealers {
-		if err := v.open(dealer, vaultBytes/len(dealers)); err != nil {
+		if err := v.open(dealer, chain.ForRating(g, vaultBytes)/len(dealers)); err != nil {
 			return nil, errors.Join(err, v.Close())
 		}
 	}
@@ -94,14 +95,14 @@ func (v *Vault) shelfOf(peer genesis.Node) *shelf {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.shelves[peer] == nil && v.life.Err() == nil && !v.g.IsRelay(peer) && slices.Contains(v.group(peer), v.self) {
-		_ = v.open(peer, vaultBytes/len(v.g.Builders)) // the guest's deal fails, and it says so
+		_ = v.open(peer, chain.ForRating(v.g, vaultBytes)/len(v.g.Builders)) // the guest's deal fails, and it says so
 	}
 	return v.shelves[peer]
 }
 
 func (v *Vault) open(dealer genesis.Node, room int) error {
 	s := &shelf{grouping: v.grouping, dealer: dealer, heads: v.heads, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
-	s.allowed, s.partsAllowed = rate.NewLimiter(vaultBytesPerS, vaultBytes), rate.NewLimiter(v.partsRate(dealer), vaultBytes)
+	s.allowed, s.partsAllowed = rate.NewLimiter(rate.Limit(chain.ForRating(v.g, vaultBytesPerS)), vaultBytes), rate.NewLimiter(v.partsRate(dealer), vaultBytes)
 	s.room = room
 	path := v.disk.PathJoin(v.path, strconv.Itoa(dealer-len(v.g.Relays)))
 	if err := errors.Join(s.open(v.disk, path), s.parts.open(v.disk, path+"-parts")); err != nil {

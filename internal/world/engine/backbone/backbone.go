@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
 
 const (
@@ -49,11 +50,12 @@ type Backbone struct {
 	first    genesis.Node // builder 0
 	builders int
 	self     int
+	share    int // of a service, for each builder, in bytes a second
 }
 
 // New returns the backbone of the builder that is node self.
 func New(g *genesis.Genesis, self genesis.Node, host Host) *Backbone {
-	return &Backbone{host: host, first: len(g.Relays), builders: len(g.Builders), self: self - len(g.Relays)}
+	return &Backbone{host: host, first: len(g.Relays), builders: len(g.Builders), self: self - len(g.Relays), share: chain.ForRating(g, serviceBytesPerS) / len(g.Builders)}
 }
 
 // Self returns this builder's index.

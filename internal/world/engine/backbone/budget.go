@@ -8,7 +8,7 @@ import (
 // What a builder may cost another is counted in bytes sent to it, which take a nanosecond or two each.
 const (
 	// serviceBytesPerS is shared equally among the builders, for each service. A hostile
-	// third then get a tenth of a core, and one builder can fetch 20 times the target's load.
+	// third then get a tenth of a core, and one builder can fetch 20 times the target's load. It grows with a higher rating.
 	serviceBytesPerS = 128 << 20
 	// savedFor is how much of its share a builder can save up: a round's votes, and a block.
 	savedFor = 2 * time.Second
@@ -32,7 +32,7 @@ type Budget struct {
 func (b *Backbone) Budgets() []Budget {
 	budgets := make([]Budget, b.builders)
 	for i := range budgets {
-		budgets[i].bytesPerS = serviceBytesPerS / b.builders
+		budgets[i].bytesPerS = b.share
 	}
 	return budgets
 }
