@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
@@ -27,7 +28,9 @@ import (
 const (
 	networkName = "devnet"
 	// coresPerNode lets a relay check uploads beside its tick.
-	coresPerNode = "2"
+	coresPerNode = 2
+	// mostBuilderCores is what a builder gets at a high rating.
+	mostBuilderCores = 8
 	// readyPatience is several times what a node is allowed, since all start at once.
 	readyPatience = time.Minute
 	// stopGrace is for a node to drain, which takes a few ticks.
@@ -182,8 +185,12 @@ func (d *devnet) startNode(id genesis.Node, key genesis.Key) error {
 		return err
 	}
 	n := &node{name: name, api: client.NewNode(d.address(2*id), nil), log: base + ".log"}
+	cores := coresPerNode
+	if !d.genesis.IsRelay(id) {
+		cores = min(chain.ForRating(d.genesis, cores), mostBuilderCores)
+	}
 	n.command = []string{d.Program, role, "--genesis", d.path("genesis.json"), "--key", base + ".key",
-		"--dir", base, "--api", d.address(2 * id), "--cores", coresPerNode}
+		"--dir", base, "--api", d.address(2 * id), "--cores", fmt.Sprint(cores)}
 	for _, origin := range d.Origins {
 		n.command = append(n.command, "--allow-origin", origin)
 	}
