@@ -16,13 +16,14 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-const (
-	// DraftTime is about how long Draft takes for each item. It is part of sealing.
-	DraftTime = 1500 * time.Nanosecond
-	// Horizon is how far beyond a batch's time its items may expire: the longest
-	// lifetime, and slack for clocks. Older batches have no bearing on a new one.
-	Horizon = item.MaxLifetime + 10*time.Second
-)
+// DraftTime is about how long Draft takes for each item, at a builder that can spare half of its cores. It is part of sealing.
+func DraftTime(cores int) time.Duration {
+	return 1500 * time.Nanosecond / time.Duration(max(1, min(cores, 8)/2))
+}
+
+// Horizon is how far beyond a batch's time its items may expire: the longest
+// lifetime, and slack for clocks. Older batches have no bearing on a new one.
+const Horizon = item.MaxLifetime + 10*time.Second
 
 // ErrUnfit means that no batch may be made of a set, or at a time.
 var ErrUnfit = errors.New("not fit for the next batch")

@@ -17,8 +17,8 @@ const (
 	// agreementLegs is a block's trips between builders: the proposal, a request
 	// for missing bodies with its handshake, and two votes.
 	agreementLegs = 1 + 6 + 2
-	// vetPerItem is the other builders deriving a batch, and writing it to their disks.
-	vetPerItem = 2 * chain.DraftTime
+	// leastVetPerItem is the other builders deriving a batch on many cores, and writing it to their disks.
+	leastVetPerItem = 1200 * time.Nanosecond
 	// lookAgain is how often a chain that is waiting out a fault looks whether it is over.
 	lookAgain = 250 * time.Millisecond
 )
@@ -144,7 +144,7 @@ func (p *process) proposeBy(due time.Duration, e core.Propose) {
 func (p *process) proposed(e core.Proposed) {
 	var drafting time.Duration
 	for s := range e.Aggregate.Set.Segments() {
-		drafting += time.Duration(s.Len()) * chain.DraftTime
+		drafting += time.Duration(s.Len()) * chain.DraftTime(p.cores)
 	}
 	hold := chain.Hold(p.genesis.Tick(), e.Aggregate.Cutoff, wallAt(p.now+drafting))
 	c, sealed := p.consensus, p.now+drafting+hold
@@ -166,6 +166,7 @@ func (c *consensus) vet(e core.Proposed, sealed time.Duration) {
 	}
 	if (chain.Proposal{Block: draft.Block, Round: c.round, Arrived: wallAt(c.now + leg)}).Timely(c.genesis.Tick()) {
 		c.attempt++
+		vetPerItem := max(leastVetPerItem, 2*chain.DraftTime(c.hosts[c.builder(c.turn)].cores))
 		c.after(max(0, sealed-c.now), func() { // voters wait for its time
 			c.agree(agreementLegs, func() {
 				c.after(time.Duration(draft.Head.Items)*vetPerItem, func() { c.finalize(draft, sealed) })

@@ -93,6 +93,7 @@ func (b *Builder) propose(e core.Propose) {
 	}
 	orphans := b.orphans.Proposable(min(orphanInputs, max(1, b.mesh.InputBudget()-len(gathering.Inputs))), fits)
 	limits.Segments -= min(len(orphans), (limits.Segments+1)/2) // a void segment counts twice
+	perItem := chain.DraftTime(b.cfg.Cores)
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
 		candidates := slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool { return !gathering.Reaches(s.Name()) || !fits(s.Segment) })
 		for _, o := range orphans {
@@ -101,7 +102,7 @@ func (b *Builder) propose(e core.Propose) {
 		waiting := c.choose(candidates, limits)
 		result := selected{request: e.Request, lead: e.Lead, inputs: gathering.Inputs}
 		for _, s := range waiting {
-			result.drafting += time.Duration(s.Len()) * chain.DraftTime
+			result.drafting += time.Duration(s.Len()) * perItem
 		}
 		result.Set, _ = set.Of(waiting...) // they come from sets, so their origins are in range
 		result.inputs = append(result.inputs, inputsOf(orphans, result.Set)...)
