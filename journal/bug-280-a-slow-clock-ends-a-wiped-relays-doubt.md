@@ -8,13 +8,14 @@ The fault model allows this: any relays' clocks may be wrong, and no relay is on
 
 **Cause.** "The chain has gone on without it" is judged by the relay's own time, which its peers alone could confirm.
 
-**It had three more cases.** Each was confirmed by a test that failed before the fix, in virtual time.
+**It had four more cases.** Each was confirmed by a test that failed before the fix, in virtual time.
 
 | case | test |
 | --- | --- |
 | A wiped builder whose feeds share its slow clock takes an old batch for a new one, and votes without a survey. | `TestASlowClockDoesNotEndAWipedBuildersDoubt` |
 | A relay's slow clock passes the date of an old batch, which "bears it out". It then gives 422 for a valid item. | `TestTheDateOfAnOldBatchMakesNoValidItemExpireTooLate` |
 | A third of the builders share a relay's wrong clock, slow or fast, with the same result. | `TestHalfOfTheBuildersClocksMakeARelayRejectNoValidItem` |
+| A wiped relay takes an old batch for the chain's height at its start, and calls an included item `accepted` when it comes again. | `TestASlowClockDoesNotMakeAWipedRelayCallAnIncludedItemPending` |
 
 **Invariant.** The fault model makes just one time right: that on which a quorum of the builders agree. So a node compares its start with a batch's date, or blames an item for its expiry, only by that time.
 
@@ -35,6 +36,8 @@ The fault model allows this: any relays' clocks may be wrong, and no relay is on
 
 **Cost.** A pledge has about 13 bytes more on its way to a builder, and 18 on its way back, until the relay's clock is borne out: at most eight ticks in the test, and then nothing (`TestNoPledgeHasADatingOnceARelaysClockIsBorneOut`). There is no new message, dial or signature.
 Until then, and for as long as no quorum of the builders has answered this life, a bad expiry gets 503 in place of 422.
+A starting relay also says `unconfirmed` for longer, since it can't yet tell a new item from a resent one. With a tick of 3 s, in `an-overload-outruns-a-long-tick`, that share of the whole run rose from 1.2% to 3.6% (simulated, one run each).
+It was 6.0% while the margin for that answer had been doubled as well, from two ticks to the four of a witness. Builders could answer at once, and not with their next pledges. That was not tried.
 
 **Options.** Only the first and the last were built.
 

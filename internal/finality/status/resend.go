@@ -83,7 +83,8 @@ func (t *Tracker) seeksPeak() bool {
 }
 
 func (t *Tracker) sealedSinceStart(n *chain.Notice) bool {
-	return n.SealedSince(t.tally.Latest(t.startedAt), t.cadence)
+	started := t.tally.Latest(t.startedAt)
+	return n != nil && started != 0 && n.Head.SealedAfter(started.Add(t.cadence.Of(chain.MaxAge)))
 }
 
 // predates reports whether an earlier life began an item's story. It is then no new item, and can wait for a search.
