@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -43,6 +44,7 @@ type Collector struct {
 	tallies   map[wire.Version]*tally
 	roster    *roster.Roster     // by which the builders in the tallies have seats
 	unvouched []wire.Unvouched   // to be asked about in this tick, the most urgent first
+	forPeers  int                // how many of those are shared out among the peers
 	runs      map[set.Tick][]run // that have lately been asked about, by their youngest rows
 
 	// Of the last segment to get enough vouchers.
@@ -203,6 +205,9 @@ func (c *Collector) Tick() {
 		others = c.ask(others, true)
 	}
 	c.ask(others, false)
+	if c.forPeers = min(len(c.unvouched), 2*overlay.MaxRelayLinks); urgent != nil { // those need several routes each
+		c.forPeers = min(c.forPeers, firstAsked)
+	}
 }
 
 // ask adds questions about some segments, given from the youngest, while there is room. Those that have waited longest to be among the first go first.
@@ -259,7 +264,7 @@ func (c *Collector) Beat(to *peers.Peer, beat *wire.Beat) {
 	}
 	if beat.Awaits = express || c.late || first > 0; first > 0 {
 		turn := slices.Index(c.mesh.Peers().Linked(), to) + int(c.mesh.Ticks())
-		beat.Unvouched = []wire.Unvouched{c.unvouched[turn%first]}
+		beat.Unvouched = []wire.Unvouched{c.unvouched[turn%c.forPeers]}
 	}
 	if !c.forwarder.fed() && (first > 0 || c.unserved() || c.bringer.Beat.Routes.Has(c.cfg.Self)) {
 		beat.Routes.Add(c.cfg.Self)

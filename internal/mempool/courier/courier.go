@@ -65,7 +65,7 @@ type rowCount struct {
 // An askedCount is those taken for one segment since it was last asked about.
 type askedCount struct {
 	makers set.Bitmap
-	until  uint64 // the tick after which it is forgotten
+	at     uint64 // in ticks
 }
 
 // New returns a courier with no routes.
@@ -98,7 +98,7 @@ func (c *Courier) Flush() { c.issuer.sendBatches() }
 func (c *Courier) Tick() {
 	first, last := c.mesh.Pool().Young()
 	maps.DeleteFunc(c.fresh, func(row set.Tick, _ *rowCount) bool { return row < first || row > last })
-	maps.DeleteFunc(c.asked, func(_ wire.Unvouched, a *askedCount) bool { return a.until < c.mesh.Ticks() })
+	maps.DeleteFunc(c.asked, func(_ wire.Unvouched, a *askedCount) bool { return a.at+pool.FreshTicks+2 < c.mesh.Ticks() }) // it outlasts its row's freshness
 	clear(c.read)
 	c.chooseUnvouched(c.reroute())
 	c.askers = c.askers[:0]
@@ -163,12 +163,18 @@ func (c *Courier) chooseUnvouched(heard []*parcel) {
 			if turn >= len(p.feed.Beat.Unvouched) || len(c.unvouched) == most {
 				continue
 			}
-			if u := p.feed.Beat.Unvouched[turn]; !chosen[u] && c.routes.Has(u.Relay) && slices.Contains(c.via[u.Relay], p) {
+			if u := p.feed.Beat.Unvouched[turn]; !chosen[u] && !c.justAsked(u) && c.routes.Has(u.Relay) && slices.Contains(c.via[u.Relay], p) {
 				chosen[u], c.unvouched = true, append(c.unvouched, u)
-				c.asked[wire.Unvouched{Relay: u.Relay, Row: u.Row}] = &askedCount{until: c.mesh.Ticks() + pool.FreshTicks + 2} // it outlasts its row's freshness
+				c.asked[wire.Unvouched{Relay: u.Relay, Row: u.Row}] = &askedCount{at: c.mesh.Ticks()}
 			}
 		}
 	}
+}
+
+// justAsked reports whether a run's answers to the last tick's question may still be on their way. Its place is then better given to the next run.
+func (c *Courier) justAsked(u wire.Unvouched) bool {
+	a := c.asked[wire.Unvouched{Relay: u.Relay, Row: u.Row}]
+	return u.Earlier != 0 && a != nil && a.at+1 == c.mesh.Ticks()
 }
 
 // Take passes on the vouchers that a builder has made.
