@@ -1,4 +1,4 @@
-# Bug 241: after a restart or a long cut, old items are told as replicated late (open)
+# Bug 241: after a restart or a long cut, old items are told as replicated late (open in part)
 
 **Found by** the audit's rule that a client who asks a tick after promise 3's deadline hears that its item is replicated. It costs only time: a story says `replicated` late, and never falsely.
 
@@ -9,4 +9,16 @@
 **What helped.** A relay first asked about four segments a tick, and 131,231 of those stories were late, as were some after a plain restart in `crashes`. It may now use what the builder's other feeds leave, up to 64.
 Having a question by ID put its segment first was built, and dropped once that had landed.
 
-**Left to try.** One question for many rows, answered by one voucher over their digests.
+**Runs.** One question may now name nine segments, and one voucher answers for all of them. A builder that lacks one of them answers for the first alone, and a twin's segment spoils the tag. So spare room, and one tick in four, go to single segments.
+
+| simulated, one run each: stories told late | before | with runs |
+| --- | --- | --- |
+| `a-long-backlog-is-late` | 95 | 0 |
+| `a-backlog-on-few-long-links` | 1,014 | 65 to 81 |
+
+`4-halt-then-restart` then showed one such story. A relay got on by only two runs in a tick, since it asked its two builders and all eight peers about the same two.
+Having a builder pass over a run that it had just asked about did not cure that. Asking each peer about another run did. We kept both.
+
+**What is left.** In `a-backlog-on-few-long-links` the items themselves are late ([bug 15](bug-15-a-backlog-is-no-flood.md)), and a relay can't tell which of them the builders have by now. We did not trace it. It also shows after every clock was an hour ahead.
+
+**Left to try.** Have a builder remember the questions that it could not answer, and answer each when its sync comes.

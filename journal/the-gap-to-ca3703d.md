@@ -2,7 +2,7 @@
 
 The main job must be no worse than ca3703d's on the same machines. It was worse: [in the simulator](simulator-prices.md), on slow machines, `sharded-quarter` had 24,432 late pairs against 2,750.
 On 32 real machines builders' machines were the busiest, and nearly all late pairs were at two builders whose loops waited for a core.
-We looked for what the new code spends that ca3703d did not. **The gap is still open.** We mended a wrong estimate in the lab, and one small cost in a builder's loop. The largest cost that we found, the vouchers, is not mended.
+We looked for what the new code spends that ca3703d did not. [Closing the gap](closing-the-gap.md) has what followed. Here we mended a wrong estimate in the lab, and one small cost in a builder's loop. The largest cost that we found, the vouchers, is not mended.
 
 ## What a node does in a tick
 

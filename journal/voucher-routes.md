@@ -1,5 +1,7 @@
 # How over a third of the builders' vouchers reach a relay in time
 
+The routes are as below. [Their schedule has changed](closing-the-gap.md), and they now [reach one link further](bug-230-far-from-every-builder.md).
+
 **Problem.** The default answer now waits until over a third of the builders have synced the item, and must come within 2 s. [Vouchers](vouchers.md) were made for another job:
 they named a cell and not a segment, so a twin's would do; they came 3.2 ticks after the row closed; they came once; and they came only through the relay's own builder, which is hostile 3 times in 10.
 The cure had to fit a relay's 1.9 MB/s, of which 1.44 was used, and a builder's two cores. And the network had just collapsed at full size because lateness made work.
@@ -78,5 +80,3 @@ A relay that restarts, or was cut off, needs vouchers for old segments. We weigh
 - We cleared a builder's mark of a synced cell only when the cell was vacated. A clock that is set back also lets another segment take a cell. The mark is now cleared whenever a segment becomes live.
 - We expected earlier vouchers to be harmless to the old rules for leaving a builder. Five regression scenarios failed, and three passed again once tries had replaced those rules.
   The other two, seeds 3049862 and 9010151, had passed by luck: before this change they failed on 9 and 11 of the seeds 1 to 12, by bugs 84 and 85.
-
-[Bug 230](bug-230-far-from-every-builder.md) is what these routes can't do.
