@@ -16,6 +16,10 @@
 **Cause.** Promise 3 gives an item six ticks, and admission holds a shortage to that. A request ends before four, of which a healthy network uses about two and a half.
 So any trouble that costs a tick shows here first, and in a network of under a hundred relays one victim is over 1%.
 
-**The audit** fails such a run. `--known-bug 240` changes only the exit code, and only if the excess is of requests in repair, under a shortage or a delay, or whose items were late.
+**The audit** fails such a run. `--known-bug 240:PERCENT` changes only the exit code, and only if the excess is of requests in repair, under a shortage or a delay, or whose items were late.
 
-**Left to try.** Aligning a relay's fold with its builder's export should leave most of another tick. In a shortage, a relay could steer its window by its vouchers, and refuse sooner.
+The excuse once had no cap. Each simulated file now has one about a fifth above what it showed. A search may meet the bug in 1.5 to 4% of its seeds, and met it in 11 of 600. A run on processes may have a tenth; that figure is not measured.
+
+**Not mended by faster vouchers.** No timer is left on [their path](closing-the-gap.md), and 20 files still show the bug, with aligned ticks too. In the shortages and delays the items themselves take longer than a request lasts.
+
+**Left to try.** In a shortage, a relay could steer its window by its vouchers, and refuse sooner.

@@ -18,10 +18,10 @@ import (
 
 // reportFlags are the outputs that run and audit share.
 type reportFlags struct {
-	Report   string `placeholder:"FILE" help:"Write the report as JSON."`
-	HTML     string `placeholder:"FILE" help:"Write the report as a page with plots."`
-	Details  string `placeholder:"FILE" help:"Write what helps to explain the result: the slowest items, where the machines' cores went, and the nodes' metrics and warnings."`
-	KnownBug []int  `placeholder:"NUMBER" help:"Exit with 0 if the run fails only by these of the known issues, which may or may not show. The verdict stays. It knows 240 and 241."`
+	Report   string         `placeholder:"FILE" help:"Write the report as JSON."`
+	HTML     string         `placeholder:"FILE" help:"Write the report as a page with plots."`
+	Details  string         `placeholder:"FILE" help:"Write what helps to explain the result: the slowest items, where the machines' cores went, and the nodes' metrics and warnings."`
+	KnownBug []audit.Excuse `placeholder:"BUG:PERCENT" help:"Exit with 0 if the run fails only by these of the known issues, in at most this share of its requests (240) or stories (241). The verdict stays."`
 	// Safety gives a verdict on starved cores; there is no gain to measure. It is off since it leaves promises 3 to 5 unjudged.
 	// Give it where the cores are shared, as the gate does. See journal/gate.md.
 	Safety bool `help:"Judge only what needs no deadline: nothing false, forked, invalid, included twice or lost from a disk."`
@@ -55,12 +55,13 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 	if result.Verdict == audit.Void {
 		return errors.New("the run is void: " + result.ShortMachines.Void)
 	}
-	if unexpected := result.Unexpected(f.KnownBug...); result.KnownBug != nil {
+	excused := result.Excused(f.KnownBug)
+	if unexpected := result.Unexpected(excused...); result.KnownBug != nil {
 		err = failedAsMarked(out, result.KnownBug, unexpected)
 	} else if len(unexpected) > 0 {
 		err = errors.New("the run failed its audit")
 	} else if !result.Passed() {
-		fmt.Fprintf(out, "Expected failure: bug %v.\n", f.KnownBug)
+		fmt.Fprintf(out, "Expected failure: bug %v.\n", excused)
 	}
 	if err != nil && !f.Safety && result.Mode == record.Processes {
 		if safety, _ := audit.CheckSafety(records); safety.Passed() { // Check has accepted the records

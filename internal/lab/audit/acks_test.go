@@ -90,6 +90,14 @@ func TestWithFaultsAHundredthMayEndUnconfirmedAndAThousandthOutsideRepair(t *tes
 	faulty().unconfirm(200, 30*second, never).breaks(Bounds, "ended unconfirmed")
 }
 
+func TestAnExcuseHoldsOnlyUpToItsSize(t *testing.T) {
+	r := replicating(t, testNetwork, fault("skew", "20s", "", "relays = \"1\"\nby = \"1ms\"")).unconfirm(15, 20*second, 28*second).check()
+	percent := 100 * r.UnconfirmedShare
+	if r.Excused([]Excuse{{240, percent}}) == nil || r.Excused([]Excuse{{240, percent * 0.99}, {241, 100}}) != nil {
+		t.Errorf("with %.2f%% unconfirmed: %v", percent, r.Violations)
+	}
+}
+
 func TestAKnownBugChangesNoVerdictAndHidesNoPromptItemInCalmTimes(t *testing.T) {
 	faulty := func() *run {
 		return replicating(t, testNetwork, fault("skew", "20s", "", "relays = \"1\"\nby = \"1ms\""))
