@@ -164,7 +164,7 @@ class Deny(Censor):
         self.strike("false beats")
         made_up = b"\1" + writing.uint(beat.height + 1000) + writing.signed(beat.time + 30_000) + bytes(16) + b"\0"  # and it passes on no pledge
         return [beat._replace(time=beat.time + 30_000, sure=True, height=beat.height + 1000, witnessing=made_up,
-                              report=beat.report and (0, 0, 0)).write()]
+                              report=beat.report and (0,) * len(beat.report)).write()]
 
 
 class Garble(Squat):

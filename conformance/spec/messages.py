@@ -63,14 +63,16 @@ class Speaker:
     def _beat(self, reader):
         reader.int(), reader.int(), reader.int()
         state = reader.uint()
-        require(state < 64, "a clock has no such state")
+        require(state < 128, "a clock has no such state")
         for field in (reader.int, reader.uint, reader.flag, reader.flag, reader.flag, reader.uint):
             field()
         if state & 16:
             skip_mark(reader)
         witnessing(reader)
         if reader.flag():
-            reader.int(), reader.uint(), reader.uint()
+            reader.int()
+            require(max(reader.uint(), reader.uint()) <= 60_000, "a report's landing or slot is over a minute")
+            reader.uint(), reader.uint()
         for _ in range(reader.uint()):  # hearsay
             reader.uint(), reader.uint(), reader.uint()
         reader.int()
