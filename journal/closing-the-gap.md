@@ -2,7 +2,7 @@
 
 **Problem.** At full size on real machines, the code with replicas and vouchers left [13,000 to 190,000 pairs late](real-machines-again.md), where ca3703d beside it left none.
 A builder took 1.96 cores against 1.36, and a relay 0.039 without its prover against 0.029. [The first look](the-gap-to-ca3703d.md) blamed the vouchers.
-They were a part. **Most of the gain came from elsewhere: a relay on a crowded machine now gives up half of its peers.**
+They were a part, and **the gap in CPU is now halved, but real machines still have more late pairs than ca3703d. In the simulator most of the gain came from elsewhere: a relay on a crowded machine now gives up half of its peers.**
 
 ## The roofline
 
@@ -66,10 +66,30 @@ A builder on a crowded machine sheds until it exports nothing. Its hundred feeds
 The others also gather those segments under 27 more proofs in a tick, and patch each other. On the real machines the 128 was a passing peak: the mean was 100, and the prover's 0.14 core more was patches (0.07) and larger exports (0.07).
 So the cure was to leave the builder its cores. It shares a machine with 20 relays, half of whose work is their peers' proofs, and in shards those are only an item's second way.
 
-**The price.** While a machine is crowded its relays take two peers and not four, so the mesh is slower through them. `tidewater_healthy_peers{use="input"}` shows how many do. A network of one shard keeps all of its inputs. We have not run crowded machines beside hostile builders, where the mesh matters most.
+**The price.** While a machine is crowded its relays take two peers and not four, so the mesh is slower through them. `tidewater_healthy_peers{use="input"}` shows how many do. A network of one shard keeps all of its inputs. The mesh matters most under attack, so we ran a quarter on 32 simulated machines with 3 hostile builders and a hostile tenth of the relays, for 14 s.
+Without the rule and with it, the worst wait was 5.08 and 4.76 ticks, and `prover_busy` 1,028 and 502. We did not run that at full size.
 
 `seed-3045076-starved-relays-are-late` began to fail when the vouchers' timing changed: 15 of 972 pairs were late, by missing an export by tens of milliseconds. We tried two cures on four seeds, whose p99 was 6.67, 6.03, 5.89 and 6.39 ticks.
 To accept nothing between a fold that overran and the next gave 5.94, 5.66, 5.72 and 6.18. To fold one peer after such a fold gave 6.23, 5.74, 5.83 and 6.27, and refuses nobody, so we took that. The scenario stays near its bound.
+
+## On real machines the gap in CPU is halved, and the rest is still open
+
+These are the second run of 54d6f770 and the run of ca3703d before it, on one bad set of 128 machines. Hosts took 0.64 core from the mean machine in ours, and 0.44 in the control's.
+
+| | b30d4cf and its control, earlier | 54d6f770 and its control |
+| --- | --- | --- |
+| a builder's cores | 1.96, 1.36 | 1.83, 1.51 |
+| its loop | 0.22, 0.08 | 0.17, 0.09 |
+| a relay's cores without its prover | 0.039, 0.029 | 0.035, 0.031 |
+| late pairs, with nothing apart | 13,121 and 192,230; 0 | about 23,000 and 70,000; 3,640 |
+| `prover_busy` | | 8,996, 4,169 |
+| `unconfirmed` | | 7,010, none possible |
+| relays' inputs when the load ended, of 16,000 | 16,000 | 13,444 |
+
+Three builders' machines had 58,000 of the 70,000 late pairs. The worst lost 3.45 cores to its host, where the control's worst lost 2.4.
+The profiles put a builder's 0.32 core more in four places: the loop 0.08, replicas 0.075, patches 0.07, and links 0.03.
+A wake has 0.024 of the loop's: gathering replicas 0.008, reviewing them 0.005, and pledges 0.004. The courier has 0.02. Nearly all of that is cache misses, and no line has over 0.003, so we changed none.
+Over half of the replicas' cost is the kernel's copy into its page cache. Direct writes are the next thing to try, and need aligned frames.
 
 ## Not done
 
