@@ -137,7 +137,7 @@ const form = document.querySelector("form")!;
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   const { relay, builder, prover, ack, target, amount, fee } = Object.fromEntries(new FormData(form)) as Record<string, string>;
-  send(relay, builder, prover, ack, { target, amount: BigInt(amount), fee: BigInt(fee) }).catch((error) => {
+  send(relay, builder, prover, ack, { targets: target.split(" "), amount: BigInt(amount), fee: BigInt(fee) }).catch((error) => {
     say(`Failed: ${error}`);
     if (unsettled.size) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
   });
