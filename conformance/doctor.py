@@ -2,7 +2,7 @@
 
 import copy
 
-from checks import admission, chain, delivery, evidence, nodes, replicas, roster, sealing, stories, traffic
+from checks import admission, bundles, chain, delivery, evidence, nodes, replicas, roster, sealing, stories, traffic
 from checks.facts import Facts
 from record import NEVER, Decision, Strike
 from spec.codec import PROOF_BYTES, TICK, Reader, uint
@@ -651,3 +651,89 @@ def a_queue_in_a_shortage(record, facts):
 @caught_by(delivery.six_ticks)
 def coverage_that_never_comes_after_a_fault(record, facts):
     _delay(record, NEVER, {s.id for s in facts.accepted if record.faults[0].start < s.sent < record.faults[0].end})
+
+
+def _bundle(facts):
+    """A bundle that was taken while the network was healthy, and shares no item with another."""
+    return next(b for b in bundles.unshared(facts) if b.succeeded and len(b.ids) > 2 and b.ids[0] in facts.inclusion)
+
+
+def _answer_bundle(record, bundle, status, code, **fields):
+    """Adds a repeat of a bundle, a moment after it, with another answer."""
+    record.bundles.append(bundle._replace(**dict(
+        sent=bundle.answered + 1, answered=bundle.answered + 2, status=status, said={"code": code, "retry_after_ms": 500}, retry_after="1") | fields))
+
+
+def _announce_bundle(record, bundle, items):
+    record.announcements.append(record.announcements[0]._replace(items=items, dated=bundle.sent))
+
+
+@caught_by(bundles.bundles_are_whole)
+def a_part_of_a_bundle(record, facts):
+    _announce_bundle(record, bundle := _bundle(facts), bundle.ids[1:])
+
+
+@caught_by(bundles.bundles_are_whole)
+def a_bundle_out_of_order(record, facts):
+    _announce_bundle(record, bundle := _bundle(facts), bundle.ids[::-1])
+
+
+@caught_by(bundles.bundles_are_whole)
+def an_item_of_a_refused_bundle(record, facts):
+    _answer_bundle(record, bundle := _bundle(facts), 429, "no_credit", ids=["00" * 32])
+    _announce_bundle(record, bundle, ["00" * 32])
+
+
+@caught_by(bundles.bundles_are_answered)
+def a_story_too_few(record, facts):
+    _change(record.bundles, bundle := _bundle(facts), said={"items": bundle.said["items"][:-1]})
+
+
+@caught_by(bundles.bundles_are_answered)
+def a_bundle_replicated_in_part(record, facts):
+    bundle = _bundle(facts)
+    told = [story | {"replicated": rank != 1, "final": False} for rank, story in enumerate(bundle.said["items"])]
+    _change(record.bundles, bundle, ack="replicated", status=200, said={"items": told})
+
+
+@caught_by(bundles.bundles_are_answered)
+def a_bundle_told_as_expired(record, facts):
+    _answer_bundle(record, _bundle(facts), 422, "expired")
+
+
+@caught_by(bundles.bundles_are_answered_in_time)
+def a_bundle_with_no_answer(record, facts):
+    _answer_bundle(record, _bundle(facts), 0, None)
+
+
+@caught_by(bundles.repeated_bundles_are_safe)
+def a_repeated_bundle_refused(record, facts):
+    _answer_bundle(record, _bundle(facts), 429, "over_rating")
+
+
+@caught_by(bundles.repeated_bundles_are_safe)
+def a_bundle_in_two_batches(record, facts):
+    item = _bundle(facts).ids[0]
+    download, batch = next((download, batch) for download, batch in facts.batches if download.what == "batch" and item in batch.included)
+    _reseal(record, facts, download, batch._replace(height=batch.height + 1000))
+
+
+@caught_by(bundles.bad_bundles_are_rejected)
+def a_forged_bundle_accepted(record, facts):
+    record.bundles.append(_bundle(facts)._replace(flaw="altered"))
+
+
+@caught_by(bundles.bad_bundles_are_rejected)
+def an_item_of_a_bad_bundle(record, facts):
+    bundle = next(b for b in record.bundles if b.flaw and b.ids[0] not in facts.sent)
+    _announce_bundle(record, bundle, bundle.ids[:1])
+
+
+@caught_by(bundles.bad_bundles_are_rejected)
+def a_bad_item_that_is_not_named(record, facts):
+    _answer_bundle(record, _bundle(facts), 422, "expires_too_late", flaw="too-late")
+
+
+@caught_by(bundles.early_answers_are_refusals)
+def success_before_the_upload(record, facts):
+    _change(record.bundles, _bundle(facts), uploaded=False)

@@ -51,6 +51,31 @@ class Submission(_Submission, Acknowledged):
         return max(self.sent, self.answered - max(0, self.waited))
 
 
+class _Bundle(NamedTuple):
+    """A request to POST /v1/bundles, with a submission's fields. Unless it is bad or turned away, each item is also a submission."""
+    ids: list
+    expiries: list
+    flaw: str
+    proof_start: str
+    relay: int
+    sent: float
+    answered: float
+    status: int
+    said: dict
+    retry_after: str
+    waited: float
+    ack: str
+    asked_first: bool  # with Expect: 100-continue
+    uploaded: bool
+
+
+class Bundle(_Bundle, Acknowledged):
+    @property
+    def turned_away(self):
+        """Whether the answer means, by docs/api.md, that the relay did not accept it."""
+        return self.said.get("code") not in (None, "disk_failing", "unconfirmed", "removed", "timeout", "internal")
+
+
 class Story(NamedTuple):
     id: str
     relay: int
@@ -208,6 +233,7 @@ class Record:
     start: float = 0  # of the load
     end: float = 0    # of the observation
     submissions: list[Submission] = field(default_factory=list)
+    bundles: list[Bundle] = field(default_factory=list)
     stories: list[Story] = field(default_factory=list)
     announcements: list[Announcement] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)

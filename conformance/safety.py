@@ -20,6 +20,8 @@ CHECKS = {
     # Nothing lost.
     "never_denied", "no_success_without_a_sync", "inclusions_are_found_again", "batches_are_kept", "no_batch_is_lost", "losses_are_real",
     "lost_batches_are_accounted_for", "damage_is_reported", "never_crashes",
+    # The same of bundles.
+    "bundles_are_whole", "bundles_are_answered", "repeated_bundles_are_safe", "bad_bundles_are_rejected", "early_answers_are_refusals",
 }  # fmt: skip
 assert CHECKS <= PROMISE_OF.keys(), f"no such checks: {CHECKS - PROMISE_OF.keys()}"
 

@@ -50,6 +50,7 @@ class Scenario(NamedTuple):
     steps: list
     shape: Shape = ONE_MESH
     cores: int = 6  # that it is given when scenarios are played side by side
+    bundles: float = 0  # that are made in a second, beside the loads
 
     def struck_by(self, *kinds):
         return sorted({node for step in self.steps if step.kind in kinds for node in step.nodes})
@@ -145,6 +146,17 @@ SCENARIOS = [
         Step(47, 1, "power-cut", EVERY_LITTLE_NODE),
         Step(59, 1, "power-cut", EVERY_LITTLE_NODE),
     ], lifetime=(8, 15)),
+    little("bundles", 66, [
+        Step(15, 2, "kill", [1, L1]),
+        # What they accept behind the cut is on their disks, and nowhere else.
+        Step(20, 4, "cut", [0, 2]),
+        Step(23, 2, "power-cut", [0, 2]),
+        Step(30, 3, "syncs-fail", [0]),
+        Step(30, 3, "pause", [1, L2]),
+        Step(37, 1, "power-cut", [node for node in EVERY_LITTLE_NODE if node != 1]),
+        Step(50, 2, "wipe", [1]),
+        Step(57, 2, "kill", [0, 1, L0]),
+    ], Shape(LITTLE.relays, 1000, SHARDS.settings), lifetime=(12, 22))._replace(loads=[Load(66, 20)], bundles=3),
     little("damage", 70, [
         Step(15, 2, "kill", [1, L3]),
         Step(22, 2, "flip", [0, 1, 2, L0]),

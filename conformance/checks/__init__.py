@@ -1,6 +1,6 @@
 """Judges a timetable's record. A check takes Facts, and yields a line for each violation; its docstring is its promise."""
 
-from . import admission, chain, delivery, evidence, nodes, replicas, roster, sealing, stories, traffic
+from . import admission, bundles, chain, delivery, evidence, nodes, replicas, roster, sealing, stories, traffic
 from .facts import AMENDMENTS, DAMAGE
 
 
@@ -10,6 +10,7 @@ def applicable(facts):
         (True, [check for module in (sealing, stories, delivery, traffic, admission, replicas, nodes, evidence) for check in module.CHECKS]),
         (record.chained, chain.CHAIN_CHECKS + stories.CHAIN_CHECKS),
         (facts.loss[0], [sealing.no_batch_is_lost, chain.lost_batches_are_accounted_for, stories.stories_end_after_a_loss]),
+        (record.bundles, bundles.CHECKS),
         (record.overloads, admission.OVERLOAD_CHECKS),
         (record.outages, [stories.no_success_without_a_sync]),
         (facts.attacks, [admission.few_refusals_under_attack, delivery.p99_wait_under_attack]),

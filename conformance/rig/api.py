@@ -18,6 +18,7 @@ class Reply(NamedTuple):
     status: int
     headers: dict
     body: bytes
+    uploaded: bool = True
 
     def json(self):
         return json.loads(self.body) if "json" in self.headers.get("content-type", "") else {}
@@ -27,12 +28,12 @@ class Api:
     def __init__(self, host, port):
         self.host, self.port, self._idle = host, port, []
 
-    async def call(self, path, body=None):
-        """A GET, or a POST if there is a body. The status is 0 if no whole answer came."""
+    async def call(self, path, body=None, ask_first=False):
+        """A GET, or a POST if there is a body, which with `ask_first` waits for 100 Continue. The status is 0 if no whole answer came."""
         sent = now()
         try:
             async with asyncio.timeout(PATIENCE_S):
-                return Reply(sent, *await self._exchange(path, body))
+                return Reply(sent, *await self._exchange(path, body, ask_first))
         except BROKEN:
             return Reply(sent, now(), 0, {}, b"")
 
@@ -52,12 +53,16 @@ class Api:
         while self._idle:
             self._idle.pop()[2].close()
 
-    async def _exchange(self, path, body):
+    async def _exchange(self, path, body, ask_first):
         if self._idle and now() - self._idle[-1][0] > IDLE_MS:
             self.hang_up()
         reader, writer = self._idle.pop()[1:] if self._idle else await self._connect()
         try:
-            status, headers = await self._ask(reader, writer, path, body)
+            status, headers = await self._ask(reader, writer, path, body, ask_first)
+            uploaded = not ask_first or status == 100
+            if status == 100:
+                writer.write(body)
+                status, headers = await _head(reader)
             answer = await reader.readexactly(int(headers.get("content-length", 0)))
             while "transfer-encoding" in headers and (chunk := await _chunk(reader)):
                 answer += chunk
@@ -68,16 +73,21 @@ class Api:
             writer.close()
         else:
             self._idle.append((now(), reader, writer))
-        return now(), status, headers, answer
+        return now(), status, headers, answer, uploaded
 
     async def _connect(self):
         return await asyncio.open_connection(self.host, self.port, limit=1 << 20)
 
-    async def _ask(self, reader, writer, path, body):
+    async def _ask(self, reader, writer, path, body, ask_first=False):
         method, length = ("GET", "") if body is None else ("POST", f"Content-Length: {len(body)}\r\n")
-        writer.write(f"{method} {path} HTTP/1.1\r\nHost: {self.host}:{self.port}\r\n{length}\r\n".encode() + (body or b""))
-        first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
-        return int(first.split()[1]), dict(line.lower().split(": ", 1) for line in lines)
+        expect, body = ("Expect: 100-continue\r\n", None) if ask_first else ("", body)
+        writer.write(f"{method} {path} HTTP/1.1\r\nHost: {self.host}:{self.port}\r\n{length}{expect}\r\n".encode() + (body or b""))
+        return await _head(reader)
+
+
+async def _head(reader):
+    first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+    return int(first.split()[1]), dict(line.lower().split(": ", 1) for line in lines)
 
 
 async def _chunk(reader):

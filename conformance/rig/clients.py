@@ -11,21 +11,16 @@ from spec.codec import PROOF_BYTES, Reader
 from spec.commitments import ITEM_HEADER, Item
 from spec.seats import seat
 
+from .bundles import flip
+
 HABITS = {"plain": 92, "duplicate": 2, "replay": 2, "forged-first": 1, "flawed": 3}
-
-
-def _flip(data, at):
-    changed = bytearray(data)
-    changed[at] ^= 1
-    return bytes(changed)
-
 
 # Each turns a good request, given another item's, into a bad one.
 DAMAGE = {
-    "forged": lambda good, _: _flip(good, -1),
+    "forged": lambda good, _: flip(good, -1),
     "borrowed-proof": lambda good, other: good[:-PROOF_BYTES] + other[-PROOF_BYTES:],
-    "altered": lambda good, _: _flip(good, 104),
-    "wrong-network": lambda good, _: _flip(good, 1),
+    "altered": lambda good, _: flip(good, 104),
+    "wrong-network": lambda good, _: flip(good, 1),
     "truncated": lambda good, _: good[:-1],
     "oversized": lambda good, _: good + b"\0",
 }
@@ -80,8 +75,12 @@ class Clients:
             sends = [s.sent for s in self.record.submissions if span.start <= s.meant < span.end]
             self.record.overloads.append(Span(min(sends), max(sends)))
 
+    def note_bundled(self, relay, item, b, answer):
+        self.record.submissions.append(Submission(
+            item.id.hex(), item.expiry, "", b.proof_start, relay.number, b.sent, b.sent, b.answered, b.status, answer, b.retry_after, b.waited, b.ack))
+
     async def forgery(self):
-        return _flip(await self._request(random.Random(SEED), 100), -1)
+        return flip(await self._request(random.Random(SEED), 100), -1)
 
     async def _client(self, draw, relay, meant, lifetimes):
         habit = draw.choices(list(HABITS), HABITS.values())[0]
@@ -91,7 +90,7 @@ class Clients:
         if flaw in DAMAGE:
             request = DAMAGE[flaw](request, await self._request(draw, 60))
         if habit == "forged-first":
-            await self._send(relay, _flip(request, -PROOF_BYTES // 2), meant, "forged")
+            await self._send(relay, flip(request, -PROOF_BYTES // 2), meant, "forged")
         targets = [relay, other] if habit == "duplicate" else [relay]
         statuses = await asyncio.gather(*(self._send(target, request, meant, flaw) for target in targets))
         if statuses == [0] and not flaw:

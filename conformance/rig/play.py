@@ -5,9 +5,10 @@ import gc
 from types import SimpleNamespace
 
 from record import NEVER, Certificate, Fault, Life, Record, now
-from scenarios import BUILDERS
+from scenarios import BUILDERS, SEED
 
 from . import faults
+from .bundles import Bundlers
 from .clients import Clients, Prover
 from .network import LAYOUT
 from .nodes import API_PORT
@@ -17,6 +18,7 @@ from .tricks import TRICKS
 from .wire import Decoder
 
 PROVERS = 8
+BUNDLE_ITEMS = 100  # at most: the clients pay 5 ms of CPU for each
 EARLY_LOOKUPS, LOOKUPS = 2, 60  # of a restarted node: again and again until it is ready, and then once
 START_PATIENCE_S = 30
 SETTLE_S = 5           # longer than the six ticks of the last item
@@ -67,7 +69,7 @@ class _Run:
                 await asyncio.wait_for(self.net.ready(founders, NEVER), START_PATIENCE_S)
                 await asyncio.wait_for(self.net.launched(founders), START_PATIENCE_S)
                 self.record.start = now()
-                await asyncio.gather(self.clients.play(scenario), *map(self._apply, scenario.steps))
+                await asyncio.gather(self.clients.play(scenario), self._send_bundles(scenario), *map(self._apply, scenario.steps))
                 await self._settle()
                 for watcher in watchers:
                     watcher.cancel()
@@ -83,6 +85,10 @@ class _Run:
         for height, (builder, file) in sorted(self.observers.finals.items()):
             code, said, complaint = await self.net.command("verify", *trust, "-", data=file)
             self.record.certificates.append(Certificate(builder, height, file[:HEAD_BYTES].hex(), code, said + complaint))
+
+    async def _send_bundles(self, scenario):
+        bundlers = Bundlers(self.net, self.record, self.clients.note_bundled, scenario.lifetime, BUNDLE_ITEMS)
+        await bundlers.play(SEED, scenario.bundles, lambda: now() < self.record.start + 1000 * scenario.loads[-1].until)
 
     async def _trust(self):
         """The flags with which a wallet would check batches now."""

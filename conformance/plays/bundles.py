@@ -1,0 +1,74 @@
+"""Bundles of up to 1,000 items beside single ones, while nodes fail."""
+
+import random
+
+from acks import SUCCESS
+from record import now
+from rig import bundles
+from spec.codec import Reader
+from spec.commitments import Item
+
+from .faults import churn
+from .play import play, sleep, together
+from .roster import ask, draft, expect_included, keys
+
+AMPLE = {"rating": 4000, "rate": 10, "asking": 0.5, "lifetime": (15, 30)}
+SHARDS = {"relays": 10, "genesis": ["--shards", "2", "--fan-in", "4"]}
+
+
+@play(**AMPLE, **SHARDS, bundles=0.7, power=True, cores=2.5)
+async def bundles_and_power(n):
+    """In two shards: power cuts, kills, pauses, cuts and failing syncs at random, while most items come in bundles."""
+    await churn(n, 50, ["power", "power", "kill", "pause", "cut", "fail", "hang"])
+
+
+@play(**AMPLE, bundles=0.7, cores=2)
+async def bundles_and_disks(n):
+    """The same load in one mesh, where one node at a time comes back on an old, empty or damaged disk."""
+    await churn(n, 50, ["kill", "wipe", "rollback", "damage"], (2, 6))
+
+
+async def offer(n, to, seconds, draw):
+    """Sends bundles at both levels to a process that no other client uses, and returns the IDs of the items that it accepts."""
+    accepted, until = [], now() + 1000 * seconds
+    while now() < until:
+        for ack, success in SUCCESS.items():
+            bodies, proof = await bundles.fold(n, [bundles.draft(draw, 60) for _ in range(draw.randint(2, 60))])
+            if (reply := await to.call(f"/v1/bundles?items={len(bodies)}&ack={ack}", b"".join(bodies) + proof)).status == success:
+                accepted += [story["id"] for story in reply.json()["items"]]
+            if reply.status in (0, success, 503):
+                n.record.offered.update(Item.read(Reader(body)).id.hex() for body in bodies)
+        await sleep(0.25)
+    return accepted
+
+
+@play(**AMPLE, **SHARDS, hostile=[9], cores=1.5)
+async def bundles_at_twins(n):
+    """Two processes have one relay's key, and both accept bundles. The builders then remove that key, while the bundles go on."""
+    relay, draw = n.hostile[0], random.Random(n.play.seed)
+
+    async def remove():
+        await sleep(14)
+        await ask(n, "roster", "submit", await draft(n, ["remove", relay.name], *keys(n.builders)), "--timeout", "60s")
+
+    await n.at(4)
+    twin = n.start_beside(relay, relay.key, n.folder / "twin", finds_itself=True)
+    first, second, _ = await together(offer(n, relay.api, 26, draw), offer(n, twin, 26, draw), remove())
+    assert first and second, "so nothing would be tried"
+    n.note(f"the first accepted {len(first)} items, and the second {len(second)}")
+    await expect_included(n, first + second)
+
+
+@play(**AMPLE, hostile=[5], cores=1)
+async def bundles_at_a_removed_relay(n):
+    """Two relays are cut off together. The builders remove one, which is sent bundles before that, behind the cut, and as it heals."""
+    removed, draw = n.hostile[0], random.Random(n.play.seed)
+    await n.at(4)
+    before = await offer(n, removed.api, 3, draw)
+    n.cut([removed, n.relays[-1]])
+    await ask(n, "roster", "submit", await draft(n, ["remove", removed.name], *keys(n.builders)), "--timeout", "60s")
+    behind = await offer(n, removed.api, 8, draw)
+    assert behind, "so nothing would be tried"
+    n.note(f"it accepted {len(before)} items before the cut, and {len(behind)} behind it")
+    n.heal()
+    await expect_included(n, before + behind + await offer(n, removed.api, 4, draw))
