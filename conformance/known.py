@@ -40,6 +40,8 @@ BY_CHANCE = {
     "most-builders-forget-a-decision": {94: {"14: late, after a cut": ANY}},
     "one-witness-wiped": {13: {"33: ended late, still `undecided`": 400, "33: never ended, still `undecided`": 200}},
     "one-witness-rolled-back": {94: GOING_OVER},
+    "bundles-over-the-rating": {360: {"22: under": 1}},
+    "relays-forget": {361: {"23: `not_ready`": 2}},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},
 }

@@ -28,6 +28,15 @@ async def bundles_and_disks(n):
     await churn(n, 50, ["kill", "wipe", "rollback", "damage"], (2, 6))
 
 
+@play(rate=10, asking=0.3, lifetime=(15, 30), bundles=20, bundle_items=100, cores=2.5)
+async def bundles_over_the_rating(n):
+    """Bundles bring over twice the rating, so that many are refused, while a relay and a builder restart."""
+    await n.at(14)
+    await n.bounce([n.relays[1], n.builders[0]], 2)
+    await n.at(32)
+    n.record.overloads.append((n.record.start, now()))
+
+
 async def offer(n, to, seconds, draw):
     """Sends bundles at both levels to a process that no other client uses, and returns the IDs of the items that it accepts."""
     accepted, until = [], now() + 1000 * seconds
