@@ -25,10 +25,10 @@ func (b *Builder) tendOrphans() {
 }
 
 // estate is the builder's orphans, and the live segments that other builders may lack. Once its key has left the roster, that is all of them.
-// Until then it is those of equivocators, if they are too many for a block to take on trust.
+// Until then it is those of equivocators, since others can fill the room that a block has for what no quorum is known to hold.
 func (b *Builder) estate() []bequest.Asset {
 	var live []*set.Segment
-	pool, removed, items := b.mesh.Pool(), b.mesh.Removed(), 0
+	pool, removed := b.mesh.Pool(), b.mesh.Removed()
 	for _, r := range pool.Rows() {
 		if equivocators := pool.Shard(r.ID.Shard).Equivocators; removed {
 			live = append(live, r.Pick(r.Live)...)
@@ -37,13 +37,7 @@ func (b *Builder) estate() []bequest.Asset {
 		}
 	}
 	live = slices.DeleteFunc(live, func(s *set.Segment) bool { return s.Expiry() <= b.mesh.Time() })
-	for _, s := range live {
-		items += s.Len()
-	}
 	estate := b.orphans.Estate()
-	if !removed && items <= rivalItems/2 {
-		return estate
-	}
 	for _, e := range b.mesh.Folder().Holding(live) {
 		estate = bequest.Under(estate, e.Inputs[0], e.Segments)
 	}

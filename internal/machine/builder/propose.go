@@ -160,9 +160,9 @@ func (b *Builder) mayNotLeap() string {
 
 // holdsALiveItem looks at expiries, since a segment that has just come stays in the pool until the next tick.
 func (b *Builder) holdsALiveItem() bool {
-	return slices.ContainsFunc(b.mesh.Pool().Rows(), func(r *pool.Row) bool {
-		return slices.ContainsFunc(r.Pick(r.Live), func(s *set.Segment) bool { return s.Expiry() > b.mesh.Time() })
-	})
+	alive := func(s *set.Segment) bool { return s.Expiry() > b.mesh.Time() }
+	return slices.ContainsFunc(b.orphans.Segments(), alive) ||
+		slices.ContainsFunc(b.mesh.Pool().Rows(), func(r *pool.Row) bool { return slices.ContainsFunc(r.Pick(r.Live), alive) })
 }
 
 // proveProposal dates a proposal as late as it can be: for when the block should go out, on a machine that is busy.

@@ -22,6 +22,9 @@ const (
 	seatedTicks, seatedBytes = 4, 2 << 20
 )
 
+// Pace is how many bytes a builder that has its seat bequeaths to each other builder in a tick.
+func Pace(g *genesis.Genesis) int { return seatedBytes / len(g.Builders) }
+
 // A Will offers a node's estate to every builder, and knows which of them hold each segment.
 // It has one call to each at a time, so a slow heir holds up no other.
 type Will struct {
@@ -145,7 +148,7 @@ func (w *Will) Offered(o Offered) {
 	index := o.Heir - len(w.cfg.Genesis.Relays)
 	h := &w.heirs[index]
 	if h.calling = false; w.seated && o.Bytes > 0 {
-		h.sendAt = w.ticks + o.Bytes*len(w.heirs)/seatedBytes
+		h.sendAt = w.ticks + o.Bytes/Pace(w.cfg.Genesis)
 	}
 	if o.Failed {
 		h.callAt = max(h.callAt, w.ticks+retryTicks)

@@ -17,6 +17,8 @@ import (
 const (
 	// inheritedBytes bounds what all givers have at one builder.
 	inheritedBytes = 128 << 20
+	// orphanBytes is what each orphan counts for beside its items. Each tick goes through them all, so tiny ones must be few too.
+	orphanBytes = 4 << 10
 	// listsInTick is a giver's list of this tick, and one that was held up.
 	listsInTick = 2
 )
@@ -24,6 +26,7 @@ const (
 type giver struct {
 	lists int     // in this tick
 	given float64 // items since its key left the roster, less its share of the time
+	ahead int     // bytes by which it has passed twice the pace of a builder that has its seat
 }
 
 func (p *Pool) giver(key bequest.Giver) *giver {
@@ -36,7 +39,8 @@ func (p *Pool) giver(key bequest.Giver) *giver {
 func (p *Pool) tickGivers() {
 	g := p.cfg.Genesis
 	for key, from := range p.givers {
-		if from.lists, from.given = 0, from.given-g.RatedPerTick()/float64(len(g.Relays)*len(g.Builders)); from.given <= 0 {
+		from.ahead = max(0, from.ahead-2*bequest.Pace(g))
+		if from.lists, from.given = 0, max(0, from.given-g.RatedPerTick()/float64(len(g.Relays)*len(g.Builders))); *from == (giver{}) {
 			delete(p.givers, key)
 		}
 	}
@@ -52,7 +56,7 @@ func (p *Pool) spent(from *giver) bool {
 // Lacks returns the places in a giver's list of the segments that the builder would take. It reports false if it takes nothing from that giver now.
 func (p *Pool) Lacks(key bequest.Giver, stubs []*set.Segment) (lacking set.Bitmap, ok bool) {
 	from := p.giver(key)
-	if from.lists++; from.lists > listsInTick || p.spent(from) || p.mesh.Removed() {
+	if from.lists++; from.lists > listsInTick || from.ahead > bequest.MaxBytes(p.cfg.Genesis) || p.spent(from) || p.mesh.Removed() {
 		return nil, false
 	}
 	settled := p.settlements()
@@ -88,7 +92,14 @@ func (p *Pool) former(key bequest.Giver) bool {
 func (p *Pool) inherit(e bequest.Received) {
 	seats, from := p.mesh.Roster(), p.giver(e.From)
 	former, settled := p.former(e.From), p.settlements()
-	segments := slices.DeleteFunc(e.Segments(), func(s *set.Segment) bool {
+	segments, bytes := e.Segments(), e.Size()
+	if !former {
+		from.ahead += bytes
+	}
+	if len(segments) > bequest.MaxListed {
+		return
+	}
+	segments = slices.DeleteFunc(segments, func(s *set.Segment) bool {
 		if !p.lacks(e.From, s, settled) || s.Expiry() <= p.mesh.Time() || p.lapsed(s) || p.spent(from) || p.cfg.Genesis.IsRelay(e.From.Seat) && !seats.Former(s) {
 			return true
 		}
@@ -100,7 +111,7 @@ func (p *Pool) inherit(e bequest.Received) {
 	if len(segments) == 0 {
 		return
 	}
-	g, covered := &gift{e.From, e.Size()}, core.Covered{}
+	g, covered := &gift{e.From, bytes + len(segments)*orphanBytes}, core.Covered{}
 	for _, a := range bequest.Under(nil, e.Input, segments) {
 		if o := p.find(a.Segment); o != nil {
 			o.Asset, o.Secondhand, o.gift = a, false, g
