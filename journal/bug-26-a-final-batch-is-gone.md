@@ -143,7 +143,9 @@ A builder now counts a batch as dealt only when every earlier one is dealt or wi
 Dealing again what a relay had missed put an old batch last in the relay's order, where it could push out a newer one. That path is deleted: mending gives the same pieces in their turn. `TestRestoringAnOldBatchPushesOutNoLaterOne` shows the order.
 Marks are gone too: see [heads.md](heads.md).
 
-## Fewer pieces: not built
+## Fewer pieces
+
+This is superseded: builders now [deal in turns](pieces-in-turns.md).
 
 Every builder deals every batch at twice its size, so with 40 builders a batch goes out 80 times over. If only `f + 1` dealt it, in rotation, that would be 28.
 But one honest group might then be all that has it, and a hostile tenth of the relays can be a whole group. Builders would also have to pool their pieces before giving a batch up. To pace the pieces instead delays `final` by as long.
