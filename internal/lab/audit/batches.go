@@ -135,7 +135,7 @@ func (a *audit) checkStories() {
 		same := story.Final && story.State == earlier.State && story.Height == earlier.Height
 		retired := story.State == record.Unknown && story.Asked >= a.ledger.items[s.item].expiry+record.At(core.StoryRetention)
 		lost := !story.Final && relay.under(earlier.Asked, story.Asked, scenario.Wipe, scenario.Rollback) && mayRemain(earlier, story)
-		if what == "" && wasFinal && !same && !retired && !lost {
+		if (what == "" || what == slowToFindOut) && wasFinal && !same && !retired && !lost {
 			subject, what = Inclusion, "a final answer changed"
 		}
 		if what != "" {
@@ -149,6 +149,8 @@ func (a *audit) checkStories() {
 
 // findOutTicks is for a relay that took an item as undecided: three searches, each of which is given up after 4 ticks.
 const findOutTicks = 12
+
+const slowToFindOut = "a relay that took an item as undecided had not found out in 12 ticks"
 
 // couldAsk reports whether, for so long before a question, a relay had had the item and could have asked the builders if a batch has it.
 func (a *audit) couldAsk(s *send, asked, long record.Time) bool {
@@ -188,11 +190,13 @@ func (a *audit) judgeStory(story record.Story, s *send, top uint64) (Subject, st
 			return Inclusion, "a relay said expired without the chain's verdict"
 		}
 	case record.Undecided:
-		switch {
-		case story.Asked < e.expiry-a.sealWithin && (!story.Unsure || a.couldAsk(s, story.Asked, findOutTicks*a.tick) || !a.plan.Network.HasChain()):
+		switch alive := story.Asked < e.expiry-a.sealWithin; {
+		case alive && (!story.Unsure || !a.plan.Network.HasChain()):
 			return Durable, "a relay gave an item up early"
 		case story.Final && a.plan.Network.HasChain():
 			return Inclusion, "a relay ended a story without the chain's verdict"
+		case alive && a.couldAsk(s, story.Asked, findOutTicks*a.tick):
+			return Durable, slowToFindOut
 		}
 	}
 	return "", ""

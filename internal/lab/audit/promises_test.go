@@ -397,6 +397,14 @@ func TestARelayThatTookAnItemAsUndecidedHasTwelveTicksToFindOut(t *testing.T) {
 		return r
 	}
 	undecided(6*second-1, true).passes()
-	undecided(6*second, true).breaks(Durable, "gave an item up early")
+	undecided(6*second, true).breaks(Durable, "had not found out")
 	undecided(1, false).breaks(Durable, "gave an item up early")
+
+	for _, c := range []struct{ unsure, final, wrong bool }{{true, false, false}, {false, false, true}, {true, true, true}} {
+		r := undecided(6*second, c.unsure)
+		r.Stories[0].Final = c.final
+		if got, _ := Check([]*record.Record{r.Record}); slices.ContainsFunc(got.Violations, Violation.ofSafety) != c.wrong {
+			t.Errorf("%+v: %v", c, got.Violations)
+		}
+	}
 }

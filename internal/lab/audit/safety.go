@@ -20,7 +20,7 @@ var (
 	alsoTiming = []string{
 		"a batch's timestamp was more than 2 ticks from true time",
 		"an item was gone after its relay restarted", // not covered before its expiry; the relay's story says if the disk lost it
-		"a relay gave an item up early",              // or was slow to end a doubt
+		slowToFindOut,
 		"a relay that could ask the builders told no story for 10 s",
 		"an item was not included within two blocks of its deadline",
 		replicasLost,
