@@ -24,6 +24,9 @@ type desk struct {
 	queue      []*consultation
 	busy       bool
 	canvassing []*consultation // oldest first: one for each relay at most
+
+	batches *chain.BatchCache // the task's, while the desk is busy
+	foundAt uint64            // in ticks: when a search last found an item
 }
 
 // passedOnTicks is how long a relay waits for the answer to another's inquiry. It leaves a builder the time for its canvass.

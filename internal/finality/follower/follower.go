@@ -211,6 +211,7 @@ func (h *Follower) Tick(now item.Time) {
 	if h.allowances.refill(); !h.relay {
 		h.survey()
 		h.desk.poll()
+		h.desk.dropIdleCache()
 	} else {
 		h.asker.noteWitnessed()
 		h.noteAnchors()

@@ -44,7 +44,10 @@ func (d *desk) consultNext() {
 	if d.busy || len(d.queue) == 0 {
 		return
 	}
-	c, records := d.queue[0], d.records
+	if d.batches == nil {
+		d.batches = new(chain.BatchCache)
+	}
+	c, records, batches := d.queue[0], d.records, d.batches
 	forRelay := d.follower.genesis.IsRelay(c.from.node)
 	archived := d.archive.censusFor(c.asked) // it may have been made for another meanwhile
 	d.busy, d.queue = true, slices.Delete(d.queue, 0, 1)
@@ -53,7 +56,7 @@ func (d *desk) consultNext() {
 		pending = slices.DeleteFunc(slices.Clone(c.asked.IDs), func(id item.ID) bool { return !d.pending(id) })
 	}
 	d.follower.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
-		if c.read(records, archived, forRelay); c.lookup.Absence != nil {
+		if c.read(records, batches, archived, forRelay); c.lookup.Absence != nil {
 			c.lookup.Absence.Absent = slices.DeleteFunc(slices.Clone(c.lookup.Absence.Absent), func(id item.ID) bool { return slices.Contains(pending, id) })
 		}
 		return Checked{consulted: c}
@@ -61,7 +64,7 @@ func (d *desk) consultNext() {
 }
 
 // read leaves the evidence out of a search for another builder, which has its own.
-func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bool) {
+func (c *consultation) read(records chain.Records, batches *chain.BatchCache, f core.Finalized, forRelay bool) {
 	const room = 320 << 10 // for the framing, and the denials of as many builders as a commit can have
 	if c.asked.Floor > 0 {
 		c.reply.Trail = chain.Trail(records, c.asked.Anchor, c.asked.Floor, headsBytes)
@@ -74,7 +77,7 @@ func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bo
 			lookUp = chain.LookUpUndated
 		}
 		if c.lookup = lookUp(records, c.asked.IDs, c.asked.Expiry); forRelay {
-			c.reply.Encoded, lowest = c.lookup.Evidence(records)
+			c.reply.Encoded, lowest = c.lookup.Evidence(records, batches)
 		}
 	} else if f.Census == nil {
 		f.Notice, f.Census = chain.Recount(records, c.asked.Expiry, c.asked.IDs...)
@@ -94,6 +97,8 @@ func (d *desk) consulted(c *consultation) {
 	}
 	if !c.asked.Search {
 		d.putSearchesFirst()
+	} else if len(c.reply.Encoded) > 0 {
+		d.foundAt = d.follower.ticks
 	}
 	if d.busy = false; d.deny(c) {
 		c.began, c.polled, d.canvassing = d.follower.ticks, make(map[*peer]bool), append(d.canvassing, c)
@@ -107,6 +112,16 @@ func (d *desk) consulted(c *consultation) {
 		d.answer(p, m)
 	}
 	d.consultNext()
+}
+
+// cachedTicks is how long a builder keeps the batches that it has read for searches, after the last that found an item.
+const cachedTicks = 2 * canvassTicks
+
+// dropIdleCache is for each tick.
+func (d *desk) dropIdleCache() {
+	if !d.busy && d.follower.ticks-d.foundAt > cachedTicks {
+		d.batches = nil
+	}
 }
 
 func (d *desk) reply(c *consultation) {

@@ -2,13 +2,11 @@ package chain
 
 import (
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"sort"
 
 	"github.com/tidewater-chain/tidewater/batch"
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -201,12 +199,14 @@ func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Loo
 
 // Evidence encodes that of the items which were found, but for those that come after the answer is full.
 // It also returns the lowest height that it names, if there is any.
-func (l Lookup) Evidence(r Records) (encoded []byte, lowest uint64) {
+func (l Lookup) Evidence(r Records, cache *BatchCache) (encoded []byte, lowest uint64) {
 	w, written := codec.AppendTo(nil), make(map[uint64]bool)
 	lowest = math.MaxUint64
 	for _, id := range l.ids { // in the order asked, so that the first is never left out
 		if height := l.heights[id]; l.byHeight[height] != nil && !written[height] && len(w.Buffer()) < fullBytes {
-			writeFound(&w, r, height, l.byHeight[height])
+			if n, c := cache.get(r, height); c != nil {
+				c.writeFound(&w, n, l.byHeight[height])
+			}
 			written[height], lowest = true, min(lowest, height)
 		}
 	}
@@ -269,54 +269,6 @@ func (h Head) ExpiriesBelow() item.Time {
 		return latest
 	}
 	return max(h.LossBelow().Until, h.Previous)
-}
-
-// writeFound adds to the items that were asked for some others that came through the same relays. One that
-// has lost its disk will be asked about those next, and they cost little beside the commit and the leaves.
-func writeFound(w *codec.Writer, r Records, height uint64, ids []item.ID) {
-	n, b := r.Notice(height), r.Batch(height)
-	if n == nil || b == nil {
-		return
-	}
-	seats := make(map[genesis.Seat]bool)
-	for seat, e := range seated(b) {
-		seats[seat] = seats[seat] || slices.Contains(ids, e.ID)
-	}
-	var bodies []item.Body
-	var positions []int
-	position, others, leaves := 0, 0, 0
-	for seat, e := range seated(b) {
-		asked := slices.Contains(ids, e.ID)
-		if asked || seats[seat] && others < maxFound-MaxInquiry && leaves < maxOtherLeaves {
-			if len(positions) == 0 || positions[len(positions)-1]/leafIDs != position/leafIDs {
-				leaves++
-			}
-			if bodies, positions = append(bodies, e.Body), append(positions, position); !asked {
-				others++
-			}
-		}
-		position++
-	}
-	included, leaf := IncludedIn(b), -1
-	w.Bytes(n.Certificate())
-	w.Count(len(bodies))
-	for i, body := range bodies {
-		w.Bytes(body)
-		leaf = included.writeOpening(w, positions[i], leaf)
-	}
-}
-
-// seated yields a batch's included items, in the order of their positions, with the seats of their segments.
-func seated(b *batch.Batch) iter.Seq2[genesis.Seat, batch.Entry] {
-	return func(yield func(genesis.Seat, batch.Entry) bool) {
-		for _, p := range b.Parts {
-			for _, e := range p.Entries {
-				if e.Body != nil && !yield(genesis.Seat{Shard: p.Name.Shard, Origin: p.Name.Origin}, e) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // OpenFindings decodes what Lookup.Evidence returned, and checks it.

@@ -59,7 +59,7 @@ func TestNoChangeToFindingsShowsAFalseInclusion(t *testing.T) {
 		records.Batches[i].Notice = short.Sign(&chain.Block{Head: n.Head, Settlement: n.Settlement})
 	}
 	found := chain.LookUp(records, ids, dawn)
-	encoded, _ := found.Evidence(records)
+	encoded, _ := found.Evidence(records, new(chain.BatchCache))
 	f := fixture.Must(chain.OpenFindings(encoded, short))
 	if len(f.Included) != 1 || !slices.Equal(found.Absence.Absent, ids[1:]) || found.Absence.Through != 5 {
 		t.Fatalf("the findings are %+v", f)
@@ -120,7 +120,7 @@ func (h holed) Span() (first, last uint64, current bool) {
 func TestASearchShowsAnItemBelowALostBatch(t *testing.T) {
 	records, body := holed{recorded()}, network.Body(1)
 	got := chain.LookUp(records, []item.ID{body.ID()}, dawn-50_000)
-	evidence, _ := got.Evidence(records)
+	evidence, _ := got.Evidence(records, new(chain.BatchCache))
 	found := fixture.Must(chain.OpenFindings(evidence, commits)).Included
 	if len(found) != 1 || found[0].Head.Height != 1 || found[0].Bodies[0].ID() != body.ID() || len(got.Tagged)+len(got.Untagged)+len(got.Absence.Absent) > 0 {
 		t.Errorf("it shows %d batches, and says %+v and %+v", len(found), got.Traced, got.Absence)

@@ -22,7 +22,7 @@ func TestASearchAfterALossFindsAnItemFromBeforeTheDatesFellBack(t *testing.T) {
 		c.block(10 * time.Second)
 	}
 	found := chain.LookUp(&c.records, []item.ID{body.ID()}, body.Expiry())
-	if _, at := found.Evidence(&c.records); at != height || len(found.Untagged) > 0 {
+	if _, at := found.Evidence(&c.records, new(chain.BatchCache)); at != height || len(found.Untagged) > 0 {
 		t.Errorf("the item is in batch %d, and the builder says %+v", height, found.Traced)
 	}
 }

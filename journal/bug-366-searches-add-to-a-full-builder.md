@@ -1,0 +1,15 @@
+# Bug 366: searches add to the memory of a full builder (open)
+
+**Found by** adding the cache of [bug 365](bug-365-each-search-read-a-whole-batch.md) to the model of a builder's memory. No run has shown it.
+
+| modelled, after a halt and hostile proposals | without searches | with a full cache |
+| --- | --- | --- |
+| the ledger is full | 1,662 MB | 1,930 MB |
+| and the builder makes a census again | 1,849 MB | 2,117 MB |
+| or all that was proposed expires at once | 1,970 MB | 2,238 MB |
+
+The batch that a search is reading comes on top, at up to 205 MB. The model never counted that, so the last two rows could pass 2 GB before there was a cache.
+
+**Test.** `TestABuilderFitsInItsMemoryWithAFullCacheOfSearchedBatches`.
+
+**Left to try.** Cache only the IDs and the offsets, about a tenth as much, and read each body from the batch's file.
