@@ -15,7 +15,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [answers-that-say-what-is-known](answers-that-say-what-is-known.md) | When may a node say 404, `included` or `expired`? |
 | [formats](formats.md) | Which folders does a node open? |
 | [gate](gate.md), [simulator-prices](simulator-prices.md) | Which tests can't fail by chance, and what should a simulated machine cost? |
-| [review-of-replicas](review-of-replicas.md), [review-of-answers](review-of-answers.md), [changed-tests-of-the-replicas](changed-tests-of-the-replicas.md), [changed-judges](changed-judges.md) | What did reviewers who wrote none of that find, and which tests are now weaker? |
+| [review-of-replicas](review-of-replicas.md), [review-of-answers](review-of-answers.md), [review-of-orphans-and-bundles](review-of-orphans-and-bundles.md), [changed-tests-of-the-replicas](changed-tests-of-the-replicas.md), [changed-judges](changed-judges.md) | What did reviewers who wrote none of that find, and which tests are now weaker? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
 | [second-design](second-design.md) | How can the promises hold by construction, and a relay cost a fifth as much? |
 | [shards](shards.md), [thin-lines](thin-lines.md) | How many shards and inputs, and will a home line do? |

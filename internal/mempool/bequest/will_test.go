@@ -1,0 +1,62 @@
+package bequest_test
+
+import (
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A tenth of the relays give this builder versions that no other has, faster than it may pass them on. Every builder has the twin's segment.
+func TestABacklogOfRivalsHidesNoSegmentThatEveryBuilderHas(t *testing.T) {
+	const relays, builders, ticks = 400, 40, 120
+	n := fixture.NewChain(relays, builders, 4*set.DefaultTick)
+	segment := func(name set.Name, items int) *set.Segment {
+		var bodies []byte
+		for nonce := range items {
+			it := n.Body(nonce).Decode()
+			it.Payload = make([]byte, item.MaxPayload)
+			bodies = append(bodies, fixture.Must(it.Encode())...)
+		}
+		return fixture.Must(set.NewSegment(name, 0, bodies))
+	}
+	type copyAt struct {
+		heir int
+		set.Name
+	}
+	var offers []bequest.Offer
+	var estate []*set.Segment
+	will := bequest.NewWill(core.Config{Genesis: n.Genesis, Self: relays}, func(e core.Effect) { offers = append(offers, e.(bequest.Offer)) })
+	twins, given := segment(set.Name{Tick: ticks}, 600), map[copyAt]bool{}
+	for tick := range set.Tick(ticks + 6) {
+		for origin := range relays / 10 {
+			estate = append(estate, segment(set.Name{Tick: tick, Origin: 1 + origin}, 6))
+		}
+		if tick == ticks {
+			estate = append(estate, twins)
+		}
+		a := proof.Aggregate{Set: fixture.Must(set.Of(estate...)), Proof: make(proof.Proof, n.Genesis.ProofSizes().Most)}
+		offers = nil
+		will.Tick(bequest.Under(nil, a.Input(), estate), roster.New(n.Genesis))
+		for _, offer := range offers {
+			var lacking set.Bitmap
+			for i, asset := range offer.Assets {
+				if asset.Segment != twins && !given[copyAt{offer.Heir, asset.Name()}] {
+					lacking.Add(i)
+				}
+			}
+			b, outcome := offer.Draw(lacking)
+			for _, s := range b.Segments() {
+				given[copyAt{offer.Heir, s.Name()}] = true
+			}
+			will.Offered(outcome)
+		}
+	}
+	knownbug.Expect(t, 350, !will.Available()[twins.Digest()], "after six ticks the builder doesn't know that a quorum holds the segment")
+}
