@@ -27,6 +27,11 @@ var mutants = []mutant{
 	{"column-unpaced", "machine/builder/exchange.go", " || x.mesh.Steady() < to.nextProof", "", builder},
 	{"patch-unbounded", "machine/builder/exchange.go", "x.patching >= x.patchTime()", "false", builder},
 
+	{"cut-never-comes", "mempool/export/cut.go", ", c.last)", ", time.Hour)", "./internal/mempool/export"},
+	{"late-feed-always-awaited", "mempool/export/cut.go", " && x.cut.miss(feed, x.owner.Steady(), 0)", "", "./internal/mempool/export"},
+	{"late-places-unbounded", "mempool/export/tree.go", "x.ready() + latePlaces", "x.ready() + 100*latePlaces", "./internal/mempool/export"},
+	{"phase-moves-unbounded", "mempool/outbox/align.go", " && spend(0)", "", "./internal/mempool/outbox"},
+	{"landing-unheeded", "mempool/outbox/align.go", " + o.way + o.slot", " + o.slot", "./internal/mempool/outbox"},
 	{"rider-not-carried", "mempool/export/ride.go", " && !slices.ContainsFunc(p.segments, lacks)", "", "./internal/mempool/export"},
 	{"ride-never-ends", "mempool/export/ride.go", "p.ride.Until <= now", "p.ride.Until <= now-now", "./internal/mempool/export"},
 	{"recap-takes-rival", "mempool/fold/cover.go", "live != nil && live.Digest() == s.Digest()", "live != nil", "./internal/mempool/fold"},
