@@ -2,11 +2,12 @@ package node
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/world/index"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -51,19 +52,20 @@ func (r records) Census(height uint64) []byte { return r.b.chain.censuses.get(he
 
 func (r records) KeepCensus(height uint64, c *chain.Census) { r.b.chain.censuses.keep(height, c) }
 
+// idsPerPass keeps a pass over the index short, since a draining builder waits for the one under way.
+const idsPerPass = 64
+
 func (r records) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
 	heights := make(map[item.ID]uint64)
-	for _, id := range ids {
+	for some := range slices.Chunk(ids, idsPerPass) {
 		if r.b.draining.Load() {
 			return nil, errStopped
 		}
-		hits, err := r.b.lookups.Find(context.Background(), index.Query{Field: index.ID, Value: id, Since: since}, 1)
+		found, err := r.b.lookups.Heights(context.Background(), some, since)
 		if err != nil {
 			return nil, err
 		}
-		if len(hits) > 0 {
-			heights[id] = hits[0].Height
-		}
+		maps.Copy(heights, found)
 	}
 	return heights, nil
 }

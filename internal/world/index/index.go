@@ -185,15 +185,9 @@ func (x *Index) Find(ctx context.Context, q Query, limit int) (hits []Hit, err e
 		if q.Before.Height != 0 && height > q.Before.Height {
 			continue
 		}
-		found, tooOld, err := x.searchOrMend(ctx, height, q, limit-len(hits))
-		if len(found) > 0 && err == nil && x.Withheld != nil {
-			err = x.Withheld(height)
-		}
-		if err != nil && !x.batches.Has(height) {
-			continue // it is no longer stored
-		}
+		found, tooOld, err := x.searchStored(ctx, height, q.Since, func(t table) ([]Hit, error) { return x.read(t, q, limit-len(hits)) })
 		if err != nil {
-			return nil, fmt.Errorf("batch %d: %w", height, err)
+			return nil, err
 		}
 		if hits = append(hits, found...); tooOld || len(hits) == limit {
 			break
@@ -202,11 +196,61 @@ func (x *Index) Find(ctx context.Context, q Query, limit int) (hits []Hit, err e
 	return hits, nil
 }
 
-func (x *Index) searchOrMend(ctx context.Context, height uint64, q Query, limit int) (hits []Hit, tooOld bool, err error) {
+// Heights returns the newest batch that has each of some items, as Find would, but opens each table once for all of them.
+func (x *Index) Heights(ctx context.Context, ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
+	heights, left := make(map[item.ID]uint64), slices.Clone(ids)
+	seek := func(t table) (hits []Hit, err error) {
+		for _, id := range left {
+			found, err := x.read(t, Query{Field: ID, Value: id}, 1)
+			if err != nil {
+				return nil, err
+			}
+			hits = append(hits, found...)
+		}
+		return hits, nil
+	}
+	for _, height := range slices.Backward(x.batches.Heights()) {
+		if len(left) == 0 {
+			break
+		}
+		found, tooOld, err := x.searchStored(ctx, height, since, seek)
+		if err != nil {
+			return nil, err
+		}
+		if tooOld {
+			break
+		}
+		for _, hit := range found {
+			heights[hit.Body.ID()] = height
+		}
+		left = slices.DeleteFunc(left, func(id item.ID) bool { _, found := heights[id]; return found })
+	}
+	return heights, nil
+}
+
+// A seeker finds hits in one table.
+type seeker func(table) ([]Hit, error)
+
+// searchStored searches one batch, which has no hits if it is no longer stored.
+func (x *Index) searchStored(ctx context.Context, height uint64, since item.Time, seek seeker) (hits []Hit, tooOld bool, err error) {
+	hits, tooOld, err = x.searchOrMend(ctx, height, since, seek)
+	if len(hits) > 0 && err == nil && x.Withheld != nil {
+		err = x.Withheld(height)
+	}
+	switch {
+	case err == nil:
+		return hits, tooOld, nil
+	case x.batches.Has(height):
+		return nil, false, fmt.Errorf("batch %d: %w", height, err)
+	}
+	return nil, false, nil
+}
+
+func (x *Index) searchOrMend(ctx context.Context, height uint64, since item.Time, seek seeker) (hits []Hit, tooOld bool, err error) {
 	x.mu.Lock()
 	made := x.unwritten[height]
 	x.mu.Unlock()
-	if hits, tooOld, err = x.search(height, made, q, limit); err == nil {
+	if hits, tooOld, err = x.search(height, made, since, seek); err == nil {
 		return hits, tooOld, ctx.Err()
 	}
 	_, indexed := slices.BinarySearch(x.tables.Heights(), height)
@@ -216,11 +260,11 @@ func (x *Index) searchOrMend(ctx context.Context, height uint64, q Query, limit 
 	if made, err = x.build(ctx, height, indexed || made != nil); made == nil && err != nil {
 		return nil, false, err
 	}
-	return x.search(height, made, q, limit)
+	return x.search(height, made, since, seek)
 }
 
 // search goes by the disk's table, unless it is given one.
-func (x *Index) search(height uint64, made []byte, q Query, limit int) (hits []Hit, tooOld bool, err error) {
+func (x *Index) search(height uint64, made []byte, since item.Time, seek seeker) (hits []Hit, tooOld bool, err error) {
 	t := table{bytes.NewReader(made), height}
 	if made == nil {
 		file, err := x.tables.Peek(height)
@@ -234,14 +278,10 @@ func (x *Index) search(height uint64, made []byte, q Query, limit int) (hits []H
 	if err == nil {
 		err = x.sealedAt(height, at)
 	}
-	if err != nil || at < q.Since {
+	if err != nil || at < since {
 		return nil, err == nil, err
 	}
-	entries, err := t.entries(q.Field, q.Value)
-	if err != nil || len(entries) == 0 {
-		return nil, false, err
-	}
-	hits, err = x.read(height, entries, q, limit)
+	hits, err = seek(t)
 	return hits, false, err
 }
 
@@ -259,8 +299,13 @@ func (x *Index) sealedAt(height uint64, at item.Time) error {
 	return nil
 }
 
-// read fetches the entries' items, last first, and keeps those that really match.
-func (x *Index) read(height uint64, entries []entry, q Query, limit int) (hits []Hit, err error) {
+// read fetches the items that a table points at, last first, and keeps those that really match.
+func (x *Index) read(t table, q Query, limit int) (hits []Hit, err error) {
+	entries, err := t.entries(q.Field, q.Value)
+	if err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	height := t.height
 	file, err := x.batches.Peek(height)
 	if err != nil {
 		return nil, err
