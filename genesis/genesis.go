@@ -75,6 +75,8 @@ type Genesis struct {
 	Engine string `json:"engine,omitempty"`
 	// PoolItems is the number of pending items at which relays refuse; 0 derives it from the rating.
 	PoolItems int `json:"pool_items,omitempty"`
+	// SegmentItems is the most that one relay may accept in a tick; 0 for the lower ceiling of the first networks. See AmpleCeiling.
+	SegmentItems int `json:"segment_items,omitempty"`
 	// Shards is how many meshes the relays are split into; 0 for one.
 	// At 4,000 relays, 16 shards with a fan-in of 4 cut what a relay takes in from 8.3 MB/s to 1.6 (simulated).
 	// They are off because one mesh is 0.3 tick quicker, and its builders take half the cores. Turn them on,
@@ -158,6 +160,8 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("time_ms: %d, want the time from which the first trusting period runs", g.TimeMs)
 	case g.Engine != "" && (g.BlockIntervalMs == 0 || g.TrustingPeriodMs != 0):
 		return fmt.Errorf("engine: %q needs a block_interval_ms, and no trusting_period_ms, since nobody ever leaves", g.Engine)
+	case g.SegmentItems != 0 && (g.SegmentItems < leastCeiling || g.SegmentItems > mostCeiling):
+		return fmt.Errorf("segment_items: %d, want %d to %d", g.SegmentItems, leastCeiling, mostCeiling)
 	case g.PoolItems < 0:
 		return fmt.Errorf("pool_items: %d, want 0 or more", g.PoolItems)
 	}
@@ -237,6 +241,9 @@ func (g *Genesis) Network() item.Network {
 	if g.Engine != "" {
 		fmt.Fprintf(h, "engine %x\n", g.Engine)
 	}
+	if g.SegmentItems != 0 {
+		fmt.Fprintf(h, "segment_items %d\n", g.SegmentItems)
+	}
 	for n := range g.Nodes() {
 		m := g.Member(n)
 		h.Write(m.MemberKey[:])
@@ -306,19 +313,6 @@ func (g *Genesis) TrustingPeriod() time.Duration {
 func (g *Genesis) RatedPerTick() float64 {
 	return float64(g.RatedItemsPerS) * g.Tick().Length().Seconds()
 }
-
-// SegmentCeiling is the most items that a segment may hold. In a small network
-// one origin may carry the whole rating. In a large one the ceiling falls, so
-// that a hundredth of the origins flooding add less than the rated 10,000 a tick,
-// but never below twice what the busiest honest relay needs, which is 32 equal shares.
-func (g *Genesis) SegmentCeiling() int {
-	wholeRating := int(1.25 * g.RatedPerTick())
-	bySize := max(160, max(640_000, 64*int(g.RatedPerTick()))/len(g.Relays))
-	return max(64, min(wholeRating, bySize, 1024))
-}
-
-// MaxBundle is the most items that this network's relays take under one proof. A bundle can't be split, so it must fit a segment.
-func (g *Genesis) MaxBundle() int { return min(item.MaxBundle, g.SegmentCeiling()) }
 
 // PoolLimit is the number of pending items at which relays refuse. By default
 // it lets the rating live as long as any item can, up to about 400 MB of bodies.

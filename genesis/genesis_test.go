@@ -150,6 +150,17 @@ func TestTheCeilingFitsTheBusiestHonestRelay(t *testing.T) {
 	}
 }
 
+func TestANewNetworksCeilingHasRoomForAGatewayAndABundleAndIsPartOfItsID(t *testing.T) {
+	for rating, want := range map[int]int{10: 64, 200: 1000, 2500: 1562, 20_000: 2500, 100_000: 8333, 1_000_000: 16384} {
+		g := fixture.NewNetwork(4, "free").Genesis
+		g.RatedItemsPerS = rating
+		old := g.Network()
+		if g.SegmentItems = g.AmpleCeiling(); g.SegmentCeiling() != want || g.Check() != nil || g.Network() == old {
+			t.Errorf("at %d a second the ceiling is %d, and the ID %v: %v", rating, g.SegmentCeiling(), g.Network(), g.Check())
+		}
+	}
+}
+
 func TestTheSeedSurvivesAReaderWhoseNumbersAreFloats(t *testing.T) {
 	g := fixture.NewNetwork(1, "free").Genesis
 	g.Seed = 1<<64 - 1

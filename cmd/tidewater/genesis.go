@@ -97,6 +97,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	if c.BlockInterval > 0 && c.Engine == "" {
 		g.TimeMs, g.TrustingPeriodMs = time.Now().UnixMilli(), c.TrustingPeriod.Milliseconds()
 	}
+	g.SegmentItems = g.AmpleCeiling()
 	rand.Read(g.SetupSecret[:])
 	applicants, keys, err := c.applicants()
 	if err != nil {

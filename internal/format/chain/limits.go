@@ -41,7 +41,7 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	ratedIn := func(d time.Duration) int { return g.RatedItemsPerS * int(d.Milliseconds()) / 1000 }
 	alive := ratedIn(item.MaxLifetime) * 5 / 4 // admission allows 125%
 	cells := len(g.Relays) * int(2*g.BlockInterval()/g.Tick().Length())
-	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
+	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems), g.SegmentCeiling())
 	l.Segments = min(l.Items, max(cells, quickSegments))
 	l.CommitBytes = signatureBytes*len(g.Builders) + 4<<10
 	l.NoticeBytes = settledBytes*l.Segments + max(tagBytes, repeatBytes)*l.Items + l.CertificateBytes()

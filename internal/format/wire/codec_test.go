@@ -251,7 +251,7 @@ func TestEveryLimitIsEnforced(t *testing.T) {
 		"origin: 3997":                       &wire.Pull{Rows: []wire.RowPull{{Stubs: outside.Or(every(1, 0))}}},
 		"origin: 4000":                       &wire.Segments{Segments: []*set.Segment{network.Segment(tick, 4000, 1)}},
 		"161 items, at most 160":             &wire.Offer{Pushed: []*set.Segment{network.Segment(tick, 0, make([]int, ceiling+1)...)}},
-		"bytes in all segments":              &wire.Segments{Segments: slices.Repeat([]*set.Segment{full}, wire.MaxSegmentsBytes/len(full.Bodies())+1)},
+		"bytes in all segments":              &wire.Segments{Segments: slices.Repeat([]*set.Segment{full}, wire.MaxSegmentsBytes(rated)/len(full.Bodies())+1)},
 		"15987 bytes are missing":            &wire.Offer{Rows: []wire.RowChange{unprinted}},
 		"want: at byte 3 of 774: rows: 257":  &wire.Want{Rows: make([]wire.Cells, wire.MaxRows+1)},
 		"have: at byte 3 of 1544: rows: 513": &wire.Have{Rows: make([]wire.Cells, shards*wire.MaxRows+1)},
@@ -316,7 +316,7 @@ func TestTheLargestHonestOfferFits(t *testing.T) {
 func TestTheLargestHonestExportFits(t *testing.T) {
 	var list []*set.Segment
 	small, weight := network.Body(0), 0
-	for i := 0; weight < wire.MaxExportBytes; i++ {
+	for i := 0; weight < wire.MaxExportBytes(rated); i++ {
 		list = append(list, fixture.Must(set.NewSegment(set.Name{Tick: tick + set.Tick(i/relays), Origin: i % relays}, 0, small)))
 		weight += wire.Weight(list[i])
 	}

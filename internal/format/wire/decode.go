@@ -36,7 +36,7 @@ type Decoder struct {
 // NewDecoder returns a decoder that holds messages to the network's limits.
 func NewDecoder(g *genesis.Genesis) *Decoder {
 	shards := g.ShardCount()
-	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards, setBudget: SetBudget(g)}
+	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes(g)}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards, setBudget: SetBudget(g)}
 	d.nodes, d.listed, d.unvouched, d.builders = g.Nodes(), MaxListed(g), MaxUnvouched(g), len(g.Builders)
 	if g.BlockInterval() > 0 {
 		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)
@@ -47,7 +47,7 @@ func NewDecoder(g *genesis.Genesis) *Decoder {
 // MaxSize bounds a message, so that a transport can refuse one by its length.
 // The largest is a full answer or export, or else a notice.
 func (d *Decoder) MaxSize() int {
-	return max(MaxSegmentsBytes*3/2, d.noticeBytes+MessageBytes) // names add under half
+	return max(d.limits.Bytes*3/2, d.noticeBytes+MessageBytes) // names add under half
 }
 
 // Decode returns the message that data encodes. It shares no memory with data.

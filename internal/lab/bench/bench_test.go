@@ -111,7 +111,7 @@ func TestViewCatchesAShortAnswer(t *testing.T) {
 	s, at := testStage(), now()
 	v := &view{stage: s}
 	offer := publish.NewSender(set.Salt{}).Whole(ideal(s).holds(at), at)
-	segments := publish.Answer(v.pull(offer, func(origin int) bool { return origin < 20 }), ideal(s).find, wire.MaxSegmentsBytes, 0).Segments
+	segments := publish.Answer(v.pull(offer, func(origin int) bool { return origin < 20 }), ideal(s).find, wire.MaxSegmentsBytes(v.genesis), 0).Segments
 	if err := v.answered(&wire.Segments{Segments: segments[1:]}); err == nil || !strings.Contains(err.Error(), "left out 1 ") {
 		t.Errorf("got %v", err)
 	}

@@ -141,7 +141,7 @@ func (a *amplifier) crumb() item.Body {
 func exportCrumbs(a *amplifier) {
 	if a.bulk.Cutoff == 0 {
 		a.author.now = a.now.Wall
-		a.bulk = a.author.madeUp(a.row(), firstCells(origins(a.cfg.Node)), a.crumb(), wire.MaxSegmentsBytes)
+		a.bulk = a.author.madeUp(a.row(), firstCells(origins(a.cfg.Node)), a.crumb(), wire.MaxSegmentsBytes(a.cfg.Node.Genesis))
 	}
 	a.export(a.bulk)
 }
@@ -149,7 +149,7 @@ func exportCrumbs(a *amplifier) {
 func exportFullColumn(a *amplifier) {
 	if a.bulk.Cutoff == 0 {
 		a.author.now = a.now.Wall
-		a.bulk = a.author.madeUp(a.row(), only(seat(a.cfg.Node).Origin), a.author.largest(), wire.MaxSegmentsBytes)
+		a.bulk = a.author.madeUp(a.row(), only(seat(a.cfg.Node).Origin), a.author.largest(), wire.MaxSegmentsBytes(a.cfg.Node.Genesis))
 	}
 	a.export(a.bulk)
 }

@@ -262,7 +262,7 @@ func additions(offer *wire.Offer) (rows []wire.RowPull) {
 
 // answer answers a pull with whatever find has, up to the most that a message may hold.
 func (c Config) answer(pull *wire.Pull, find func(set.Name) *set.Segment) *wire.Segments {
-	reply, weight, room := new(wire.Segments), wire.MaxSegmentsBytes, c.room()
+	reply, weight, room := new(wire.Segments), wire.MaxSegmentsBytes(c.Node.Genesis), c.room()
 	for _, ask := range pull.Rows {
 		for origin := range ask.Whole.Or(ask.Stubs).All() {
 			s := find(ask.Cell(origin))

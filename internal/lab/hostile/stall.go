@@ -33,7 +33,7 @@ var builderStallAttacks = []*attack{
 
 // stuffing is a full export of large segments, so many ticks ahead.
 func (a *author) stuffing(ahead set.Tick) []proof.Aggregate {
-	return []proof.Aggregate{a.madeUp(a.cfg.tick().At(a.now)+ahead, firstCells(origins(a.cfg.Node)), a.largest(), wire.MaxSegmentsBytes)}
+	return []proof.Aggregate{a.madeUp(a.cfg.tick().At(a.now)+ahead, firstCells(origins(a.cfg.Node)), a.largest(), wire.MaxSegmentsBytes(a.cfg.Node.Genesis))}
 }
 
 // firstCells is the bitmap of the first n origins.

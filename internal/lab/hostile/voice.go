@@ -75,7 +75,7 @@ func (t *traitor) prompt() bool { return t.attacks[0].prompt }
 // young cuts a builder's aggregate down to the newest rows that one export holds.
 func (t *traitor) young(a proof.Aggregate) proof.Aggregate {
 	var rows []*set.Row
-	weight := wire.MaxExportBytes
+	weight := wire.MaxExportBytes(t.cfg.Node.Genesis)
 	for _, row := range slices.Backward(a.Set.Rows()) {
 		if !spend(&weight, (&wire.Segments{Segments: row.Segments()}).Bytes()) {
 			break

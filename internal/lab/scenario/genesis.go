@@ -27,6 +27,7 @@ func (s *Scenario) Genesis(secret [32]byte, address func(genesis.Node) string) (
 		MinProofBytes: s.ProofSizes().Least, MaxProofBytes: s.ProofSizes().Most,
 		SetupSecret: sha256.Sum256(fmt.Append(secret[:], "setup")),
 	}
+	g.SegmentItems = g.AmpleCeiling()
 	keys := make([]genesis.Key, n.Nodes())
 	for node := range keys {
 		keys[node] = keyOf(secret, node, 0)

@@ -192,7 +192,7 @@ func (x *exchange) patch(export proof.Aggregate, askers []asker, cells []wire.Ce
 	if most = min(most, folder.Within(g.Tick().Of(0.25))); len(cells) == 0 || most < patchInputs || x.patching >= x.patchTime() {
 		return 0
 	}
-	weight := wire.MaxExportBytes
+	weight := wire.MaxExportBytes(g)
 	for s := range export.Set.Segments() {
 		weight -= wire.Weight(s)
 	}
@@ -246,7 +246,7 @@ func (x *exchange) returnColumn(p *peers.Peer) {
 		return
 	}
 	to.nextProof = x.mesh.Steady() + g.Tick().Of(columnEvery)
-	if e, _ := x.mesh.Folder().Extract(x.mesh.Pool().Column(g.Seat(p.Node)), x.mesh.Claims(), patchInputs, wire.MaxExportBytes); len(e.Segments) > 0 {
+	if e, _ := x.mesh.Folder().Extract(x.mesh.Pool().Column(g.Seat(p.Node)), x.mesh.Claims(), patchInputs, wire.MaxExportBytes(g)); len(e.Segments) > 0 {
 		x.prove(e, p)
 	}
 }

@@ -10,8 +10,17 @@ import (
 // A bundle can't be split, and may be many times what its relay's lease has room for. A busy relay's lease
 // has margins for its lumps. Beyond those, a builder lends for the whole bundle. journal/bundles.md has the races.
 
-// bundleLoans is the most that a relay takes on such loans in a tick, whatever its builders offer.
-const bundleLoans = 4 * item.MaxBundle
+// burstBytes is what a hostile tenth of a shard's origins may send at once, in the guise of bundles.
+const burstBytes = 10e6
+
+// fullBalance is the most that an origin's balance may be. Unless the shard is very large, that pays for any bundle, however quiet the origin was.
+func (l *Ledger) fullBalance(a *account) float64 {
+	bundle := min(weigh(item.MaxBundle, item.MaxBundle*item.MaxSize), l.ceiling, burstBytes/itemBytes/(l.origins()/10))
+	if l.sharded { // a relay with a larger share often gets two within a few ticks, and a shard's lines have room for that
+		bundle = max(bundle, min(2*item.MaxBundle, l.ceiling, 5*savedTicks*l.share()))
+	}
+	return max(l.savings(a), l.slack*(bundle+fresh*a.rate))
+}
 
 // lumps is the bundles that a gate was offered, in this tick and then in those before.
 type lumps [span]struct{ largest, variance float64 }
@@ -44,20 +53,18 @@ func (l *lumps) largest() (items float64) {
 	return items
 }
 
-// MayBorrowWhole reports whether the relay may take so many more items of bundles on loan in this tick.
-func (g *Gate) MayBorrowWhole(items int) bool {
-	most := bundleLoans
-	if g.wary {
-		most = item.MaxBundle
-	}
-	return !g.terms.overloaded() && g.whole+items <= most
+// MayBorrowWhole reports whether the relay may take bundles of so many more items and bytes on loan in this tick. They must
+// be within what other nodes allow this origin, whatever a builder offers, or their segment would be deferred.
+func (g *Gate) MayBorrowWhole(items, bytes int) bool {
+	l := g.ledger
+	return !g.terms.overloaded() && l.own.weigh(float64(g.items))+g.whole+weigh(items, bytes) <= l.own.balance/l.slack
 }
 
 // BorrowWhole takes a builder's loan for some bundles, if it may. Their items then need no Room, and no Take.
-func (g *Gate) BorrowWhole(items int) bool {
-	may := g.MayBorrowWhole(items)
+func (g *Gate) BorrowWhole(items, bytes int) bool {
+	may := g.MayBorrowWhole(items, bytes)
 	if may {
-		g.whole += items
+		g.whole += weigh(items, bytes)
 	}
 	return may
 }

@@ -78,11 +78,11 @@ func (l *Ledger) openQueue(g *genesis.Genesis, builder bool) {
 	l.reserve = l.fullReserve
 	for i := range l.accounts {
 		a := &l.accounts[i]
-		a.balance, a.saved = l.savings(a), l.savings(a)
+		a.balance, a.saved = l.fullBalance(a), l.savings(a)
 	}
 }
 
-// savings is the most that an origin's balance may be. It is always more than its gate's depth.
+// savings is what an origin may save up, apart from bundles. It is always more than its gate's depth.
 func (l *Ledger) savings(a *account) float64 {
 	saved := max(savedTicks*l.share(), min(l.fullReserve, 2*l.pool)/l.origins())
 	return l.slack * (saved + fresh*a.rate + 4*leastDepth)
@@ -154,7 +154,9 @@ func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 	switch {
 	case !l.fits(weight, wholeRoom) || old && !l.fits(weight, oldRoom):
 		return false
-	case a == l.own || l.situation.CatchingUp && l.rushIn(a, weight):
+	case a == l.own: // its balance tells its gate what the others would let it send
+		a.balance = max(0, a.balance-weight)
+	case l.situation.CatchingUp && l.rushIn(a, weight):
 	case (l.apart(name.Tick) || l.inArrears(a, name.Tick)) && l.payBacklog(a, name.Tick, weight):
 	case a.turns > 0 && l.now <= a.turnsUntil:
 		a.turns, a.balance, a.hurried = a.turns-1, a.balance-weight, a.hurried+weight
@@ -245,7 +247,7 @@ func (l *Ledger) earn(a *account, level float64) (unused float64) {
 	a.rate = max(credit, a.rate*(1-1.0/maxLag))
 	pay := l.slack * a.weigh(a.rate)
 	earned := a.balance + pay
-	a.balance = min(earned, l.savings(a))
+	a.balance = min(earned, l.fullBalance(a))
 	return min(earned-a.balance, pay)
 }
 

@@ -61,6 +61,8 @@ type account struct {
 	trust   float64 // the benefit of what it has used, less the room that was left to it
 	doubted int     // ticks for which that has been negative
 
+	overdrawnUntil set.Tick // it has lately leapt beyond its savings
+
 	allowance
 }
 
@@ -95,10 +97,16 @@ func (l *Ledger) note(a *account, afforded bool, e entry) {
 	if afforded {
 		spare = l.calmSpare()
 	}
-	if float64(e.used) > 2*(rate+l.calmSpare())+4*leastDepth {
-		used, e.asked = 0, 0
+	switch leap := float32(l.leap(a)); {
+	case afforded && l.now >= a.overdrawnUntil: // as an honest relay's bundles always are
+		e.used = used
+	case e.used > leap:
+		if e.used, e.asked = 0, 0; !afforded {
+			l.overdraw(a, leap)
+		}
+	default:
+		e.used = min(used, float32(rate+spare))
 	}
-	e.used = min(used, float32(rate+spare))
 	l.used.put(entry{tick: e.tick, used: l.used.at(e.tick).used + e.used})
 	a.trust += benefit * float64(e.used)
 	a.put(e)
@@ -112,6 +120,22 @@ func (l *Ledger) note(a *account, afforded bool, e entry) {
 	}
 	if e.tick > a.newest || a.newest > l.now+early {
 		a.newest, a.lag = e.tick, lag
+	}
+}
+
+// leap is the most items that an origin's segment is believed to have had credit for, unless its savings pay for it.
+func (l *Ledger) leap(a *account) float64 {
+	return 2*(max(a.rate, l.share())+l.calmSpare()) + 4*leastDepth
+}
+
+// overdraw notes that an origin has leapt beyond its savings, which no gate does. So its earlier leaps were no bundles, and count for nothing either.
+func (l *Ledger) overdraw(a *account, leap float32) {
+	a.overdrawnUntil = l.now + window
+	for _, e := range a.rows {
+		if all := l.used.at(e.tick); e.used > leap && all.used >= e.used {
+			l.used.put(entry{tick: e.tick, used: all.used - e.used})
+			a.put(entry{tick: e.tick})
+		}
 	}
 }
 

@@ -39,6 +39,7 @@ type Gate struct {
 	unheard    float64       // and what even its neighbours don't, in all
 	items      int           // taken in this tick
 	offered    int           // in this tick, taken or not
+	deferred   int           // of those, to count in the next
 	undeclared float64       // in those before
 	stretch    float64       // the length of the last tick
 	lumps      lumps
@@ -71,7 +72,7 @@ func (g *Gate) Tick(steady time.Duration) {
 	}
 	g.heard, g.unheard = g.known(), g.asked[0]+g.asked[1]
 	copy(g.asked[1:], g.asked[:])
-	g.asked[0], g.items, g.offered = 0, 0, 0
+	g.asked[0], g.items, g.offered, g.deferred = 0, 0, g.deferred, 0
 	g.borrowed, g.unspent, g.whole = 0, min(g.unspent, g.borrowed), 0
 	g.lumps.tick()
 	g.lease(true)
@@ -108,6 +109,9 @@ func (g *Gate) lease(renew bool) {
 	if !g.terms.overloaded() && (renew || was.overloaded()) && g.returning < maxLag {
 		g.tokens = max(g.tokens, g.depth-unheard)
 	}
+	if g.wary || g.terms.overloaded() { // little is lent now, so it saves up for a bundle
+		g.depth += min(2*g.lumps.largest(), span*g.rate)
+	}
 	g.tokens = min(g.tokens, g.depth)
 }
 
@@ -121,7 +125,6 @@ func (g *Gate) narrow(first bool) {
 	if g.returning > 0 || g.ledger.situation.Unheard { // the level was set for the others, but it must carry something to be heard of
 		g.rate = min(g.rate, max(g.heard, g.ledger.share()/2))
 	}
-	g.depth += min(2*g.lumps.largest(), span*g.rate)          // nobody lends now, so it saves up for a bundle
 	bystander := g.belowLevel() && level > 2*g.ledger.share() // the overload is a few others'
 	if first && level < g.heard+leastDepth && !bystander {
 		_, turn := math.Modf(float64(g.origin+int(g.ledger.now%1024)) * math.Phi)
@@ -184,17 +187,20 @@ func (g *Gate) fill(steady time.Duration) {
 	g.filledAt, g.away = steady, false
 }
 
-// Room is how many items may be accepted now.
+// Room is how many items may be accepted now. However fast its load rises, a relay makes no segment that the others would take for a flood.
 func (g *Gate) Room(steady time.Duration) int {
 	if g.fill(steady); g.terms != g.ledger.terms { // a builder's have come
 		g.lease(false)
 	}
-	return int(max(0, g.tokens)) + g.unspent
+	l := g.ledger
+	believed := max(l.leap(l.own), l.own.balance/l.slack/l.own.weigh(1)) - float64(g.items) - g.whole
+	return min(int(max(0, g.tokens))+g.unspent, int(max(0, believed)))
 }
 
-// Offered counts a submission's items as demand, whether they are then accepted, held or refused.
+// Offered counts a submission's items as demand, whether they are then accepted, held or refused. Half of a bundle is
+// declared a tick later, or a few large ones together would look like an overload. Ledgers still charge for all of it.
 func (g *Gate) Offered(items int) {
-	g.offered += items
+	g.offered, g.deferred = g.offered+items-items/2, g.deferred+items/2
 	g.asked[0] += float64(items)
 	g.lumps.note(items)
 }

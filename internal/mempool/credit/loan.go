@@ -65,8 +65,8 @@ func (l *Lender) pooled() int {
 // A loan is what a gate has borrowed. What is unspent lapses with the tick after the one in which it came.
 type loan struct {
 	backed            bool
-	borrowed, unspent int // the first in this tick
-	whole             int // for bundles, in this tick
+	borrowed, unspent int     // the first in this tick
+	whole             float64 // the weight of bundles, in this tick
 }
 
 // Back says, before Tick, whether a builder is there to ask. If none is, the relay keeps all its part of the spare.

@@ -29,9 +29,9 @@ const (
 	staleAfter = 2
 	// feedInputs in a tick is one for a feed's proof, and one for what had to be pulled first.
 	feedInputs = 2
-	// An export has up to mostRoom for its feeds' segments. Beyond that, any feed may have its equal part of spareBytes,
-	// and others' segments may have as much again. That leaves an eighth of a message for what another builder wants.
-	mostRoom, spareBytes = wire.MaxExportBytes * 5 / 8, wire.MaxExportBytes / 8
+	// An export has room for its feeds' segments. Beyond that, any feed may have its equal part of spareBytes,
+	// and others' segments may have as much again. That leaves as much for what another builder wants.
+	spareBytes = 128 << 10
 	// An export goes to every builder. All its copies together may have allCopies bytes, which a line of
 	// 1 Gbit/s sends in an eighth of a tick; or it may have ratedParts times this builder's part of the rating.
 	allCopies, ratedParts = 8 << 20, 3
@@ -111,7 +111,7 @@ type Proven struct {
 // New returns an exporter for a builder with so many cores.
 func New(g *genesis.Genesis, cores int, aligned bool, owner Owner) *Exporter {
 	rated := int(g.RatedPerTick()) * item.TypicalSize / len(g.Builders)
-	room := min(max(allCopies/len(g.Builders), ratedParts*rated), mostRoom)
+	room := min(max(allCopies/len(g.Builders), ratedParts*rated), wire.MaxExportBytes(g)-3*spareBytes)
 	return &Exporter{
 		g: g, owner: owner, aligned: aligned, cut: newCut(g.Tick(), aligned), tree: newTree(cores, aligned),
 		used: map[genesis.Node]*usage{}, awaited: map[genesis.Node][]set.RowID{},

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -14,7 +16,6 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
-	"pgregory.net/rapid"
 )
 
 const feeds = 40
@@ -92,7 +93,7 @@ func TestEachFeedHasItsShareWhateverTheOthersBring(t *testing.T) {
 		if a.Set.Segment(honest.Name()) != honest || network.Prover.Verify(a.Statement(), a.Proof) != nil {
 			t.Fatal("the honest feed's segment is not under the export's proof")
 		}
-		if size := wire.Size(&wire.Export{Set: a.Set}); size > wire.MaxExportBytes || b.inputs > 2*(2*5) { // two for each feed, and at worst as many parts
+		if size := wire.Size(&wire.Export{Set: a.Set}); size > wire.MaxExportBytes(network.Genesis) || b.inputs > 2*(2*5) { // two for each feed, and at worst as many parts
 			t.Fatalf("five feeds cost %d bytes and %d inputs", size, b.inputs)
 		}
 	})

@@ -26,6 +26,7 @@ const (
 type request struct {
 	core.Submitted
 	ids        []item.ID
+	bytes      int // of the items
 	deadline   time.Duration
 	waitEnds   time.Duration // for room
 	came       time.Duration // at the relay's socket
@@ -61,6 +62,9 @@ func (e itemChecked) Wasted() bool { return e.repeat || e.err != nil }
 
 func (in *Ingress) submitted(e core.Submitted) {
 	q := &request{Submitted: e, ids: item.IDs(e.Bodies), deadline: in.mesh.Steady() + AnswerWithin}
+	for _, body := range e.Bodies {
+		q.bytes += len(body)
+	}
 	q.waitEnds = q.deadline - in.stalls.unreadFor(q.Sent)
 	q.came = q.waitEnds - AnswerWithin
 	if refusal := in.screen(q); refusal != nil {

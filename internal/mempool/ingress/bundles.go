@@ -11,9 +11,9 @@ import (
 
 // A plea is an ask for all the credit that some bundles need.
 type plea struct {
-	bundles  []*request
-	items    int
-	answerBy time.Duration
+	bundles      []*request
+	items, bytes int
+	answerBy     time.Duration
 }
 
 // unfunded lists the held bundles that a loan would let in. Those of addresses that have had their share come last.
@@ -44,8 +44,8 @@ func (b *borrower) plead(bundles []*request) {
 	next := plea{answerBy: now + b.tick.Of(loanWithin)}
 	for _, q := range bundles {
 		asked := slices.ContainsFunc(b.pleas, func(p plea) bool { return slices.Contains(p.bundles, q) })
-		if items := next.items + len(q.ids); !asked && items <= item.MaxBundle && b.gate.MayBorrowWhole(items) {
-			next.bundles, next.items = append(next.bundles, q), items
+		if items, bytes := next.items+len(q.ids), next.bytes+q.bytes; !asked && items <= item.MaxBundle && b.gate.MayBorrowWhole(items, bytes) {
+			next.bundles, next.items, next.bytes = append(next.bundles, q), items, bytes
 		}
 	}
 	if next.items > 0 && b.ask(&wire.Ask{Items: next.items, Whole: true}) {
@@ -59,7 +59,7 @@ func (b *borrower) answered(loan *wire.Loan) {
 	if i < 0 { // it is late, or was never asked for
 		return
 	}
-	if loan.Lent >= loan.Asked && b.gate.BorrowWhole(loan.Asked) {
+	if loan.Lent >= loan.Asked && b.gate.BorrowWhole(loan.Asked, b.pleas[i].bytes) {
 		for _, q := range b.pleas[i].bundles {
 			q.lent = true
 		}

@@ -30,7 +30,8 @@ type Outbox interface {
 type Backlog struct {
 	Parts, MostParts int // proofs that wait to be folded, and how many would make the next tick but one
 	Unclosed         int // items that are reserved or logged, and in no segment
-	Unfolded         int // those, and the items of a segment that is being proven
+	Submissions      int // that those came in
+	Unfolded         int // the unclosed items, and the items of a segment that is being proven
 	Live             int // items in the relay's live segments
 }
 
@@ -131,9 +132,6 @@ func (in *Ingress) Gate() *credit.Gate { return in.gate }
 
 // Idle reports whether every submission has been logged or refused.
 func (in *Ingress) Idle() bool { return len(in.requests) == 0 }
-
-// Crowded reports whether any submission waits for room.
-func (in *Ingress) Crowded() bool { return len(in.held) > 0 }
 
 // HeedBuilders takes the builders' newest terms of credit.
 func (in *Ingress) HeedBuilders() { in.terms.heedBuilders() }

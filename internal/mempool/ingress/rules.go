@@ -125,9 +125,13 @@ func (in *Ingress) obstacle(n need) core.Code {
 // proverHasRoom reports whether another submission would make the next tick but one. With no builder
 // near there is no tick to spare, so what the next segment can't hold waits unaccepted.
 func (in *Ingress) proverHasRoom(n need, backlog Backlog) bool {
-	most := in.cfg.Genesis.SegmentCeiling()
-	if in.borrower.near {
-		most += most / 2
+	fits := func(used, segment int) bool {
+		if in.borrower.near {
+			segment += segment / 2
+		}
+		return in.hasRoom(n.from, used, segment)
 	}
-	return in.hasRoom(n.from, len(in.logging)+backlog.Parts, backlog.MostParts) && in.hasRoom(n.from, backlog.Unclosed+n.items-1, most)
+	g := in.cfg.Genesis
+	return in.hasRoom(n.from, len(in.logging)+backlog.Parts, backlog.MostParts) &&
+		fits(backlog.Unclosed+n.items-1, g.SegmentCeiling()) && fits(backlog.Submissions, g.SegmentSubmissions())
 }

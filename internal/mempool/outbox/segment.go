@@ -88,6 +88,7 @@ func (o *Outbox) Backlog() ingress.Backlog {
 	return ingress.Backlog{
 		Parts: len(o.waiting) + o.bundling, MostParts: o.mostParts() + o.maxBundlers()*o.mesh.InputBudget(),
 		Unclosed: o.unfolded.items - o.closedLogged, Unfolded: o.unfolded.items, Live: o.ownItems,
+		Submissions: len(o.unfolded.sizes) - len(o.closed.seqs),
 	}
 }
 
@@ -125,8 +126,9 @@ func (o *Outbox) maxBundlers() int { return max(o.cfg.Cores-1, 1) }
 // takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
 func (o *Outbox) takeWaiting(n, room int) (parts []proof.Part, joined run) {
 	joined.since = o.closings()
+	submissions := o.cfg.Genesis.SegmentSubmissions()
 	o.waiting = slices.DeleteFunc(o.waiting, func(w run) bool {
-		if len(parts) == n || len(w.IDs) > room {
+		if len(parts) == n || len(w.IDs) > room || len(joined.seqs)+len(w.seqs) > submissions {
 			return false
 		}
 		o.keepIfLate(w)

@@ -141,7 +141,7 @@ type ReadQuota struct {
 func NewReadQuota(g *genesis.Genesis, self, peer genesis.Node) *ReadQuota {
 	pushed := wire.MaxPushBytes + g.SegmentCeiling()*item.MaxSize
 	if !g.IsRelay(self) && !g.IsRelay(peer) {
-		pushed = wire.MaxSegmentsBytes * 3 / 2 // an export, with its names
+		pushed = wire.MaxSegmentsBytes(g) * 3 / 2 // an export, with its names
 	}
 	bucket := func(perTick, largest int) *rate.Limiter {
 		return rate.NewLimiter(rate.Limit(headroom*float64(perTick)/g.Tick().Length().Seconds()), backlogTicks*perTick+largest)

@@ -110,7 +110,7 @@ func TestOnlyTheAnswerToAQuestionIsFree(t *testing.T) {
 	if q.Take(now, wire.KindNotice, 1) == 0 {
 		t.Error("a notice passed for the answer to a pull")
 	}
-	if q.Take(now, wire.KindSegments, wire.MaxSegmentsBytes) != 0 {
+	if q.Take(now, wire.KindSegments, wire.MaxSegmentsBytes(g)) != 0 {
 		t.Error("the answer had to wait")
 	}
 	if q.Take(now, wire.KindSegments, 1) == 0 {

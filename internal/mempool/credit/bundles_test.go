@@ -1,0 +1,122 @@
+package credit
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A pair is origin 0's gate, and another relay that hears each of its segments a tick late. The rest of their shard has half of its rating.
+type pair struct {
+	own, other *node
+	gate       *Gate
+	steady     time.Duration
+	onItsWay   *set.Segment
+}
+
+func newPair() *pair {
+	g := network(4000, 16, 100_000)
+	g.SegmentItems = g.AmpleCeiling()
+	p := &pair{own: newNode(g, false), other: newNode(g, false)}
+	p.gate = NewGate(p.own.Ledger, 0)
+	for range window {
+		p.tick(0)
+	}
+	return p
+}
+
+// tick closes a segment of so many items.
+func (p *pair) tick(items int) {
+	if p.onItsWay != nil {
+		p.other.hear(p.onItsWay)
+	}
+	for _, n := range []*node{p.own, p.other} {
+		n.Heed(unlimited)
+		n.run(1, func(origin int) (int, int) { return 6 * min(origin, 1), 0 })
+	}
+	p.steady += set.DefaultTick
+	p.gate.Tick(p.steady)
+	if p.onItsWay = nil; items > 0 {
+		p.onItsWay = fixture.Must(set.NewSegment(set.Name{Tick: p.own.row}, p.gate.Declare(), bytes.Repeat(ordinary[:300], items)))
+		p.own.hear(p.onItsWay)
+	}
+}
+
+func TestAnOriginWhoseLoadLeapsIsSoonBelievedAndNeverDeferred(t *testing.T) {
+	const load = 5000
+	p := newPair()
+	for tick := range 2 * window {
+		taken := 0
+		for i := range load {
+			if p.gate.Offered(1); p.gate.Room(p.steady+set.DefaultTick*time.Duration(i)/load) > 0 {
+				p.gate.Take(1)
+				taken++
+			}
+		}
+		if p.tick(taken); len(p.other.deferred[0]) > 0 || tick >= window && taken < load {
+			t.Fatalf("in tick %d it took %d items, and %d of its segments are deferred", tick, taken, len(p.other.deferred[0]))
+		}
+	}
+}
+
+func TestNoLoanForBundlesGetsASegmentDeferred(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p := newPair()
+		if !p.gate.MayBorrowWhole(item.MaxBundle, item.MaxBundle*item.MaxSize) {
+			t.Fatal("a quiet relay can't take the largest bundle")
+		}
+		for tick := range window {
+			taken := 0
+			for _, items := range rapid.SliceOfN(rapid.IntRange(2, item.MaxBundle), 0, 4).Draw(t, "bundles") {
+				if p.gate.Offered(items); p.gate.BorrowWhole(items, 300*items) {
+					taken += items
+				}
+			}
+			p.other.reserve = 0 // hostile origins have spent it
+			if p.tick(taken); len(p.other.deferred[0]) > 0 {
+				t.Fatalf("a segment is deferred in tick %d", tick)
+			}
+		}
+	})
+}
+
+func TestBundlesAreDemandAndAFloodIsNone(t *testing.T) {
+	for ticks, counts := range map[int]bool{1: true, 3: false} {
+		n := newPair().other
+		first := n.row
+		n.run(ticks, func(origin int) (int, int) { return item.MaxBundle * max(0, 1-origin), 0 })
+		if used := n.used.at(first).used; (used == item.MaxBundle) != counts {
+			t.Errorf("after %d full segments, the first counts for %v", ticks, used)
+		}
+	}
+}
+
+func TestABuilderLendsForWholeBundlesWithinItsPartAndOneMore(t *testing.T) {
+	const builders = 2
+	n := newNode(network(20, 1, 4000), true)
+	n.run(window, func(int) (int, int) { return 10, 0 })
+	lender, lent := NewLender(n.alone), 0
+	lender.Tick(builders)
+	for ask := range 100 {
+		items := lender.LendWhole(max(0, ask-50), 700) // one greedy feed comes first
+		if lent += items; items%700 != 0 || ask == 51 && items == 0 {
+			t.Errorf("ask %d got %d", ask, items)
+		}
+	}
+	if part := int(lentPart * 20 * n.calmSpare() / builders); lent < part || lent >= part+700 || lender.Lend(0, 256) != 256 {
+		t.Errorf("it lent %d, of a part of %d; or nothing is left for single items", lent, part)
+	}
+	for range maxLag {
+		n.run(1, func(int) (int, int) { return 200, 200 })
+		lender.Tick(builders)
+	}
+	if items := lender.LendWhole(99, 2); items > 0 {
+		t.Errorf("in an overload it lent %d", items)
+	}
+}
