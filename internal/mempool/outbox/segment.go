@@ -174,10 +174,11 @@ func (o *Outbox) takeOverdue() []run {
 // It leaves them for the tick if the tick could take them and would come first.
 func (o *Outbox) Bundle() {
 	o.setAsideEarly(o.mesh.Row() + 1) // even by a clock that is not confirmed, since one such item holds up its whole bundle
+	size := min(bundleParts, o.mostParts()+1)
+	room := o.cfg.Genesis.SegmentSubmissions() / min(bundlesPerSegment, o.mostParts())
+	o.bundleOldest(size, room)
 	overdue := o.takeOverdue()
 	defer func() { o.waiting = append(o.waiting, overdue...) }()
-	size := min(bundleParts, o.mostParts()+1)
-	room := o.cfg.Genesis.SegmentCeiling() / min(bundlesPerSegment, o.mostParts())
 	for len(o.waiting) >= size && o.bundlers < o.maxBundlers() {
 		if o.mesh.FoldTime(size)*3/2 > o.untilClosing() && len(o.waiting) <= min(o.mostParts(), 3*size) {
 			return
@@ -187,14 +188,38 @@ func (o *Outbox) Bundle() {
 		if len(o.waiting[0].IDs)+len(o.waiting[1].IDs) > room {
 			return
 		}
-		parts, joined := o.takeWaiting(size, room)
-		o.bundlers, o.bundling = o.bundlers+1, o.bundling+len(parts)
-		o.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (_ core.Event, err error) {
-			result := bundled{run: joined, parts: len(parts)}
-			result.Part, err = system.Bundle(parts)
-			return result, err
-		}))
+		o.startBundle(o.takeWaiting(size, room))
 	}
+}
+
+// bundleOldest is for more parts than the tick can take. The tick takes the oldest, so those must have as many items as they can.
+func (o *Outbox) bundleOldest(size, room int) {
+	for len(o.waiting) > 2*o.mostParts() && o.bundlers < o.maxBundlers() && 2*o.mesh.FoldTime(size) < o.untilClosing() {
+		o.sortOldestFirst()
+		var full []run
+		o.waiting = slices.DeleteFunc(o.waiting, func(w run) bool {
+			if len(w.IDs) > room/4 {
+				full = append(full, w)
+			}
+			return len(w.IDs) > room/4
+		})
+		few := len(o.waiting) < size
+		if !few {
+			o.startBundle(o.takeWaiting(size, room))
+		}
+		if o.waiting = append(full, o.waiting...); few {
+			return
+		}
+	}
+}
+
+func (o *Outbox) startBundle(parts []proof.Part, joined run) {
+	o.bundlers, o.bundling = o.bundlers+1, o.bundling+len(parts)
+	o.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (_ core.Event, err error) {
+		result := bundled{run: joined, parts: len(parts)}
+		result.Part, err = system.Bundle(parts)
+		return result, err
+	}))
 }
 
 func (o *Outbox) bundled(e bundled) {
