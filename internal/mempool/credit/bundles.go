@@ -13,13 +13,18 @@ import (
 // burstBytes is what a hostile tenth of a shard's origins may send at once, in the guise of bundles.
 const burstBytes = 10e6
 
-// fullBalance is the most that an origin's balance may be. Unless the shard is very large, that pays for any bundle, however quiet the origin was.
+// fullBalance is the most that an origin's balance may be.
 func (l *Ledger) fullBalance(a *account) float64 {
+	return max(l.savings(a), l.slack*(l.bundle+fresh*a.rate))
+}
+
+// bundleSavings is what an origin may save up for bundles. Unless the shard is very large, that pays for any bundle, however quiet the origin was.
+func (l *Ledger) bundleSavings() float64 {
 	bundle := min(weigh(item.MaxBundle, item.MaxBundle*item.MaxSize), l.ceiling, burstBytes/itemBytes/(l.origins()/10))
 	if l.sharded { // a relay with a larger share often gets two within a few ticks, and a shard's lines have room for that
 		bundle = max(bundle, min(2*item.MaxBundle, l.ceiling, 5*savedTicks*l.share()))
 	}
-	return max(l.savings(a), l.slack*(bundle+fresh*a.rate))
+	return bundle
 }
 
 // lumps is the bundles that a gate was offered, in this tick and then in those before.

@@ -54,6 +54,7 @@ type queue struct {
 	// earned is how much of the drip one origin may go on taking in a tick. A relay shares the drip among all that wait in its
 	// shard. A builder sees only its own feeds wait, and what it carries of theirs every builder must be sent, so it allows its part.
 	earned  float64
+	bundle  float64  // what any origin may save up for bundles; 0 under a low ceiling, where a flood would pass for one
 	own     *account // the relay's, or nil
 	waiting set.Bitmap
 	// flooding is the origins whose young segments wait too.
@@ -75,7 +76,9 @@ func (l *Ledger) openQueue(g *genesis.Genesis, builder bool) {
 		l.slack, l.fullReserve, l.earned = builderSlack, 2*l.fullReserve, leastDrip/float64(len(g.Builders))
 		l.warehouse = newWarehouse(g)
 	}
-	l.reserve = l.fullReserve
+	if l.reserve = l.fullReserve; g.SegmentItems != 0 {
+		l.bundle = l.bundleSavings()
+	}
 	for i := range l.accounts {
 		a := &l.accounts[i]
 		a.balance, a.saved = l.fullBalance(a), l.savings(a)
