@@ -13,6 +13,6 @@ Each run below offers 2.5 times the rating for 32 s, with Zipf 1 over the relays
 | 1,000 | 16 | 2 to 500 | 84% | 85.4% |
 | 4,000 | 32 | 2 to 1,000 | 78% | 72.9%. Also, 2.3% of the requests for `replicated` end `unconfirmed` |
 
-Every refusal is explicit, and nothing accepted is lost. The cause was not sought. Larger ratings were not tried.
+The last row passes since [ledgers believe bundles](the-ceiling.md), and the fourth does not. Every refusal is explicit, and nothing accepted is lost. The cause was not sought. Larger ratings were not tried.
 
 **Test.** `scenarios/open/an-overload-of-bundles.toml`, the fourth row, is expected to fail.
