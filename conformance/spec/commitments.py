@@ -30,6 +30,8 @@ class Domain(NamedTuple):
             lines.append(f"shards {shards(genesis)} fan_in {fan_in(genesis)}")
         if genesis.get("time_ms"):
             lines.append(f"time_ms {genesis['time_ms']} trusting_period_ms {genesis.get('trusting_period_ms', 0)}")
+        if genesis.get("segment_items"):
+            lines.append(f"segment_items {genesis['segment_items']}")
         data = "".join(f"{line}\n" for line in lines).encode()
         for node in genesis["relays"] + genesis["builders"]:
             data += bytes.fromhex(node.get("member_key") or "00" * 32)
