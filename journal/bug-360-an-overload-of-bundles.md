@@ -15,4 +15,7 @@ Each run below offers 2.5 times the rating for 32 s, with Zipf 1 over the relays
 
 The last row passes since [ledgers believe bundles](the-ceiling.md), and the fourth does not. Every refusal is explicit, and nothing accepted is lost. The cause was not sought. Larger ratings were not tried.
 
+The changes to credit and the ceiling up to 4dd05ace closed most of the gap. The last row now passes, and the fourth misses with 89.6%.
+The second now accepts 125.5% in one window, as [bug 84](bug-84-over-the-rating.md) describes. On real processes the script accepted 82%, in a window with busy cores.
+
 **Test.** `scenarios/open/an-overload-of-bundles.toml`, the fourth row, is expected to fail.
