@@ -1,4 +1,4 @@
-# Bug 350: hostile rivals fill a builder's lists (open)
+# Bug 350: hostile rivals fill a builder's lists (fixed)
 
 **Found by** [a review](review-of-orphans-and-bundles.md).
 

@@ -243,7 +243,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [293](bug-293-a-name-that-only-builders-have.md) | the outside check owed a relay a segment that no relay had | closed |
 | [294](bug-294-a-devnet-before-its-launch.md) | a new devnet answered `unconfirmed` | closed |
 | [305](bug-305-orphans-travel-slowly.md) | orphans travel slowly | open, in whole or part |
-| [350](bug-350-rivals-fill-the-lists.md) | hostile rivals fill a builder's lists | open, in whole or part |
+| [350](bug-350-rivals-fill-the-lists.md) | hostile rivals fill a builder's lists | closed |
 | [330](bug-330-bundles-outlast-an-overload.md) | refusals outlast an overload of bundles | open, in whole or part |
 | [360](bug-360-an-overload-of-bundles.md) | too little is accepted in an overload of bundles | open, in whole or part |
 | [361](bug-361-not-ready-for-an-expired-item.md) | a restarted relay says `not_ready` to an expired item for longer | open, in whole or part |

@@ -45,6 +45,10 @@ type entry struct {
 	heldAt  int        // the last tick at which it was in the estate
 }
 
+func (e *entry) seat() genesis.Seat {
+	return genesis.Seat{Shard: e.Name().Shard, Origin: e.Name().Origin}
+}
+
 type heir struct {
 	calling, done bool // it is done if it has been told of all
 	// In ticks: when it may be called, sent a bequest, and reminded.
@@ -110,7 +114,7 @@ func sortFairly(entries []*entry) {
 	slices.SortStableFunc(entries, func(a, b *entry) int { return a.Name().Compare(b.Name()) })
 	places, taken := make(map[*entry]int, len(entries)), map[genesis.Seat]int{}
 	for _, e := range entries {
-		seat := genesis.Seat{Shard: e.Name().Shard, Origin: e.Name().Origin}
+		seat := e.seat()
 		if places[e] = last; e.Under != nil {
 			taken[seat] += e.Len()
 			places[e] = taken[seat]
@@ -125,15 +129,7 @@ func (w *Will) call(index int) {
 	if w.seated {
 		offer.Start = float64(w.cfg.Self%builders) / float64(builders)
 	}
-	for _, e := range w.order {
-		if len(offer.Assets) == MaxListed {
-			break
-		}
-		if !e.told.Has(index) {
-			offer.Assets = append(offer.Assets, e.Asset)
-		}
-	}
-	if offer.Assets == nil {
+	if offer.Assets = w.list(index); offer.Assets == nil {
 		h.done, h.remindAt = true, w.ticks+remindTicks
 		return
 	}
@@ -141,6 +137,29 @@ func (w *Will) call(index int) {
 		h.callAt = w.ticks + seatedTicks
 	}
 	w.emit(offer)
+}
+
+// list returns what an heir has yet to be told of. Each origin has an equal part first, since what the heir lacks is listed again and again.
+func (w *Will) list(index int) (assets []Asset) {
+	listed := map[genesis.Seat]int{}
+	for _, e := range w.order {
+		if !e.told.Has(index) {
+			listed[e.seat()] = 0
+		}
+	}
+	var rest []Asset
+	for _, e := range w.order {
+		switch {
+		case e.told.Has(index):
+		case listed[e.seat()] < max(1, MaxListed/len(listed)):
+			listed[e.seat()]++
+			assets = append(assets, e.Asset)
+		case len(rest) < MaxListed:
+			rest = append(rest, e.Asset)
+		}
+	}
+	assets = append(assets, rest...)
+	return assets[:min(len(assets), MaxListed)]
 }
 
 // Offered ends a call.

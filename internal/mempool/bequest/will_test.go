@@ -6,7 +6,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -58,5 +57,7 @@ func TestABacklogOfRivalsHidesNoSegmentThatEveryBuilderHas(t *testing.T) {
 			will.Offered(outcome)
 		}
 	}
-	knownbug.Expect(t, 350, !will.Available()[twins.Digest()], "after six ticks the builder doesn't know that a quorum holds the segment")
+	if !will.Available()[twins.Digest()] {
+		t.Error("after six ticks the builder doesn't know that a quorum holds the segment")
+	}
 }
