@@ -35,8 +35,12 @@ func (n *node) hasEstate(r *roster.Roster) bool {
 		return false
 	}
 	defer disk.Close()
+	ended := map[item.ID]bool{} // an item can end before a checkpoint takes it out of the log
+	for _, story := range recovered.Stories {
+		ended[story.ID] = story.Final
+	}
 	alive := func(logged core.Log) bool {
-		return slices.ContainsFunc(logged.Bodies, func(body item.Body) bool { return body.Expiry() > now })
+		return slices.ContainsFunc(logged.Bodies, func(body item.Body) bool { return body.Expiry() > now && !ended[body.ID()] })
 	}
 	if slices.ContainsFunc(recovered.Items, alive) { // the log doesn't say which key accepted them, and either key can hand them on
 		return true
