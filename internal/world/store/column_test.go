@@ -28,7 +28,8 @@ func busyCheckpoint(first, last int) core.Checkpoint {
 
 func TestABusyRelaysCheckpointsWriteEachSegmentOnce(t *testing.T) {
 	disk := vfs.NewMem()
-	l, got := open(t, disk)
+	l, _ := open(t, disk)
+	var got core.Recovered
 	written := map[string]bool{}
 	for tick := 1; tick <= 10; tick++ {
 		want := busyCheckpoint(max(1, tick-3), tick)
