@@ -85,3 +85,13 @@ promise held ([report](../docs/results/soak-half.json)), and the builder levelle
 At `f65a7b9`, with the `free` prover, all 342,334 accepted items were included, and the worst pair took 3.39 ticks ([report](../docs/results/soak-shards-1.json), [series](../docs/results/soak-shards-1.csv)).
 Relays levelled off at 94 MB, and builders at 193; nothing that is judged rose by more than 3.6%. It missed one bound, as expected: 0.94% of first answers were `unconfirmed` (bug 102).
 It shared its cores with other work, and the audit then took 12 minutes to ask for the stories. The protocol has changed since.
+
+## The files in deploy/
+
+| | what was run | what was not |
+| --- | --- | --- |
+| the systemd unit | `systemd-analyze verify`; `node.toml`, with other paths and addresses, on plain processes | **systemd itself**, and the `sudo` commands above |
+| the image | its `go build`, and its settings | **Docker itself**: we had no engine |
+| the compose file | It loads in Compose's own parser. Its nodes, traffic and Prometheus (2.42) ran as plain processes, on loopback addresses in place of names. | containers, their volumes and their names; the two images that it pulls |
+| alerts and dashboard | `promtool`'s tests; every panel's query, against that Prometheus | **Grafana**, so nobody has seen the panels drawn |
+| releases | `goreleaser check`, and a snapshot of all four archives; the binary for Linux on amd64 | **the binaries for macOS** and arm64; signing; publishing |
