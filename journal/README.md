@@ -75,7 +75,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [restored-builders](restored-builders.md) | How can builders that have forgotten their votes be kept from forking the chain? |
 | [heads](heads.md), [forgetting](forgetting.md) | Which batches may a builder serve, and when does a node that lost its disk count again? |
 | [lost-batches](lost-batches.md) | How can the chain go on without a batch, and include nothing twice? *Its barring of items is superseded by [the tags of bug 18](bug-18-a-lost-batch-bars-other-items.md).* |
-| [pieces-in-turns](pieces-in-turns.md) | How few builders need store each batch at relays? This supersedes the dealing by all of bug 26. |
+| [pieces-in-turns](pieces-in-turns.md) | How few builders need store each batch at relays? Withdrawn: the fault model needs all. |
 | [syncs-in-a-row](syncs-in-a-row.md) | How many syncs must a block wait for? |
 | [the-chain-keeps-up](the-chain-keeps-up.md) | Can the chain take 100,000 items a second? |
 | [membership](membership.md) | How can members come and go, when a proof must say whose column it is and verify offline? |

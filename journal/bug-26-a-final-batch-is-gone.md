@@ -145,7 +145,7 @@ Marks are gone too: see [heads.md](heads.md).
 
 ## Fewer pieces
 
-This is superseded: builders now [deal in turns](pieces-in-turns.md).
+[Dealing in turns](pieces-in-turns.md) was tried later, and withdrawn.
 
 Every builder deals every batch at twice its size, so with 40 builders a batch goes out 80 times over. If only `f + 1` dealt it, in rotation, that would be 28.
 But one honest group might then be all that has it, and a hostile tenth of the relays can be a whole group. Builders would also have to pool their pieces before giving a batch up. To pace the pieces instead delays `final` by as long.

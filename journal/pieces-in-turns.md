@@ -1,5 +1,17 @@
 # Builders deal pieces in turns
 
+**Turns were withdrawn. Every builder deals each batch again, so it still goes out 80 times over.** Spreading and mending, below, stay. The code of turns is at e399714, and ran until 4cefad0.
+
+A reviewer found, by reading, two failures that lose a final batch with turns and not without. In both, every builder then loses its disk.
+
+1. Only half of one honest builder's relays keep their disks. The 19 batches in 40 for which that builder stood by are gone.
+2. No relay loses its disk, but those on duty are hostile, paused, or have a group that hostile relays spoil. One spoilt deal and 13 hostile words make the batch final, so nobody else deals it.
+
+The first is the fault model's own row. Our mistake was to read "one honest builder's pieces" as "of that batch", and to call the difference slack. The gain was 0.03 core at a builder, by arithmetic.
+Not tried: those that stand by could deal after `final`, which would spread the same bytes over a whole interval. No cut in the bytes fits the row.
+
+The rest is the reasoning as it stood.
+
 ## The problem
 
 Each of 40 builders cut each batch for its own 100 relays, of which any half rebuild it. So a batch went out 80 times over, and all at the moment that it was decided.

@@ -24,7 +24,7 @@ type forksCmd struct {
 	// not measured. They are off so that a seed draws what it always drew. Give each after a change to the chain, as CI does.
 	Hostile  bool   `help:"Make as many builders hostile as the chain can bear: they propose wrong blocks, equivocate, or run twice with one key."`
 	Relays   bool   `help:"Also leave relays down, behind and cut off, while the builders lose their disks."`
-	KnownBug []int  `placeholder:"NUMBER" help:"Let a seed pass that meets only these of the README's known issues: a lost batch, a replaced one, or a halt that operators end."`
+	KnownBug []int  `placeholder:"NUMBER" help:"Let a seed pass that meets only these of the known issues: a lost batch, a replaced one, or a halt that operators end."`
 	Program  string `type:"existingfile" placeholder:"FILE" help:"The tidewater binary that the nodes run; by default, this one."`
 }
 

@@ -88,7 +88,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	b.host.StandBy(c.wantedFeeds)
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
-	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, services, b.seated).TakeTurns(b.roster.Current)
+	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, services, b.seated)
 	cfg := validator.Config{
 		Tick: b.opts.Genesis.Tick(), Relays: c, Deposits: c.dealer, Shards: b.opts.Genesis.ShardCount(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
-	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
@@ -28,8 +27,7 @@ type Dealer struct {
 	grouping
 	self   genesis.Node
 	host   Host
-	roster func() *roster.Roster // see TakeTurns
-	relays []*holder             // by seat, since any may come to be in its group
+	relays []*holder // by seat, since any may come to be in its group
 	// overlap says that its relays are in other groups too.
 	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.
@@ -95,7 +93,7 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 		return err
 	}
 	d.mu.Lock()
-	if d.passesOver(d.newest, height) {
+	if height > d.newest+1 {
 		defer d.unchecked.Store(true)
 	}
 	d.newest = max(d.newest, height)

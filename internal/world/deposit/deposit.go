@@ -1,10 +1,10 @@
 // Package deposit keeps recent batches where they outlive every builder's disk.
 //
-// Builders take turns to deal each finalized batch, with its whole notice, each among its group of relays. The pieces are
+// Each builder deals each finalized batch, with its whole notice, among its group of relays. The pieces are
 // erasure-coded, and a relay keeps them on its disk, unread. This runs beside the links, and only `final` waits for it.
 //
 // Invariant: a builder gets back what any key of its seat has dealt, from any half of its group that has taken it, whatever the rest
-// send. No builder needs another's pieces, so one honest dealer with half of its relays' disks is enough for the whole network.
+// send. No builder needs another's pieces, so one honest builder with half of its relays' disks is enough for the whole network.
 package deposit
 
 import (

@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,7 +19,6 @@ import (
 
 // Deposits keep this builder's recent batches at relays. A deposit.Dealer does.
 type Deposits interface {
-	Standby(height uint64) time.Duration
 	Deal(_ context.Context, height uint64, notice, file []byte) error
 	Restore(_ context.Context, height uint64, notice, file []byte) (full bool, _ error)
 	Mending() func(_ context.Context, height uint64, notice, file []byte) (more bool)
@@ -37,68 +35,37 @@ const maxUndealt = 1024
 type undealt struct {
 	head chain.Head
 	late bool
-	// due is when a builder that stands by deals it after all. It is zero for one that is on duty.
-	due time.Time
 }
 
 // dealing is the way of batches from the disk to relays.
 type dealing struct {
-	waiting   chan undealt
-	uncounted chan undealt  // dealt, or left to those on duty
-	reached   atomic.Uint64 // see Dealt
-	sought    atomic.Uint64 // a hole that the relays' pieces do not fill
+	waiting chan undealt
+	reached atomic.Uint64 // see Dealt
+	sought  uint64        // is deal's: a hole that the relays' pieces do not fill
 }
 
-func newDealing() *dealing {
-	return &dealing{waiting: make(chan undealt, maxUndealt), uncounted: make(chan undealt, maxUndealt)}
-}
-
-// enqueue is for a queue's only sender. The oldest makes room.
-func enqueue(queue chan undealt, u undealt) {
-	if len(queue) == cap(queue) {
-		select {
-		case <-queue:
-		default:
-		}
-	}
-	queue <- u
-}
+func newDealing() *dealing { return &dealing{waiting: make(chan undealt, maxUndealt)} }
 
 // Dealt returns the height up to which this builder's relays can rebuild the batches that await their witnesses. None is final before.
 func (v *Validator) Dealt() uint64 { return v.dealing.reached.Load() }
 
 // toDeal is the keeper's, for a batch that has just reached the disk.
 func (v *Validator) toDeal(head chain.Head) {
-	if v.Deposits == nil {
-		return
+	if len(v.dealing.waiting) == maxUndealt { // the oldest makes room
+		select {
+		case <-v.dealing.waiting:
+		default:
+		}
 	}
-	u := undealt{head: head, late: head.Height+spread <= v.Tip().Height()}
-	if grace := v.Deposits.Standby(head.Height); grace > 0 {
-		u.due = time.Now().Add(grace)
-	}
-	enqueue(v.dealing.waiting, u)
+	v.dealing.waiting <- undealt{head, head.Height+spread <= v.Tip().Height()}
 }
 
-// deal goes in order through the batches for which the builder is on duty.
+// deal goes through the batches in order.
 func (v *Validator) deal(ctx context.Context) {
 	for {
 		select {
 		case next := <-v.dealing.waiting:
-			if !next.due.IsZero() || v.insist(ctx, next) {
-				enqueue(v.dealing.uncounted, next)
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// countDeals follows deal, so that no batch is kept from relays while an earlier one is left to other builders.
-func (v *Validator) countDeals(ctx context.Context) {
-	for {
-		select {
-		case next := <-v.dealing.uncounted:
-			if (next.due.IsZero() || v.standBy(ctx, next)) && v.dealBelow(ctx, next.head.Height) {
+			if v.insist(ctx, next) && v.dealBelow(ctx, next.head.Height) {
 				v.dealing.reached.Store(max(v.Dealt(), next.head.Height))
 			}
 		case <-ctx.Done():
@@ -107,25 +74,12 @@ func (v *Validator) countDeals(ctx context.Context) {
 	}
 }
 
-// standBy is insist for a batch that others are to deal. It reports false if that is witnessed in time.
-func (v *Validator) standBy(ctx context.Context, u undealt) bool {
-	for u.head.Height > v.Witnessed() {
-		if time.Now().After(u.due) {
-			return v.insist(ctx, u)
-		}
-		if !wait.For(ctx, v.Tick.Of(1)/8) {
-			break
-		}
-	}
-	return false
-}
-
 // awaitRebuilding waits while relays have pieces at or below the history's hole, for one whole pass of the backfill at most. It returns the hole that is left.
 func (v *Validator) awaitRebuilding(ctx context.Context) uint64 {
 	for asked := false; ctx.Err() == nil; wait.For(ctx, retryPause/4) {
 		h := v.History()
 		hole := h.Hole()
-		if hole == 0 || (asked || hole == v.dealing.sought.Load()) && !v.backfilling() || v.Deposits.Below(ctx, hole+1) < max(1, h.Wanted) {
+		if hole == 0 || (asked || hole == v.dealing.sought) && !v.backfilling() || v.Deposits.Below(ctx, hole+1) < max(1, h.Wanted) {
 			return hole
 		}
 		if !asked { // a pass that is under way may have begun before the relays were in reach
@@ -184,7 +138,7 @@ func (v *Validator) mend(ctx context.Context) {
 			continue
 		}
 		for _, height := range slices.Backward(v.Batches.Heights()) {
-			if height > top || v.Deposits.Standby(height) > 0 {
+			if height > top {
 				continue
 			}
 			began, n := time.Now(), v.ownNotice(height)
@@ -208,7 +162,7 @@ func (v *Validator) insist(ctx context.Context, u undealt) bool {
 		hole := v.awaitRebuilding(ctx)
 		_, err := v.dealOnce(ctx, height, inherited)
 		if err == nil { // so the relays were in reach
-			v.dealing.sought.Store(hole)
+			v.dealing.sought = hole
 		}
 		if err == nil || errors.Is(err, deposit.ErrNoGroup) {
 			return err == nil
@@ -254,21 +208,6 @@ func (v *Validator) withdraw(ctx context.Context, height uint64, fits func(notic
 	}
 	notice, _ := v.Deposits.Withdraw(ctx, height, fits)
 	return notice != nil
-}
-
-// fromDealers asks again for what a quorum lacked, if this builder only stood by at that height. Those that
-// were on duty may be rebuilding it, and get as long as this builder's own relays would.
-func (v *Validator) fromDealers(ctx context.Context, height uint64, ask func(context.Context) (found bool)) bool {
-	if v.Deposits == nil || v.Deposits.Standby(height) == 0 {
-		return false
-	}
-	end := cmp.Or(v.keeper.behindSince.Load(), new(time.Now())).Add(gapTime)
-	for time.Now().Before(end) && wait.For(ctx, retryPause/2) {
-		if ask(ctx) {
-			return true
-		}
-	}
-	return false
 }
 
 // withdrawBatch returns a head's batch, or nil. It fails only if the prover does.

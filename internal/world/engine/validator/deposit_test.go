@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,10 +26,7 @@ type group struct {
 	refusal   error
 	awayUntil time.Time
 	heads     []*chain.Draft // that some relay has
-	standby   map[uint64]time.Duration
 }
-
-func (g *group) Standby(height uint64) time.Duration { return g.standby[height] }
 
 func (r *ruin) group(had ...*chain.Draft) *group {
 	g := &group{ruin: r, had: make(map[uint64]*chain.Draft)}
@@ -305,50 +301,5 @@ func TestTheBackfillKeepsTryingForWhatTheKeeperHasSkipped(t *testing.T) {
 			t.Error("it lacks batch 1, and is content")
 		}
 		time.Sleep(2 * holdOut)
-	})
-}
-
-func TestABuilderThatStandsByDealsOnlyWhatIsNotWitnessedInTime(t *testing.T) {
-	const grace = 5 * time.Second
-	for name, inTime := range map[string]bool{"the others deal": true, "they don't": false} {
-		synctest.Test(t, func(t *testing.T) {
-			r := newRuin()
-			g := r.group()
-			g.standby = map[uint64]time.Duration{3: grace}
-			var witnessed atomic.Uint64
-			r.store(t, r.chain[1:]...)
-			r.v.Witnessed = witnessed.Load
-			r.restart()
-			stop := r.run(t)
-			time.Sleep(grace - time.Second)
-			if synctest.Wait(); len(g.dealt) != tipHeight-1 || r.v.Dealt() != 2 {
-				t.Errorf("%s: it stands by at height 3, has dealt %v, and counts up to %d", name, g.dealt, r.v.Dealt())
-			}
-			if inTime {
-				witnessed.Store(3)
-			}
-			time.Sleep(2 * time.Second)
-			if stop(); slices.Contains(g.dealt, 3) == inTime || r.v.Dealt() != tipHeight {
-				t.Errorf("%s: it has dealt %v, and counts up to %d", name, g.dealt, r.v.Dealt())
-			}
-		})
-	}
-}
-
-func TestABuilderThatStoodByWaitsForThoseThatRebuildABatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRuin()
-		g, rebuiltAt := r.group(r.chain[1:]...), time.Now().Add(gapTime/2)
-		delete(g.had, forkHeight)
-		g.standby = map[uint64]time.Duration{forkHeight: time.Minute}
-		r.other(1).Handle(batchService, func(_ int, request []byte) ([]byte, error) {
-			if time.Now().Before(rebuiltAt) {
-				return nil, nil
-			}
-			return r.chain[fixture.Must(chain.ParseHead(request)).Height].Batch.MarshalBinary()
-		})
-		if r.resume(t, gapTime); r.v.losses.skipped.height != 0 {
-			t.Errorf("it went on without batch %d", r.v.losses.skipped.height)
-		}
 	})
 }

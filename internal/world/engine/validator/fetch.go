@@ -316,12 +316,6 @@ func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, e
 	if errors.Is(err, ErrLost) {
 		n = cmp.Or(v.withdrawNotice(ctx, height, v.named(height)), n)
 	}
-	if errors.Is(err, ErrLost) && n == nil {
-		v.fromDealers(ctx, height, func(ctx context.Context) bool {
-			n, _ = v.fromBuilders(ctx, height, nil, v.named(height), nil)
-			return n != nil
-		})
-	}
 	if n == nil {
 		return nil, err
 	}

@@ -54,7 +54,6 @@ func (v *Validator) Run(ctx context.Context) {
 	filling.Go(func() { v.keepHeads(ctx) })
 	if v.Deposits != nil {
 		filling.Go(func() { v.deal(ctx) })
-		filling.Go(func() { v.countDeals(ctx) })
 		filling.Go(func() { v.mend(ctx) })
 	}
 
@@ -235,11 +234,6 @@ func (v *Validator) keep(ctx context.Context, head chain.Head) (*batch.Batch, er
 			return nil, failure
 		} else if rebuilt != nil {
 			b, err = rebuilt, nil
-		} else if v.fromDealers(ctx, head.Height, func(ctx context.Context) bool {
-			b, _ = v.retrieve(ctx, head, false)
-			return b != nil
-		}) {
-			err = nil
 		}
 	}
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
-// Of thirteen builders, eight are on duty at each height, and `final` takes five.
-func TestBatchesThatBuildersDealInTurnsBecomeFinalAndOutliveTheirDisks(t *testing.T) {
+// Of thirteen builders, `final` takes five.
+func TestBatchesBecomeFinalWithFourBuildersDownAndOutliveEveryBuildersDisk(t *testing.T) {
 	const relays, seats, down, top = 13, 13, 4, 16
 	w := networkOf(t, fixture.NewChain(relays, seats, time.Second))
 	relay, _ := w.start(0, vfs.NewMem())

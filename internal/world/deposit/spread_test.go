@@ -1,0 +1,44 @@
+package deposit
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+)
+
+func TestALargeDealIsSpreadAndEndsOnlyWhenEveryPieceHasLeft(t *testing.T) {
+	inBank(t, func(b *bank) {
+		began, came := time.Now(), make(chan time.Duration, relays)
+		for relay, serve := range b.handlers {
+			b.handlers[relay] = func(peer genesis.Node, c net.Conn) {
+				came <- time.Since(began)
+				serve(peer, c)
+			}
+		}
+		b.deal(b.dealer(dealerNode), 1, 8<<20)
+		const group = relays / 2
+		if len(came) != group {
+			b.t.Fatalf("%d of %d pieces have left", len(came), group)
+		}
+		gap := network.Genesis.BlockInterval() / spreadParts / group
+		for i := range time.Duration(group) {
+			if at := <-came; at != i*gap {
+				b.t.Errorf("piece %d left after %v, want %v", i, at, i*gap)
+			}
+		}
+	})
+}
+
+func TestRelaysThatHaveTheirPiecesCostNoSecondCut(t *testing.T) {
+	inBank(t, func(b *bank) {
+		d := b.dealer(dealerNode)
+		b.deal(d, 1, 1000)
+		notice, file := contents(1, 1000)
+		clear(file) // so a second cut would have other seals, and replace the pieces
+		if !d.Mending()(b.t.Context(), 1, notice, file) || !b.returns(1, 1000) {
+			b.t.Error("mending has failed")
+		}
+	})
+}
