@@ -234,6 +234,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [227](bug-227-denied-before-word-of-a-loss.md) | a wiped relay denied final items until it heard that their batch was lost | closed |
 | [228](bug-228-pending-in-a-lost-batch.md) | a relay on an old disk called a final item `covered`, once its batch and tags were lost | closed |
 | [229](bug-229-an-old-roster-after-a-pause.md) | `tidewater roster` printed an old roster as the latest | closed |
+| [230](bug-230-far-from-every-builder.md) | no vouchers reached a relay that was far from every builder | closed |
 | [240](bug-240-too-many-unconfirmed.md) | over 1% of requests can end unconfirmed | open, in whole or part |
 | [241](bug-241-old-items-are-told-as-replicated-late.md) | after a restart or a long cut, old items are told as replicated late | open, in whole or part |
 | [280](bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md) | a slow clock ends a wiped relay's doubt too soon | fixed |
@@ -243,7 +244,9 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [293](bug-293-a-name-that-only-builders-have.md) | the outside check owed a relay a segment that no relay had | closed |
 | [294](bug-294-a-devnet-before-its-launch.md) | a new devnet answered `unconfirmed` | closed |
 | [305](bug-305-orphans-travel-slowly.md) | orphans travel slowly | open, in whole or part |
-| [350](bug-350-rivals-fill-the-lists.md) | hostile rivals fill a builder's lists | closed |
 | [330](bug-330-bundles-outlast-an-overload.md) | refusals outlast an overload of bundles | open, in whole or part |
+| [350](bug-350-rivals-fill-the-lists.md) | hostile rivals fill a builder's lists | closed |
 | [360](bug-360-an-overload-of-bundles.md) | too little is accepted in an overload of bundles | open, in whole or part |
 | [361](bug-361-not-ready-for-an-expired-item.md) | a restarted relay says `not_ready` to an expired item for longer | open, in whole or part |
+| [365](bug-365-each-search-read-a-whole-batch.md) | each search read a whole batch | closed |
+| [366](bug-366-searches-add-to-a-full-builder.md) | searches add to the memory of a full builder | open, in whole or part |
