@@ -66,7 +66,7 @@ func TestTheKnownIssuesAreTheBugsThatAreExpectedToFail(t *testing.T) {
 	}
 	_, edges, _ := strings.Cut(string(guarantees), "\n### Why the edges are where they are\n")
 	edges, _, _ = strings.Cut(edges, "\n#")
-	for _, edge := range regexp.MustCompile(`journal/bug-(\d+)-`).FindAllStringSubmatch(edges, -1) {
+	for _, edge := range regexp.MustCompile(`journal/bugs/bug-(\d+)-`).FindAllStringSubmatch(edges, -1) {
 		delete(unlisted, edge[1]) // its mark is the test of what happens beyond the fault model
 	}
 	for bug, path := range unlisted {

@@ -1,6 +1,7 @@
 # Journal
 
 One file for each decision: the problem, the options with their numbers, the choice, and what we got wrong on the way.
+Each bug has a file in [bugs/](bugs), and each review of code or tests has one in [reviews/](reviews).
 Figures and packages' names are as they were when the decision was made; [docs/performance.md](../docs/performance.md) has the current figures.
 
 ## Decisions: the shape
@@ -74,7 +75,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [final-without-a-checkpoint](final-without-a-checkpoint.md) | How soon after the builders can a relay say `final`? |
 | [restored-builders](restored-builders.md) | How can builders that have forgotten their votes be kept from forking the chain? |
 | [heads](heads.md), [forgetting](forgetting.md) | Which batches may a builder serve, and when does a node that lost its disk count again? |
-| [lost-batches](lost-batches.md) | How can the chain go on without a batch, and include nothing twice? *Its barring of items is superseded by [the tags of bug 18](bug-18-a-lost-batch-bars-other-items.md).* |
+| [lost-batches](lost-batches.md) | How can the chain go on without a batch, and include nothing twice? *Its barring of items is superseded by [the tags of bug 18](bugs/bug-18-a-lost-batch-bars-other-items.md).* |
 | [pieces-in-turns](pieces-in-turns.md) | How few builders need store each batch at relays? Withdrawn: the fault model needs all. |
 | [syncs-in-a-row](syncs-in-a-row.md) | How many syncs must a block wait for? |
 | [the-chain-keeps-up](the-chain-keeps-up.md) | Can the chain take 100,000 items a second? |
@@ -98,7 +99,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | | the question |
 | --- | --- |
 | [bugs-by-number](bugs-by-number.md), [suspicions](suspicions.md), [cost-of-corrections](cost-of-corrections.md) | How did each bug show, what caused it, and what did its fix cost? The first indexes the files `bug-*.md`. |
-| bugs [230](bug-230-far-from-every-builder.md), [365](bug-365-each-search-read-a-whole-batch.md) and [366](bug-366-searches-add-to-a-full-builder.md) | Why did a far relay get no vouchers, and what do searches cost a builder? |
+| bugs [230](bugs/bug-230-far-from-every-builder.md), [365](bugs/bug-365-each-search-read-a-whole-batch.md) and [366](bugs/bug-366-searches-add-to-a-full-builder.md) | Why did a far relay get no vouchers, and what do searches cost a builder? |
 | [bugs](bugs.md) | What did the first tests find, before bugs had numbers? |
 | [third-search](third-search.md) | What did random scenarios find after the builder's redesign? |
 | [fourth-search](fourth-search.md) | Why did the last random scenarios fail, and which still do? |
@@ -122,7 +123,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 
 | | the question |
 | --- | --- |
-| [review-of-replicas](review-of-replicas.md), [review-of-answers](review-of-answers.md), [review-of-orphans-and-bundles](review-of-orphans-and-bundles.md) | What did a reader who wrote none of that code find? |
-| [review-from-outside-of-bundles](review-from-outside-of-bundles.md) | Do the promises hold for bundles, by what clients were told while nodes failed? |
+| [review-of-replicas](reviews/review-of-replicas.md), [review-of-answers](reviews/review-of-answers.md), [review-of-orphans-and-bundles](reviews/review-of-orphans-and-bundles.md) | What did a reader who wrote none of that code find? |
+| [review-from-outside-of-bundles](reviews/review-from-outside-of-bundles.md) | Do the promises hold for bundles, by what clients were told while nodes failed? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
-| [changed-tests](changed-tests.md), [changed-tests-of-the-corrections](changed-tests-of-the-corrections.md), [changed-tests-of-the-later-corrections](changed-tests-of-the-later-corrections.md), [changed-tests-of-the-replicas](changed-tests-of-the-replicas.md), [changed-judges](changed-judges.md), [changed-tests-of-the-seam](changed-tests-of-the-seam.md) | Is each test that was changed as strict as it was? |
+| [changed-tests](reviews/changed-tests.md), [changed-tests-of-the-corrections](reviews/changed-tests-of-the-corrections.md), [changed-tests-of-the-later-corrections](reviews/changed-tests-of-the-later-corrections.md), [changed-tests-of-the-replicas](reviews/changed-tests-of-the-replicas.md), [changed-judges](reviews/changed-judges.md), [changed-tests-of-the-seam](changed-tests-of-the-seam.md) | Is each test that was changed as strict as it was? |

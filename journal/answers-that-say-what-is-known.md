@@ -51,7 +51,7 @@ With three relays behind nginx, none of 36 look-ups is now 404, half of them aft
 | case | verdict | test |
 | --- | --- | --- |
 | A builder said 404 of an item that expired while its block was decided. | true | `TestABuilderDeniesNoItemThatExpiresWhileItsBlockIsDecided` |
-| A relay with a wrong clock rejected valid items. | true: [bug 87](bug-87-all-peers-confirm-a-wrong-clock.md) | `TestARelayThatOnlyLiarsAnswerRejectsNoValidItem` |
+| A relay with a wrong clock rejected valid items. | true: [bug 87](bugs/bug-87-all-peers-confirm-a-wrong-clock.md) | `TestARelayThatOnlyLiarsAnswerRejectsNoValidItem` |
 | The pool listed items that a lost batch may have. | true | `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` |
 | With no chain, a damaged batch was a 404, and the list left it out silently. | true | `TestDamagedBatchesThatNobodyElseHasAreReportedAndLeftOut` |
 | A new folder's name was never synced, if its maker ended first. | true | `TestAFolderWhoseMakerEndedBeforeItSyncedTheNameOutlivesAPowerLoss` |
@@ -62,6 +62,6 @@ Each test failed before its fix.
 
 ## Wiping builders in turn
 
-It once lost 129 of 234 final batches ([bug 138](bug-138-history-leaves-with-a-builder.md)), and only the guide said to wait. `/readyz` can't wait for batches, since a halted chain must not hold up coverage. So `/syncz` does, and `deploy/roll.sh` and the compose file use it. Four builders that the script wiped in turn kept all 54 batches (real processes, one run; relays still had the pieces of so short a history).
+It once lost 129 of 234 final batches ([bug 138](bugs/bug-138-history-leaves-with-a-builder.md)), and only the guide said to wait. `/readyz` can't wait for batches, since a halted chain must not hold up coverage. So `/syncz` does, and `deploy/roll.sh` and the compose file use it. Four builders that the script wiped in turn kept all 54 batches (real processes, one run; relays still had the pieces of so short a history).
 
 `batches_missing` was too low in two ways. It counted only up to the height that the builder had applied, and it took batches that no node had for pruned. A builder that keeps all batches still can't tell those apart, and counting them would fail the probe for good at every archive that joined late. So there it leaves them out, once every builder has said that it lacks them.

@@ -5,248 +5,248 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 
 | bug | | |
 | --- | --- | --- |
-| [1](bug-01-witnesses.md) | batches that were served as final were replaced | closed |
-| [2](bug-02-a-block-dated-at-the-end-of-time.md) | one proposal's date crashed every builder, again at each start | closed |
-| [3](bug-03-testimony-from-the-year-zero.md) | one testimony's date crashed every builder that asked | closed |
-| [4](bug-04-one-block-in-two-encodings.md) | one block in two encodings kept a builder down for good | closed |
-| [5](bug-05-a-replaced-batch-panics.md) | a builder that held a replaced batch panicked at every start | closed |
-| [6](bug-06-a-negative-loss-spins.md) | one proposal made every builder spin for ever | closed |
-| [7](bug-07-a-full-disk-stops-the-chain.md) | a disk that was full for 3 s stopped the chain for good | closed |
-| [8](bug-08-a-lock-without-its-block.md) | a power cut during a vote stopped the chain | closed |
-| [9](bug-09-liars-set-a-clock.md) | liars set a restarted relay's clock | closed |
-| [10](bug-10-two-relays-one-wrong-clock.md) | two relays with one wrong clock deleted what they had accepted | closed |
-| [11](bug-11-a-wrong-cutoff-is-kept.md) | a proof kept a wrong clock's cutoff | closed |
-| [12](bug-12-a-delay-teaches-a-wrong-time.md) | a delay taught nodes a wrong time | closed |
-| [13](bug-13-all-clocks-ahead.md) | every node restarted an hour ahead | open, in whole or part |
-| [14](bug-14-all-machines-sleep.md) | after all machines slept, nodes stayed behind for good | closed |
-| [15](bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open, in whole or part |
-| [16](bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
-| [17](bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | open, in whole or part |
-| [18](bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
-| [19](bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open, in whole or part |
-| [20](bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
-| [21](bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
-| [22](bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |
-| [23](bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | open, in whole or part |
-| [24](bug-24-requests-stop-the-chain.md) | valid requests to change the roster stopped the chain | closed |
-| [25](bug-25-one-disk.md) | an acknowledged item is on one disk | closed |
-| [26](bug-26-a-final-batch-is-gone.md) | a final batch is gone for good if a quorum's disks are lost | open, in whole or part |
-| [27](bug-27-a-clock-deletes-stories.md) | a wrong clock deleted the stories | closed |
-| [28](bug-28-a-backlog-after-a-halt.md) | after a halt, new items waited behind the backlog | open, in whole or part |
-| [29](bug-29-a-new-builder-is-slow-to-vote.md) | a new or wiped builder took up to 98 s to vote | open, in whole or part |
-| [30](bug-30-starved-proposers.md) | a proposer that was short of cores threw its drafts away | closed |
-| [31](bug-31-a-censored-relay.md) | a censored relay that missed its vouchers never left its builder | closed |
-| [32](bug-32-a-lagging-builder.md) | a builder that said that it lagged kept a cell reserved | closed |
-| [33](bug-33-unreadable-sector.md) | one unreadable sector kept a relay from starting | closed |
-| [34](bug-34-batch-that-was-not-stored.md) | a batch that could not be stored took its items with it | closed |
-| [35](bug-35-leaving-with-items.md) | a relay that left could take accepted items with it | closed |
-| [36](bug-36-replacing-the-only-builder.md) | replacing the only builder could end the chain | closed |
-| [37](bug-37-key-not-synced.md) | `keygen` handed out a public key before the secret was synced | closed |
-| [38](bug-38-removed-while-cut-off.md) | a relay that was removed while cut off | closed |
-| [39](bug-39-two-processes-one-key.md) | two processes with one key both accepted | closed |
-| [40](bug-40-a-blind-relay.md) | a relay whose peers proved the empty set could not see an overload | open, in whole or part |
-| [41](bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open, in whole or part |
-| [42](bug-42-backdated-batches.md) | a batch could be dated 5 s back | closed |
-| [43](bug-43-stale-builder.md) | a builder that was behind denied what was final | closed |
-| [44](bug-44-replaced-batch.md) | a builder called a replaced batch final, kept it, or went on indexing it | closed |
-| [45](bug-45-final-before-witnessed.md) | final stories and checkpoints named a batch that nobody had witnessed | closed |
-| [46](bug-46-stream-gaps.md) | the stream skipped batches silently, and announced ones that could not be fetched | closed |
-| [47](bug-47-below-a-hole.md) | a builder answered 404 for good for a batch that another had | closed |
-| [48](bug-48-covered-after-it-was-dropped.md) | a relay said `covered`, and 200, for an item that it had dropped | closed |
-| [49](bug-49-notices-before-the-time.md) | notices that came before the time was learnt were never applied | closed |
-| [50](bug-50-sealed-and-expired.md) | with no chain, a sealed item ended as `expired` | closed |
-| [51](bug-51-commit-served-before-sync.md) | an embedded engine's commit was served before it was synced | closed |
-| [52](bug-52-not-caught-up.md) | nodes that had not caught up answered as if they had | closed |
-| [53](bug-53-former-builders.md) | former builders can mislead a node that has no checkpoint | closed |
-| [54](bug-54-prove-and-submit.md) | `prove --stdin` fell out of step, and `roster submit` waited in vain | closed |
-| [55](bug-55-a-builder-in-doubt-waits.md) | a builder in doubt waits for every other | open, in whole or part |
-| [56](bug-56-locked-on-a-lost-block.md) | builders that were locked on a lost block, or differed on a lost batch, needed operators | open, in whole or part |
-| [57](bug-57-private-blocks.md) | one relay cost every block a round | open, in whole or part |
-| [58](bug-58-crash-while-moving.md) | one crash while a builder moved halted a small chain | closed |
-| [59](bug-59-last-relay-leaves.md) | the last relay could leave | closed |
-| [60](bug-60-genesis-that-cannot-run.md) | `genesis` accepted settings with which no node starts | closed |
-| [61](bug-61-commit-of-empty-signatures.md) | one notice took a relay to 700 MB | closed |
-| [62](bug-62-testimony-fills-memory.md) | one testimony took a starting builder to 4 GB | closed |
-| [63](bug-63-a-proposal-decodes-to-gigabytes.md) | a proposal of 7 MB took 1.75 GB to parse | closed |
-| [64](bug-64-unproven-answers.md) | unproven answers were bounded for each feed, and not in all | closed |
-| [65](bug-65-amendments-stay-in-memory.md) | every amendment stays in memory | closed |
-| [66](bug-66-paused-prover.md) | a paused prover made its node's memory grow | closed |
-| [67](bug-67-one-address-floods-the-api.md) | one address kept wallets from a relay, and blinded its metrics | open, in whole or part |
-| [68](bug-68-work-outside-any-budget.md) | pings, gossip and repeated requests were outside any budget | closed |
-| [69](bug-69-two-geneses-one-id.md) | two genesis files could have one network ID | closed |
-| [70](bug-70-voucher-for-another-relay.md) | a voucher for one relay was good for another | closed |
-| [71](bug-71-web-page-takes-profiles.md) | a web page could take a node's profiles | closed |
-| [72](bug-72-too-many-rows.md) | an honest Have could have too many rows | closed |
-| [73](bug-73-builders-behind-under-attack.md) | at full size, builders fall behind under attack | open, in whole or part |
-| [74](bug-74-relays-start-at-once.md) | items are late when a third of the relays start at once | open, in whole or part |
-| [75](bug-75-late-on-their-own-side.md) | items were late on their own side of a partition | closed |
-| [76](bug-76-late-as-a-cut-heals.md) | items are late as a cut heals under a delay | open, in whole or part |
-| [77](bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | open, in whole or part |
-| [78](bug-78-replayed-rows.md) | replayed included segments made items late at a restarted builder | closed |
-| [79](bug-79-large-rivals.md) | large rivals kept builders from opening honest feeds' rows | closed |
-| [80](bug-80-late-beside-hostile-builders.md) | items are a tick late beside hostile builders | open, in whole or part |
-| [81](bug-81-censored-all-round.md) | a relay that is censored all round takes up to 10 ticks | open, in whole or part |
-| [82](bug-82-shortages.md) | in a shortage, items are late and answers take over 2 s | open, in whole or part |
-| [83](bug-83-overload-with-a-long-tick.md) | with a long tick, too little of an overload was accepted, and too much can be at first | open, in whole or part |
-| [84](bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open, in whole or part |
-| [85](bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open, in whole or part |
-| [86](bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open, in whole or part |
-| [87](bug-87-all-peers-confirm-a-wrong-clock.md) | a relay with one builder believed a wrong clock that its peers confirmed | open, in whole or part |
-| [88](bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | closed |
-| [89](bug-89-speed.md) | two bounds of speed are missed | open, in whole or part |
-| [90](bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
-| [91](bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |
-| [92](bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
-| [93](bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
-| [94](bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open, in whole or part |
-| [95](bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | closed |
-| [96](bug-96-lost-on-a-builders-word.md) | a relay that had kept its disk said `lost` of included items | closed |
-| [97](bug-97-a-replaced-batch-ends-a-story.md) | a replaced batch can end a story wrongly | closed |
-| [98](bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
-| [99](bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | closed |
-| [100](bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |
-| [101](bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | open, in whole or part |
-| [102](bug-102-acknowledgements-take-over-a-tick.md) | acknowledgements took over a tick | closed |
-| [103](bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open, in whole or part |
-| [104](bug-104-a-sync-after-a-failed-one.md) | a restart trusted a sync that came after a failed one | closed |
-| [105](bug-105-forgotten-with-no-damage.md) | a full disk made a relay forget items, with no report of damage | closed |
-| [106](bug-106-embedded-nodes-could-not-join.md) | an embedded node could not join, or start once genesis was old | closed |
-| [107](bug-107-an-inherited-mark.md) | a seat's new holder was taken for an equivocator | closed |
-| [108](bug-108-a-hung-prover-delays-a-stop.md) | a builder whose prover hung took 10 s to stop | closed |
-| [109](bug-109-a-lock-across-a-deletion.md) | a disk that hung over a damaged file stopped a builder's loop | closed |
-| [110](bug-110-tags-and-pieces-cost-bytes.md) | tags and pieces take a relay over its bound on bytes | open, in whole or part |
-| [111](bug-111-late-rows-never-announced.md) | with many shards, late rows were never announced | closed |
-| [112](bug-112-records-of-one-byte.md) | TLS records of one byte were read outside any quota | closed |
-| [113](bug-113-headers-read-a-batch.md) | a HEAD request read a whole batch | closed |
-| [114](bug-114-large-items-cost-bytes.md) | the largest items take a relay over its bounds on bytes | open, in whole or part |
-| [115](bug-115-small-bytes-parse-large.md) | a stranger's headers or ClientHellos filled a relay | closed |
-| [116](bug-116-pings-held-open.md) | members filled a relay with calls that they held open | closed |
-| [117](bug-117-large-requests-to-small-services.md) | every service between builders took requests of 4 MiB | closed |
-| [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay kept it from all others | open, in whole or part |
-| [119](bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | closed |
-| [120](bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | closed |
-| [121](bug-121-deleted-for-an-unwitnessed-removal.md) | items were deleted for a removal that was not witnessed | closed |
-| [122](bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |
-| [123](bug-123-a-slow-client-is-unconfirmed.md) | a healthy relay told slow clients `unconfirmed` | closed |
-| [124](bug-124-recounts-hold-up-searches.md) | hostile relays' recounts held up honest searches | open, in whole or part |
-| [125](bug-125-a-wiped-builder-fetches-too-little.md) | a wiped builder did not fetch all that it must keep | closed |
-| [126](bug-126-a-removal-dated-in-the-past.md) | a removal took force in the past, and acknowledged items were lost | closed |
-| [127](bug-127-builders-leave-with-a-batch.md) | builders that left together took final batches with them | closed |
-| [128](bug-128-a-former-builder-denies-batches.md) | a former builder denied final batches | closed |
-| [129](bug-129-an-amendment-before-its-notice.md) | builders that were killed as they saved an amendment never voted again | closed |
-| [130](bug-130-an-included-item-is-declined.md) | a relay that had lost its disk declined an included item | closed |
-| [131](bug-131-ready-beside-a-dead-prover.md) | a builder stayed ready beside a dead prover | closed |
-| [132](bug-132-a-dead-prover-loses-batches.md) | a builder whose prover was down took batches for lost | closed |
-| [133](bug-133-pieces-never-dealt-again.md) | pieces that a relay lacked were never dealt again | closed |
-| [134](bug-134-a-new-key-voids-the-pieces.md) | a builder's change of key voided its pieces | closed |
-| [135](bug-135-a-witness-that-has-forgotten.md) | a relay that had lost its disk let builders replace final batches | closed |
-| [136](bug-136-no-pruning-after-a-start.md) | a builder with a full disk could not be made to prune | closed |
-| [137](bug-137-a-pool-of-final-items.md) | a builder that was behind the chain listed final items as pending | closed |
-| [138](bug-138-history-leaves-with-a-builder.md) | a builder's successor lacked the older batches, and nothing said so | closed |
-| [139](bug-139-a-crash-stays-down.md) | the systemd unit would not restart a node that crashed | closed |
-| [140](bug-140-pruned-before-it-was-served.md) | batches were pruned before anybody could fetch them | closed |
-| [141](bug-141-a-relay-pledges-both-branches.md) | a relay helped to witness two branches, and forgot a fork | closed |
-| [142](bug-142-forgotten-before-it-ended.md) | a relay forgot a story that had never become final | closed |
-| [143](bug-143-a-quorum-that-has-forgotten.md) | builders on old disks said 404 of what another served as final | closed |
-| [144](bug-144-expired-items-in-the-pool.md) | the pool listed expired items as pending | closed |
-| [145](bug-145-a-list-sealed-in-part.md) | a seal of listed items could leave some out | closed |
-| [146](bug-146-evidence-from-a-pruned-batch.md) | evidence from a pruned batch was 503, and not 404 | closed |
-| [147](bug-147-stories-end-slowly-after-a-halt.md) | after a halt, stories end slowly | open, in whole or part |
-| [148](bug-148-a-search-that-had-to-write.md) | with a full disk, every lookup of an item could be 500 | closed |
-| [149](bug-149-waiting-for-vacant-seats.md) | relays that restarted together waited for vacant seats | closed |
-| [150](bug-150-submit-waits-for-a-builder-that-is-shut-out.md) | `roster submit` waited for a builder that could hear no more | closed |
-| [151](bug-151-the-example-page-pays-twice.md) | the example page paid twice, and the Python wallet died with its relay | closed |
-| [152](bug-152-expired-items-announced.md) | builders announced expired items as covered | closed |
-| [153](bug-153-copies-outgrow-the-disk.md) | a relay that kept restarting outgrew its bound on the disk | closed |
-| [154](bug-154-a-removed-relay-says-lost.md) | a removed relay said `lost` of items that were included | closed |
-| [155](bug-155-an-older-checkpoint.md) | a restarted node gave an older checkpoint than before | closed |
-| [156](bug-156-a-final-story-retold.md) | a relay that had lost its disk retold a final story as not final | closed |
-| [157](bug-157-covered-after-a-long-outage.md) | after a long outage, expired items were called covered | closed |
-| [158](bug-158-only-the-lower-seat-dials.md) | a mistyped address halted a small chain for good | closed |
-| [159](bug-159-a-restart-ends-a-refusal.md) | a relay's restart made a second batch final at one height | closed |
-| [160](bug-160-pledged-before-the-link-was-asked-for.md) | a relay pledged a rival before it had asked for the link | closed |
-| [161](bug-161-exports-beside-a-dead-prover.md) | a builder that got only exports stayed ready beside a dead prover | closed |
-| [162](bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | closed |
-| [163](bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | closed |
-| [164](bug-164-a-silent-peer-keeps-its-turn.md) | a relay asked one silent builder again and again | closed |
-| [165](bug-165-denials-come-one-a-round-trip.md) | when many relays start, their searches wait for each other | closed |
-| [166](bug-166-pieces-that-a-full-disk-refused.md) | pieces that a full disk had refused were never dealt again | closed |
-| [167](bug-167-a-salvage-looks-like-an-overload.md) | a salvage looks like an overload | closed |
-| [168](bug-168-the-pool-lists-a-second-copy.md) | the pool listed a final item as pending, if it had been sent again | closed |
-| [169](bug-169-a-removed-relay-acknowledges-a-resend.md) | a removed relay said `covered` to a resend | closed |
-| [170](bug-170-witnessed-batches-deleted-for-a-rival.md) | a builder deleted its witnessed batches for a rival | closed |
-| [171](bug-171-mending-ends-at-a-refused-write.md) | one refused write ended a relay's mending for good | closed |
-| [172](bug-172-a-new-builder-skips-late-batches.md) | a new or wiped builder skipped batches that were witnessed late | closed |
-| [173](bug-173-pending-though-in-a-lost-batch.md) | a builder called an item of a lost batch pending | closed |
-| [174](bug-174-a-short-history-called-malformed.md) | `verify` called a true history of the roster malformed | closed |
-| [175](bug-175-the-page-keeps-a-dead-item.md) | the example page kept sending a dead item | closed |
-| [176](bug-176-a-builder-that-nobody-can-dial.md) | a mistyped address halted a small chain at the next restart | closed |
-| [177](bug-177-batches-of-a-builder-that-is-down.md) | batches did not count as missing while their only holder was down | closed |
-| [178](bug-178-ready-at-the-first-verdict.md) | a builder was ready as soon as its prover was back | closed |
-| [179](bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | closed |
-| [180](bug-180-a-twin-takes-every-link.md) | a twin that accepted nothing could keep the other from its peers | closed |
-| [181](bug-181-submit-waits-before-the-grant.md) | `roster submit` waited for a builder that had missed the amendment itself | closed |
-| [182](bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |
-| [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | closed |
-| [184](bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |
-| [185](bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | closed |
-| [186](bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches put off pruning them | closed |
-| [187](bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | open, in whole or part |
-| [188](bug-188-served-before-it-was-synced.md) | with no chain, a batch was served before it was durable | closed |
-| [189](bug-189-denied-while-still-fetching.md) | builders that were still fetching batches denied their items | closed |
-| [190](bug-190-heads-fetched-for-ever.md) | a relay that had been away for long fetched the same heads for ever | closed |
-| [191](bug-191-a-wiped-relay-speaks-for-the-jury.md) | a wiped relay let builders on old disks deny a final batch | closed |
-| [192](bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | closed |
-| [193](bug-193-many-blocks-in-a-tick.md) | with many blocks in a tick, hardly any was witnessed | closed |
-| [194](bug-194-a-relay-lets-go-of-its-witnessed-batch.md) | a relay went over to a second witnessed branch with no alarm | closed |
-| [195](bug-195-follow-hides-a-gap.md) | `Follow` from the oldest event could hide a gap | closed |
-| [196](bug-196-the-page-forgets-an-undecided-payment.md) | with no chain, the example page signed a payment twice | closed |
-| [197](bug-197-a-search-passes-over-a-damaged-batch.md) | a builder that mended a batch during a search denied its items | closed |
-| [198](bug-198-a-waiting-builder-says-404.md) | a builder that waited for its seat said 404 of final batches | closed |
-| [199](bug-199-votes-below-its-checkpoint.md) | builders voted below their checkpoint, and denied the batch that it names | closed |
-| [200](bug-200-newcomers-outvote-the-one-that-knows.md) | builders that joined one skipped the batches that it had only lately served | closed |
-| [201](bug-201-nothing-missing-while-it-asks.md) | a wiped builder reported nothing missing while it asked what is owed | closed |
-| [202](bug-202-a-slow-holder-counts-for-none.md) | batches did not count as missing while their only holder was slow | closed |
-| [203](bug-203-a-failed-read-keeps-a-replaced-batch.md) | a read that failed left a replaced batch to be served | closed |
-| [204](bug-204-short-lives-never-prune.md) | a builder that restarted more often than once a minute never pruned | closed |
-| [205](bug-205-censuses-block-a-start.md) | a builder did not start if its folder of censuses could not be opened | closed |
-| [206](bug-206-a-late-click-pays-twice.md) | the example page paid twice for a click that waited | closed |
-| [207](bug-207-head-of-a-stream.md) | after `HEAD` of a stream, the connection's next request got no answer | closed |
-| [208](bug-208-the-cure-for-a-fork-picks-the-other-chain.md) | the guide's cure for a fork brought back the chain that was discarded | closed |
-| [209](bug-209-a-name-that-was-never-synced.md) | a restart served a batch whose name was never synced | closed |
-| [210](bug-210-an-old-checkpoint-keeps-a-node-down.md) | an old checkpoint and one damaged file kept a node down | closed |
-| [211](bug-211-another-networks-checkpoint.md) | another network's checkpoint raised a false alarm for a fork | closed |
-| [212](bug-212-the-checker-waits-for-a-block.md) | after a long outage the rollup waited for an item, and its checker for a block | closed |
-| [213](bug-213-a-leaver-that-restarts.md) | a builder that restarted as it left halted the chain for good | closed |
-| [214](bug-214-waiting-for-the-founders.md) | a builder that has forgotten its witnessed height waits for the founding relays | open, in whole or part |
-| [215](bug-215-the-wallet-waits-on-heartbeats.md) | the Python wallet waited for ever on a quiet stream | closed |
-| [216](bug-216-final-is-late-at-a-long-tick.md) | at a long tick a relay's `final` was half a minute late | closed |
-| [217](bug-217-items-below-a-lost-batch.md) | one lost batch kept a wiped relay from telling of its items in earlier ones | closed |
-| [218](bug-218-a-child-dies-with-a-thread.md) | a test that ended a thread killed other tests' nodes | closed |
-| [219](bug-219-rivals-push-out-a-signed-batch.md) | with an embedded engine, 16 rivals pushed out a batch that then became final | closed |
-| [220](bug-220-current-by-its-own-echo.md) | a builder that was behind was vouched for by its own echo | closed |
-| [221](bug-221-a-segment-of-another-shard.md) | asked for as documented, a shard's segment was denied, or another was given | closed |
-| [222](bug-222-a-node-dies-with-its-logger.md) | a node died when whatever read its log did | closed |
-| [223](bug-223-the-next-key-is-no-twin.md) | a builder's change of key raised a false alarm for a twin | closed |
-| [224](bug-224-signing-as-root.md) | a request that root had signed kept a relay's next key from starting | closed |
-| [225](bug-225-pieces-wait-for-an-empty-seat.md) | pieces waited for a vacant seat, until new ones had pushed them out | closed |
-| [226](bug-226-denied-while-the-holder-is-down.md) | final items were denied while their only holder was down | closed |
-| [227](bug-227-denied-before-word-of-a-loss.md) | a wiped relay denied final items until it heard that their batch was lost | closed |
-| [228](bug-228-pending-in-a-lost-batch.md) | a relay on an old disk called a final item `covered`, once its batch and tags were lost | closed |
-| [229](bug-229-an-old-roster-after-a-pause.md) | `tidewater roster` printed an old roster as the latest | closed |
-| [230](bug-230-far-from-every-builder.md) | no vouchers reached a relay that was far from every builder | closed |
-| [240](bug-240-too-many-unconfirmed.md) | over 1% of requests can end unconfirmed | open, in whole or part |
-| [241](bug-241-old-items-are-told-as-replicated-late.md) | after a restart or a long cut, old items are told as replicated late | open, in whole or part |
-| [280](bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md) | a slow clock ends a wiped relay's doubt too soon | fixed |
-| [290](bug-290-a-forgery-needed-a-chain.md) | the outside check crashed on a network with no chain | closed |
-| [291](bug-291-the-offenders-beat-was-short.md) | the outside check sent a valid Beat as an offence | closed |
-| [292](bug-292-a-generator-with-no-client.md) | the race against GossipSub panicked | closed |
-| [293](bug-293-a-name-that-only-builders-have.md) | the outside check owed a relay a segment that no relay had | closed |
-| [294](bug-294-a-devnet-before-its-launch.md) | a new devnet answered `unconfirmed` | closed |
-| [305](bug-305-orphans-travel-slowly.md) | orphans travel slowly | open, in whole or part |
-| [330](bug-330-bundles-outlast-an-overload.md) | refusals outlast an overload of bundles | open, in whole or part |
-| [350](bug-350-rivals-fill-the-lists.md) | hostile rivals fill a builder's lists | closed |
-| [360](bug-360-an-overload-of-bundles.md) | too little is accepted in an overload of bundles | open, in whole or part |
-| [361](bug-361-not-ready-for-an-expired-item.md) | a restarted relay says `not_ready` to an expired item for longer | open, in whole or part |
-| [365](bug-365-each-search-read-a-whole-batch.md) | each search read a whole batch | closed |
-| [366](bug-366-searches-add-to-a-full-builder.md) | searches add to the memory of a full builder | open, in whole or part |
+| [1](bugs/bug-01-witnesses.md) | batches that were served as final were replaced | closed |
+| [2](bugs/bug-02-a-block-dated-at-the-end-of-time.md) | one proposal's date crashed every builder, again at each start | closed |
+| [3](bugs/bug-03-testimony-from-the-year-zero.md) | one testimony's date crashed every builder that asked | closed |
+| [4](bugs/bug-04-one-block-in-two-encodings.md) | one block in two encodings kept a builder down for good | closed |
+| [5](bugs/bug-05-a-replaced-batch-panics.md) | a builder that held a replaced batch panicked at every start | closed |
+| [6](bugs/bug-06-a-negative-loss-spins.md) | one proposal made every builder spin for ever | closed |
+| [7](bugs/bug-07-a-full-disk-stops-the-chain.md) | a disk that was full for 3 s stopped the chain for good | closed |
+| [8](bugs/bug-08-a-lock-without-its-block.md) | a power cut during a vote stopped the chain | closed |
+| [9](bugs/bug-09-liars-set-a-clock.md) | liars set a restarted relay's clock | closed |
+| [10](bugs/bug-10-two-relays-one-wrong-clock.md) | two relays with one wrong clock deleted what they had accepted | closed |
+| [11](bugs/bug-11-a-wrong-cutoff-is-kept.md) | a proof kept a wrong clock's cutoff | closed |
+| [12](bugs/bug-12-a-delay-teaches-a-wrong-time.md) | a delay taught nodes a wrong time | closed |
+| [13](bugs/bug-13-all-clocks-ahead.md) | every node restarted an hour ahead | open, in whole or part |
+| [14](bugs/bug-14-all-machines-sleep.md) | after all machines slept, nodes stayed behind for good | closed |
+| [15](bugs/bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open, in whole or part |
+| [16](bugs/bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
+| [17](bugs/bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | open, in whole or part |
+| [18](bugs/bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
+| [19](bugs/bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open, in whole or part |
+| [20](bugs/bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
+| [21](bugs/bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
+| [22](bugs/bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |
+| [23](bugs/bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | open, in whole or part |
+| [24](bugs/bug-24-requests-stop-the-chain.md) | valid requests to change the roster stopped the chain | closed |
+| [25](bugs/bug-25-one-disk.md) | an acknowledged item is on one disk | closed |
+| [26](bugs/bug-26-a-final-batch-is-gone.md) | a final batch is gone for good if a quorum's disks are lost | open, in whole or part |
+| [27](bugs/bug-27-a-clock-deletes-stories.md) | a wrong clock deleted the stories | closed |
+| [28](bugs/bug-28-a-backlog-after-a-halt.md) | after a halt, new items waited behind the backlog | open, in whole or part |
+| [29](bugs/bug-29-a-new-builder-is-slow-to-vote.md) | a new or wiped builder took up to 98 s to vote | open, in whole or part |
+| [30](bugs/bug-30-starved-proposers.md) | a proposer that was short of cores threw its drafts away | closed |
+| [31](bugs/bug-31-a-censored-relay.md) | a censored relay that missed its vouchers never left its builder | closed |
+| [32](bugs/bug-32-a-lagging-builder.md) | a builder that said that it lagged kept a cell reserved | closed |
+| [33](bugs/bug-33-unreadable-sector.md) | one unreadable sector kept a relay from starting | closed |
+| [34](bugs/bug-34-batch-that-was-not-stored.md) | a batch that could not be stored took its items with it | closed |
+| [35](bugs/bug-35-leaving-with-items.md) | a relay that left could take accepted items with it | closed |
+| [36](bugs/bug-36-replacing-the-only-builder.md) | replacing the only builder could end the chain | closed |
+| [37](bugs/bug-37-key-not-synced.md) | `keygen` handed out a public key before the secret was synced | closed |
+| [38](bugs/bug-38-removed-while-cut-off.md) | a relay that was removed while cut off | closed |
+| [39](bugs/bug-39-two-processes-one-key.md) | two processes with one key both accepted | closed |
+| [40](bugs/bug-40-a-blind-relay.md) | a relay whose peers proved the empty set could not see an overload | open, in whole or part |
+| [41](bugs/bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open, in whole or part |
+| [42](bugs/bug-42-backdated-batches.md) | a batch could be dated 5 s back | closed |
+| [43](bugs/bug-43-stale-builder.md) | a builder that was behind denied what was final | closed |
+| [44](bugs/bug-44-replaced-batch.md) | a builder called a replaced batch final, kept it, or went on indexing it | closed |
+| [45](bugs/bug-45-final-before-witnessed.md) | final stories and checkpoints named a batch that nobody had witnessed | closed |
+| [46](bugs/bug-46-stream-gaps.md) | the stream skipped batches silently, and announced ones that could not be fetched | closed |
+| [47](bugs/bug-47-below-a-hole.md) | a builder answered 404 for good for a batch that another had | closed |
+| [48](bugs/bug-48-covered-after-it-was-dropped.md) | a relay said `covered`, and 200, for an item that it had dropped | closed |
+| [49](bugs/bug-49-notices-before-the-time.md) | notices that came before the time was learnt were never applied | closed |
+| [50](bugs/bug-50-sealed-and-expired.md) | with no chain, a sealed item ended as `expired` | closed |
+| [51](bugs/bug-51-commit-served-before-sync.md) | an embedded engine's commit was served before it was synced | closed |
+| [52](bugs/bug-52-not-caught-up.md) | nodes that had not caught up answered as if they had | closed |
+| [53](bugs/bug-53-former-builders.md) | former builders can mislead a node that has no checkpoint | closed |
+| [54](bugs/bug-54-prove-and-submit.md) | `prove --stdin` fell out of step, and `roster submit` waited in vain | closed |
+| [55](bugs/bug-55-a-builder-in-doubt-waits.md) | a builder in doubt waits for every other | open, in whole or part |
+| [56](bugs/bug-56-locked-on-a-lost-block.md) | builders that were locked on a lost block, or differed on a lost batch, needed operators | open, in whole or part |
+| [57](bugs/bug-57-private-blocks.md) | one relay cost every block a round | open, in whole or part |
+| [58](bugs/bug-58-crash-while-moving.md) | one crash while a builder moved halted a small chain | closed |
+| [59](bugs/bug-59-last-relay-leaves.md) | the last relay could leave | closed |
+| [60](bugs/bug-60-genesis-that-cannot-run.md) | `genesis` accepted settings with which no node starts | closed |
+| [61](bugs/bug-61-commit-of-empty-signatures.md) | one notice took a relay to 700 MB | closed |
+| [62](bugs/bug-62-testimony-fills-memory.md) | one testimony took a starting builder to 4 GB | closed |
+| [63](bugs/bug-63-a-proposal-decodes-to-gigabytes.md) | a proposal of 7 MB took 1.75 GB to parse | closed |
+| [64](bugs/bug-64-unproven-answers.md) | unproven answers were bounded for each feed, and not in all | closed |
+| [65](bugs/bug-65-amendments-stay-in-memory.md) | every amendment stays in memory | closed |
+| [66](bugs/bug-66-paused-prover.md) | a paused prover made its node's memory grow | closed |
+| [67](bugs/bug-67-one-address-floods-the-api.md) | one address kept wallets from a relay, and blinded its metrics | open, in whole or part |
+| [68](bugs/bug-68-work-outside-any-budget.md) | pings, gossip and repeated requests were outside any budget | closed |
+| [69](bugs/bug-69-two-geneses-one-id.md) | two genesis files could have one network ID | closed |
+| [70](bugs/bug-70-voucher-for-another-relay.md) | a voucher for one relay was good for another | closed |
+| [71](bugs/bug-71-web-page-takes-profiles.md) | a web page could take a node's profiles | closed |
+| [72](bugs/bug-72-too-many-rows.md) | an honest Have could have too many rows | closed |
+| [73](bugs/bug-73-builders-behind-under-attack.md) | at full size, builders fall behind under attack | open, in whole or part |
+| [74](bugs/bug-74-relays-start-at-once.md) | items are late when a third of the relays start at once | open, in whole or part |
+| [75](bugs/bug-75-late-on-their-own-side.md) | items were late on their own side of a partition | closed |
+| [76](bugs/bug-76-late-as-a-cut-heals.md) | items are late as a cut heals under a delay | open, in whole or part |
+| [77](bugs/bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | open, in whole or part |
+| [78](bugs/bug-78-replayed-rows.md) | replayed included segments made items late at a restarted builder | closed |
+| [79](bugs/bug-79-large-rivals.md) | large rivals kept builders from opening honest feeds' rows | closed |
+| [80](bugs/bug-80-late-beside-hostile-builders.md) | items are a tick late beside hostile builders | open, in whole or part |
+| [81](bugs/bug-81-censored-all-round.md) | a relay that is censored all round takes up to 10 ticks | open, in whole or part |
+| [82](bugs/bug-82-shortages.md) | in a shortage, items are late and answers take over 2 s | open, in whole or part |
+| [83](bugs/bug-83-overload-with-a-long-tick.md) | with a long tick, too little of an overload was accepted, and too much can be at first | open, in whole or part |
+| [84](bugs/bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open, in whole or part |
+| [85](bugs/bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open, in whole or part |
+| [86](bugs/bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open, in whole or part |
+| [87](bugs/bug-87-all-peers-confirm-a-wrong-clock.md) | a relay with one builder believed a wrong clock that its peers confirmed | open, in whole or part |
+| [88](bugs/bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | closed |
+| [89](bugs/bug-89-speed.md) | two bounds of speed are missed | open, in whole or part |
+| [90](bugs/bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
+| [91](bugs/bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |
+| [92](bugs/bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
+| [93](bugs/bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
+| [94](bugs/bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open, in whole or part |
+| [95](bugs/bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | closed |
+| [96](bugs/bug-96-lost-on-a-builders-word.md) | a relay that had kept its disk said `lost` of included items | closed |
+| [97](bugs/bug-97-a-replaced-batch-ends-a-story.md) | a replaced batch can end a story wrongly | closed |
+| [98](bugs/bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
+| [99](bugs/bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | closed |
+| [100](bugs/bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |
+| [101](bugs/bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | open, in whole or part |
+| [102](bugs/bug-102-acknowledgements-take-over-a-tick.md) | acknowledgements took over a tick | closed |
+| [103](bugs/bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open, in whole or part |
+| [104](bugs/bug-104-a-sync-after-a-failed-one.md) | a restart trusted a sync that came after a failed one | closed |
+| [105](bugs/bug-105-forgotten-with-no-damage.md) | a full disk made a relay forget items, with no report of damage | closed |
+| [106](bugs/bug-106-embedded-nodes-could-not-join.md) | an embedded node could not join, or start once genesis was old | closed |
+| [107](bugs/bug-107-an-inherited-mark.md) | a seat's new holder was taken for an equivocator | closed |
+| [108](bugs/bug-108-a-hung-prover-delays-a-stop.md) | a builder whose prover hung took 10 s to stop | closed |
+| [109](bugs/bug-109-a-lock-across-a-deletion.md) | a disk that hung over a damaged file stopped a builder's loop | closed |
+| [110](bugs/bug-110-tags-and-pieces-cost-bytes.md) | tags and pieces take a relay over its bound on bytes | open, in whole or part |
+| [111](bugs/bug-111-late-rows-never-announced.md) | with many shards, late rows were never announced | closed |
+| [112](bugs/bug-112-records-of-one-byte.md) | TLS records of one byte were read outside any quota | closed |
+| [113](bugs/bug-113-headers-read-a-batch.md) | a HEAD request read a whole batch | closed |
+| [114](bugs/bug-114-large-items-cost-bytes.md) | the largest items take a relay over its bounds on bytes | open, in whole or part |
+| [115](bugs/bug-115-small-bytes-parse-large.md) | a stranger's headers or ClientHellos filled a relay | closed |
+| [116](bugs/bug-116-pings-held-open.md) | members filled a relay with calls that they held open | closed |
+| [117](bugs/bug-117-large-requests-to-small-services.md) | every service between builders took requests of 4 MiB | closed |
+| [118](bugs/bug-118-builders-that-decline.md) | builders that decline a surrounded relay kept it from all others | open, in whole or part |
+| [119](bugs/bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | closed |
+| [120](bugs/bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | closed |
+| [121](bugs/bug-121-deleted-for-an-unwitnessed-removal.md) | items were deleted for a removal that was not witnessed | closed |
+| [122](bugs/bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |
+| [123](bugs/bug-123-a-slow-client-is-unconfirmed.md) | a healthy relay told slow clients `unconfirmed` | closed |
+| [124](bugs/bug-124-recounts-hold-up-searches.md) | hostile relays' recounts held up honest searches | open, in whole or part |
+| [125](bugs/bug-125-a-wiped-builder-fetches-too-little.md) | a wiped builder did not fetch all that it must keep | closed |
+| [126](bugs/bug-126-a-removal-dated-in-the-past.md) | a removal took force in the past, and acknowledged items were lost | closed |
+| [127](bugs/bug-127-builders-leave-with-a-batch.md) | builders that left together took final batches with them | closed |
+| [128](bugs/bug-128-a-former-builder-denies-batches.md) | a former builder denied final batches | closed |
+| [129](bugs/bug-129-an-amendment-before-its-notice.md) | builders that were killed as they saved an amendment never voted again | closed |
+| [130](bugs/bug-130-an-included-item-is-declined.md) | a relay that had lost its disk declined an included item | closed |
+| [131](bugs/bug-131-ready-beside-a-dead-prover.md) | a builder stayed ready beside a dead prover | closed |
+| [132](bugs/bug-132-a-dead-prover-loses-batches.md) | a builder whose prover was down took batches for lost | closed |
+| [133](bugs/bug-133-pieces-never-dealt-again.md) | pieces that a relay lacked were never dealt again | closed |
+| [134](bugs/bug-134-a-new-key-voids-the-pieces.md) | a builder's change of key voided its pieces | closed |
+| [135](bugs/bug-135-a-witness-that-has-forgotten.md) | a relay that had lost its disk let builders replace final batches | closed |
+| [136](bugs/bug-136-no-pruning-after-a-start.md) | a builder with a full disk could not be made to prune | closed |
+| [137](bugs/bug-137-a-pool-of-final-items.md) | a builder that was behind the chain listed final items as pending | closed |
+| [138](bugs/bug-138-history-leaves-with-a-builder.md) | a builder's successor lacked the older batches, and nothing said so | closed |
+| [139](bugs/bug-139-a-crash-stays-down.md) | the systemd unit would not restart a node that crashed | closed |
+| [140](bugs/bug-140-pruned-before-it-was-served.md) | batches were pruned before anybody could fetch them | closed |
+| [141](bugs/bug-141-a-relay-pledges-both-branches.md) | a relay helped to witness two branches, and forgot a fork | closed |
+| [142](bugs/bug-142-forgotten-before-it-ended.md) | a relay forgot a story that had never become final | closed |
+| [143](bugs/bug-143-a-quorum-that-has-forgotten.md) | builders on old disks said 404 of what another served as final | closed |
+| [144](bugs/bug-144-expired-items-in-the-pool.md) | the pool listed expired items as pending | closed |
+| [145](bugs/bug-145-a-list-sealed-in-part.md) | a seal of listed items could leave some out | closed |
+| [146](bugs/bug-146-evidence-from-a-pruned-batch.md) | evidence from a pruned batch was 503, and not 404 | closed |
+| [147](bugs/bug-147-stories-end-slowly-after-a-halt.md) | after a halt, stories end slowly | open, in whole or part |
+| [148](bugs/bug-148-a-search-that-had-to-write.md) | with a full disk, every lookup of an item could be 500 | closed |
+| [149](bugs/bug-149-waiting-for-vacant-seats.md) | relays that restarted together waited for vacant seats | closed |
+| [150](bugs/bug-150-submit-waits-for-a-builder-that-is-shut-out.md) | `roster submit` waited for a builder that could hear no more | closed |
+| [151](bugs/bug-151-the-example-page-pays-twice.md) | the example page paid twice, and the Python wallet died with its relay | closed |
+| [152](bugs/bug-152-expired-items-announced.md) | builders announced expired items as covered | closed |
+| [153](bugs/bug-153-copies-outgrow-the-disk.md) | a relay that kept restarting outgrew its bound on the disk | closed |
+| [154](bugs/bug-154-a-removed-relay-says-lost.md) | a removed relay said `lost` of items that were included | closed |
+| [155](bugs/bug-155-an-older-checkpoint.md) | a restarted node gave an older checkpoint than before | closed |
+| [156](bugs/bug-156-a-final-story-retold.md) | a relay that had lost its disk retold a final story as not final | closed |
+| [157](bugs/bug-157-covered-after-a-long-outage.md) | after a long outage, expired items were called covered | closed |
+| [158](bugs/bug-158-only-the-lower-seat-dials.md) | a mistyped address halted a small chain for good | closed |
+| [159](bugs/bug-159-a-restart-ends-a-refusal.md) | a relay's restart made a second batch final at one height | closed |
+| [160](bugs/bug-160-pledged-before-the-link-was-asked-for.md) | a relay pledged a rival before it had asked for the link | closed |
+| [161](bugs/bug-161-exports-beside-a-dead-prover.md) | a builder that got only exports stayed ready beside a dead prover | closed |
+| [162](bugs/bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | closed |
+| [163](bugs/bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | closed |
+| [164](bugs/bug-164-a-silent-peer-keeps-its-turn.md) | a relay asked one silent builder again and again | closed |
+| [165](bugs/bug-165-denials-come-one-a-round-trip.md) | when many relays start, their searches wait for each other | closed |
+| [166](bugs/bug-166-pieces-that-a-full-disk-refused.md) | pieces that a full disk had refused were never dealt again | closed |
+| [167](bugs/bug-167-a-salvage-looks-like-an-overload.md) | a salvage looks like an overload | closed |
+| [168](bugs/bug-168-the-pool-lists-a-second-copy.md) | the pool listed a final item as pending, if it had been sent again | closed |
+| [169](bugs/bug-169-a-removed-relay-acknowledges-a-resend.md) | a removed relay said `covered` to a resend | closed |
+| [170](bugs/bug-170-witnessed-batches-deleted-for-a-rival.md) | a builder deleted its witnessed batches for a rival | closed |
+| [171](bugs/bug-171-mending-ends-at-a-refused-write.md) | one refused write ended a relay's mending for good | closed |
+| [172](bugs/bug-172-a-new-builder-skips-late-batches.md) | a new or wiped builder skipped batches that were witnessed late | closed |
+| [173](bugs/bug-173-pending-though-in-a-lost-batch.md) | a builder called an item of a lost batch pending | closed |
+| [174](bugs/bug-174-a-short-history-called-malformed.md) | `verify` called a true history of the roster malformed | closed |
+| [175](bugs/bug-175-the-page-keeps-a-dead-item.md) | the example page kept sending a dead item | closed |
+| [176](bugs/bug-176-a-builder-that-nobody-can-dial.md) | a mistyped address halted a small chain at the next restart | closed |
+| [177](bugs/bug-177-batches-of-a-builder-that-is-down.md) | batches did not count as missing while their only holder was down | closed |
+| [178](bugs/bug-178-ready-at-the-first-verdict.md) | a builder was ready as soon as its prover was back | closed |
+| [179](bugs/bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | closed |
+| [180](bugs/bug-180-a-twin-takes-every-link.md) | a twin that accepted nothing could keep the other from its peers | closed |
+| [181](bugs/bug-181-submit-waits-before-the-grant.md) | `roster submit` waited for a builder that had missed the amendment itself | closed |
+| [182](bugs/bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |
+| [183](bugs/bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | closed |
+| [184](bugs/bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |
+| [185](bugs/bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | closed |
+| [186](bugs/bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches put off pruning them | closed |
+| [187](bugs/bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | open, in whole or part |
+| [188](bugs/bug-188-served-before-it-was-synced.md) | with no chain, a batch was served before it was durable | closed |
+| [189](bugs/bug-189-denied-while-still-fetching.md) | builders that were still fetching batches denied their items | closed |
+| [190](bugs/bug-190-heads-fetched-for-ever.md) | a relay that had been away for long fetched the same heads for ever | closed |
+| [191](bugs/bug-191-a-wiped-relay-speaks-for-the-jury.md) | a wiped relay let builders on old disks deny a final batch | closed |
+| [192](bugs/bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | closed |
+| [193](bugs/bug-193-many-blocks-in-a-tick.md) | with many blocks in a tick, hardly any was witnessed | closed |
+| [194](bugs/bug-194-a-relay-lets-go-of-its-witnessed-batch.md) | a relay went over to a second witnessed branch with no alarm | closed |
+| [195](bugs/bug-195-follow-hides-a-gap.md) | `Follow` from the oldest event could hide a gap | closed |
+| [196](bugs/bug-196-the-page-forgets-an-undecided-payment.md) | with no chain, the example page signed a payment twice | closed |
+| [197](bugs/bug-197-a-search-passes-over-a-damaged-batch.md) | a builder that mended a batch during a search denied its items | closed |
+| [198](bugs/bug-198-a-waiting-builder-says-404.md) | a builder that waited for its seat said 404 of final batches | closed |
+| [199](bugs/bug-199-votes-below-its-checkpoint.md) | builders voted below their checkpoint, and denied the batch that it names | closed |
+| [200](bugs/bug-200-newcomers-outvote-the-one-that-knows.md) | builders that joined one skipped the batches that it had only lately served | closed |
+| [201](bugs/bug-201-nothing-missing-while-it-asks.md) | a wiped builder reported nothing missing while it asked what is owed | closed |
+| [202](bugs/bug-202-a-slow-holder-counts-for-none.md) | batches did not count as missing while their only holder was slow | closed |
+| [203](bugs/bug-203-a-failed-read-keeps-a-replaced-batch.md) | a read that failed left a replaced batch to be served | closed |
+| [204](bugs/bug-204-short-lives-never-prune.md) | a builder that restarted more often than once a minute never pruned | closed |
+| [205](bugs/bug-205-censuses-block-a-start.md) | a builder did not start if its folder of censuses could not be opened | closed |
+| [206](bugs/bug-206-a-late-click-pays-twice.md) | the example page paid twice for a click that waited | closed |
+| [207](bugs/bug-207-head-of-a-stream.md) | after `HEAD` of a stream, the connection's next request got no answer | closed |
+| [208](bugs/bug-208-the-cure-for-a-fork-picks-the-other-chain.md) | the guide's cure for a fork brought back the chain that was discarded | closed |
+| [209](bugs/bug-209-a-name-that-was-never-synced.md) | a restart served a batch whose name was never synced | closed |
+| [210](bugs/bug-210-an-old-checkpoint-keeps-a-node-down.md) | an old checkpoint and one damaged file kept a node down | closed |
+| [211](bugs/bug-211-another-networks-checkpoint.md) | another network's checkpoint raised a false alarm for a fork | closed |
+| [212](bugs/bug-212-the-checker-waits-for-a-block.md) | after a long outage the rollup waited for an item, and its checker for a block | closed |
+| [213](bugs/bug-213-a-leaver-that-restarts.md) | a builder that restarted as it left halted the chain for good | closed |
+| [214](bugs/bug-214-waiting-for-the-founders.md) | a builder that has forgotten its witnessed height waits for the founding relays | open, in whole or part |
+| [215](bugs/bug-215-the-wallet-waits-on-heartbeats.md) | the Python wallet waited for ever on a quiet stream | closed |
+| [216](bugs/bug-216-final-is-late-at-a-long-tick.md) | at a long tick a relay's `final` was half a minute late | closed |
+| [217](bugs/bug-217-items-below-a-lost-batch.md) | one lost batch kept a wiped relay from telling of its items in earlier ones | closed |
+| [218](bugs/bug-218-a-child-dies-with-a-thread.md) | a test that ended a thread killed other tests' nodes | closed |
+| [219](bugs/bug-219-rivals-push-out-a-signed-batch.md) | with an embedded engine, 16 rivals pushed out a batch that then became final | closed |
+| [220](bugs/bug-220-current-by-its-own-echo.md) | a builder that was behind was vouched for by its own echo | closed |
+| [221](bugs/bug-221-a-segment-of-another-shard.md) | asked for as documented, a shard's segment was denied, or another was given | closed |
+| [222](bugs/bug-222-a-node-dies-with-its-logger.md) | a node died when whatever read its log did | closed |
+| [223](bugs/bug-223-the-next-key-is-no-twin.md) | a builder's change of key raised a false alarm for a twin | closed |
+| [224](bugs/bug-224-signing-as-root.md) | a request that root had signed kept a relay's next key from starting | closed |
+| [225](bugs/bug-225-pieces-wait-for-an-empty-seat.md) | pieces waited for a vacant seat, until new ones had pushed them out | closed |
+| [226](bugs/bug-226-denied-while-the-holder-is-down.md) | final items were denied while their only holder was down | closed |
+| [227](bugs/bug-227-denied-before-word-of-a-loss.md) | a wiped relay denied final items until it heard that their batch was lost | closed |
+| [228](bugs/bug-228-pending-in-a-lost-batch.md) | a relay on an old disk called a final item `covered`, once its batch and tags were lost | closed |
+| [229](bugs/bug-229-an-old-roster-after-a-pause.md) | `tidewater roster` printed an old roster as the latest | closed |
+| [230](bugs/bug-230-far-from-every-builder.md) | no vouchers reached a relay that was far from every builder | closed |
+| [240](bugs/bug-240-too-many-unconfirmed.md) | over 1% of requests can end unconfirmed | open, in whole or part |
+| [241](bugs/bug-241-old-items-are-told-as-replicated-late.md) | after a restart or a long cut, old items are told as replicated late | open, in whole or part |
+| [280](bugs/bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md) | a slow clock ends a wiped relay's doubt too soon | fixed |
+| [290](bugs/bug-290-a-forgery-needed-a-chain.md) | the outside check crashed on a network with no chain | closed |
+| [291](bugs/bug-291-the-offenders-beat-was-short.md) | the outside check sent a valid Beat as an offence | closed |
+| [292](bugs/bug-292-a-generator-with-no-client.md) | the race against GossipSub panicked | closed |
+| [293](bugs/bug-293-a-name-that-only-builders-have.md) | the outside check owed a relay a segment that no relay had | closed |
+| [294](bugs/bug-294-a-devnet-before-its-launch.md) | a new devnet answered `unconfirmed` | closed |
+| [305](bugs/bug-305-orphans-travel-slowly.md) | orphans travel slowly | open, in whole or part |
+| [330](bugs/bug-330-bundles-outlast-an-overload.md) | refusals outlast an overload of bundles | open, in whole or part |
+| [350](bugs/bug-350-rivals-fill-the-lists.md) | hostile rivals fill a builder's lists | closed |
+| [360](bugs/bug-360-an-overload-of-bundles.md) | too little is accepted in an overload of bundles | open, in whole or part |
+| [361](bugs/bug-361-not-ready-for-an-expired-item.md) | a restarted relay says `not_ready` to an expired item for longer | open, in whole or part |
+| [365](bugs/bug-365-each-search-read-a-whole-batch.md) | each search read a whole batch | closed |
+| [366](bugs/bug-366-searches-add-to-a-full-builder.md) | searches add to the memory of a full builder | open, in whole or part |

@@ -31,7 +31,7 @@ Each row below is one simulated run. The quarter is `large.toml` with 1,000 rela
 | Declare half of a bundle a tick later | the quarter | 16.8% refused: chance bunches ended the calm, and with it the loans | 0.4% |
 | Save up for a bundle until the next calm, and not only while a level holds | 8 relays, bundles of 100, an overload | 4,800 `no_credit` | 300 |
 
-[The ceiling](the-ceiling.md) has what other nodes make of a bundle. Bugs [330](bug-330-bundles-outlast-an-overload.md) and [360](bug-360-an-overload-of-bundles.md) are what is left.
+[The ceiling](the-ceiling.md) has what other nodes make of a bundle. Bugs [330](bugs/bug-330-bundles-outlast-an-overload.md) and [360](bugs/bug-360-an-overload-of-bundles.md) are what is left.
 
 ## What a user sees
 

@@ -33,7 +33,7 @@ These are simulated, from `--trace` of one builder and two relays in the run bel
 | &emsp;at 1.75 times | 6 | 34 | 536 | 3.27 | 108 | 1.71 | 8.6% | pass |
 | **at twice their price** | 12 | 34 | 705 | 3.38 | 108 | 1.77 | 9.3% | fails by 7 late pairs |
 
-The last four rows also have the tables and other work of the same hour, such as pieces dealt in turns. The last three fold one peer after a fold that overran. The last has [bugs 230](bug-230-far-from-every-builder.md) and [241](bug-241-old-items-are-told-as-replicated-late.md) mended.
+The last four rows also have the tables and other work of the same hour, such as pieces dealt in turns. The last three fold one peer after a fold that overran. The last has [bugs 230](bugs/bug-230-far-from-every-builder.md) and [241](bugs/bug-241-old-items-are-told-as-replicated-late.md) mended.
 Its late pairs are all at one builder that loses 30% of its time to its host, and whose loop is never idle. We kept 2, where a fold already counts as short of CPU, and did not fit 1.75 to this run. Real folds took 1.6 times their price on average, so at 1.75 most relays would stop taking four peers.
 
 The simulator can't see three smaller changes. These are their costs before, in the real profiles, for each builder.

@@ -14,7 +14,7 @@ the mends that followed the attacks on them. There were three runs of each, alte
 | there, MB/s into the worst relay | 2.81 | 2.82 |
 
 No difference is larger than the runs' own spread. **The bench has no chain,** so it leaves out the dearest changes: notices' tags
-([bug 18](bug-18-a-lost-batch-bars-other-items.md)), witnesses' pledges ([bug 1](bug-01-witnesses.md)) and the consensus log. Nothing was run on many machines.
+([bug 18](bugs/bug-18-a-lost-batch-bars-other-items.md)), witnesses' pledges ([bug 1](bugs/bug-01-witnesses.md)) and the consensus log. Nothing was run on many machines.
 
 ## With a chain
 
@@ -28,11 +28,11 @@ No difference is larger than the runs' own spread. **The bench has no chain,** s
 | a builder's cores | 0.215, 0.205, 0.203 | 0.231, 0.207, 0.216 |
 | seconds for which the machine's cores waited for its host | 111, 34, 40 | 209, 4, 35 |
 
-A relay takes in about 2% more, which the pieces of batches ([bug 26](bug-26-a-final-batch-is-gone.md)) would explain. The slow run after is the one whose host was busiest. This load is a twentieth of the rating.
+A relay takes in about 2% more, which the pieces of batches ([bug 26](bugs/bug-26-a-final-batch-is-gone.md)) would explain. The slow run after is the one whose host was busiest. This load is a twentieth of the rating.
 
 ## With receipts
 
-2efa78f against 4400c9d7, which has the second copy of [bug 25](bug-25-one-disk.md), on a network of the same size and load. Three runs of each, alternately.
+2efa78f against 4400c9d7, which has the second copy of [bug 25](bugs/bug-25-one-disk.md), on a network of the same size and load. Three runs of each, alternately.
 
 | | before | after |
 | --- | --- | --- |
@@ -43,7 +43,7 @@ A relay takes in about 2% more, which the pieces of batches ([bug 26](bug-26-a-f
 | a relay's memory, MB | 78, 78, 77 | 84, 84, 84 |
 | a builder's cores | 0.210, 0.204, 0.199 | 0.214, 0.213, 0.212 |
 
-A relay takes about 0.008 core more. A sharded one met its bound of 0.13 with 0.001 to spare, so it probably misses that now ([bug 89](bug-89-speed.md)).
+A relay takes about 0.008 core more. A sharded one met its bound of 0.13 with 0.001 to spare, so it probably misses that now ([bug 89](bugs/bug-89-speed.md)).
 
 ## With the testers' bugs
 
@@ -86,4 +86,4 @@ No difference is larger than the runs' own spread.
 | a relay's memory, MB | 72, 71, 72 | 76, 76, 76 |
 | a builder's cores | 0.375, 0.353, 0.364 | 0.373, 0.385, 0.372 |
 
-The acknowledgement now waits for other nodes' disks ([bug 102](bug-102-acknowledgements-take-over-a-tick.md)).
+The acknowledgement now waits for other nodes' disks ([bug 102](bugs/bug-102-acknowledgements-take-over-a-tick.md)).

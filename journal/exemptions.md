@@ -68,7 +68,7 @@ Those, and the relay among mute peers, pass since the builder and the gate were 
 
 `restored-builders` fails "the chain goes on": two builders are back on old disks, and rightly don't vote until a third returns. The targets have no word for a builder that is up and in doubt.
 Counting it as down is 14 lines, but would be one more reading that we granted ourselves, so the scenario was listed as failing instead.
-The reading was added later after all, was [not granted](changed-tests.md), and is gone again: [the chain must stand still](restored-builders.md#the-chain-must-stand-still).
+The reading was added later after all, was [not granted](reviews/changed-tests.md), and is gone again: [the chain must stand still](restored-builders.md#the-chain-must-stand-still).
 
 ## The prover's bill
 

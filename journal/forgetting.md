@@ -1,6 +1,6 @@
 # A node that may have forgotten counts only with everybody
 
-**Problem.** Bugs [135](bug-135-a-witness-that-has-forgotten.md), [141](bug-141-a-relay-pledges-both-branches.md) and [162](bug-162-a-wiped-relay-witnesses-twice.md) each made two batches final at one height. Each came from an exception that let the chain go on where it could not know.
+**Problem.** Bugs [135](bugs/bug-135-a-witness-that-has-forgotten.md), [141](bugs/bug-141-a-relay-pledges-both-branches.md) and [162](bugs/bug-162-a-wiped-relay-witnesses-twice.md) each made two batches final at one height. Each came from an exception that let the chain go on where it could not know.
 
 **Invariant.** A node that may have forgotten counts only once the chain has gone on without it, or every builder and juror has answered or is given up by an operator.
 

@@ -1,7 +1,7 @@
 # Former builders and `replicated`
 
 **Problem.** The fault model lets former builders do anything, short of a quorum that lies and isolates a node. But over a third of a relay's last known builders could leave, isolate it, and vouch for items that they did not keep.
-The relay then said `replicated` of an item that only it had, for up to the trusting period of 14 days. [A review](review-of-replicas.md) found that by reading, and
+The relay then said `replicated` of an item that only it had, for up to the trusting period of 14 days. [A review](reviews/review-of-replicas.md) found that by reading, and
 `TestFormerBuildersShortOfAQuorumMakeNothingReplicatedOnceTheRosterIsStale` confirmed it.
 
 **No design keeps both promises whole.** A relay that reaches over a third of the builders, honest and up, owes `replicated`. Take two worlds, in each of which a relay hears half of its builders and no new batch.
@@ -21,7 +21,7 @@ The relay gets the same bytes at the same times, so it gives the same answer. On
 **Why 130 s.** It is the horizon: the longest life of an item, and a little more. A builder that leaves answers for its earlier vouchers until their items end, so it is relied on for that long already.
 And after so long a halt, every item from before it has expired.
 
-**Why it holds after that.** Former builders short of a quorum can make no batch, so the relay's newest one is from no later than their leaving. Its age is taken by [a quorum's time](bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md),
+**Why it holds after that.** Former builders short of a quorum can make no batch, so the relay's newest one is from no later than their leaving. Its age is taken by [a quorum's time](bugs/bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md),
 so a slow clock does not prolong it. One of a quorum is honest, and hands the item on.
 
 **Two more answers rested on that third.** A relay took a denial, and so gave a 404 or ended a story, and took a batch as final, on the word of over a third of the builders that it knew.

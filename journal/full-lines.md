@@ -1,6 +1,6 @@
 # Full lines: senders wait, and a backlog gives way
 
-**Problem.** Lateness must not add work on lines either ([the rule](repair-budget.md)). A builder on a thin line had items up to 11 ticks late ([bug 82](bug-82-shortages.md)), and a backlog made new items late ([bug 15](bug-15-a-backlog-is-no-flood.md)).
+**Problem.** Lateness must not add work on lines either ([the rule](repair-budget.md)). A builder on a thin line had items up to 11 ticks late ([bug 82](bugs/bug-82-shortages.md)), and a backlog made new items late ([bug 15](bugs/bug-15-a-backlog-is-no-flood.md)).
 
 **The missing invariant was flow control.** A relay stops sending to a relay that is two offers behind. A builder could be ten behind, and exports had no limit at all.
 Every earlier cure had the builder find out that it was short, and then tell its senders. In a trace of `a-heal-fills-thin-lines` that took 3 s to begin and 8 s to work, and beats waited up to 4.7 s.
@@ -34,4 +34,4 @@ Trusted feeds that answer old pulls slowly, but not late, shrink the window for 
 
 **What failed.** Limiting what a builder asks of other builders for old rows gained nothing, and left some items uncovered.
 
-**Still open.** A queue shows only when a beat has waited in it, so about a second of it always builds first. Lateness after a cut under a delay ([bug 76](bug-76-late-as-a-cut-heals.md)) is a matter of round trips, and nothing here touches it.
+**Still open.** A queue shows only when a beat has waited in it, so about a second of it always builds first. Lateness after a cut under a delay ([bug 76](bugs/bug-76-late-as-a-cut-heals.md)) is a matter of round trips, and nothing here touches it.

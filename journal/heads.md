@@ -5,9 +5,9 @@ Each case of a missing head had grown its own way to go on without it, and each 
 
 | way | its hole |
 | --- | --- |
-| A builder left sealed *marks* with its relays, and `final` waited for them | A next key could not check them ([bug 134](bug-134-a-new-key-voids-the-pieces.md)), and 256 later ones pushed one out. |
-| It took a notice that over a third of the builders had as witnessed | One honest builder's batch was not enough ([bug 44](bug-44-replaced-batch.md)). |
-| After a leap it asked the others for rivals of its last batch | If they had pruned that height, it served two branches as one ([bug 185](bug-185-a-chain-spliced-from-two.md)). |
+| A builder left sealed *marks* with its relays, and `final` waited for them | A next key could not check them ([bug 134](bugs/bug-134-a-new-key-voids-the-pieces.md)), and 256 later ones pushed one out. |
+| It took a notice that over a third of the builders had as witnessed | One honest builder's batch was not enough ([bug 44](bugs/bug-44-replaced-batch.md)). |
+| After a leap it asked the others for rivals of its last batch | If they had pruned that height, it served two branches as one ([bug 185](bugs/bug-185-a-chain-spliced-from-two.md)). |
 | It kept an unwitnessed batch if a quorum had the same | It could not catch up while they were silent. |
 
 **Decision.** Builders keep every head, and relays the last 16,384. A builder walks down from its tip by hashes, compares its disk with each head once, and serves nothing below where the walk has got to. All four ways are deleted.

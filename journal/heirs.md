@@ -2,7 +2,7 @@
 
 [orphans.md](orphans.md) supersedes this design: it builds the first option below.
 
-**The problem.** A vouched segment can turn out to be one that no batch takes. Its key may have been removed by a block that was decided late ([bug 38](bug-38-removed-while-cut-off.md)). Or a twin's segment may have had its name ([bug 39](bug-39-two-processes-one-key.md)).
+**The problem.** A vouched segment can turn out to be one that no batch takes. Its key may have been removed by a block that was decided late ([bug 38](bugs/bug-38-removed-while-cut-off.md)). Or a twin's segment may have had its name ([bug 39](bugs/bug-39-two-processes-one-key.md)).
 At dc2b026 the relays that kept copies salvaged the items, four times over, and not in an overload. With [those copies gone](replicas.md), only builders hold such a segment, and a builder can make none.
 
 | option | verdict |
@@ -26,7 +26,7 @@ These are from tests in virtual time. "Near the rating" has 4 relays at 92%, and
 | only half of its rate, as no demand | none refused | all arrive | 200 |
 | **that, and spare tokens as demand, up to 5% of its shard's rating** | none refused | all arrive | 700 |
 
-The third row had been [tried and rejected](bug-167-a-salvage-looks-like-an-overload.md) before: a gate refills its spare while it sees no demand, so relays carried 250% of the rating. The fourth bounds that, but an heir's rate is its own small share, and never grows. The fifth lets it grow.
+The third row had been [tried and rejected](bugs/bug-167-a-salvage-looks-like-an-overload.md) before: a gate refills its spare while it sees no demand, so relays carried 250% of the rating. The fourth bounds that, but an heir's rate is its own small share, and never grows. The fifth lets it grow.
 
 **The cost under attack.** Relays that sign rivals give each builder different orphans. A builder sends one bequest to each shard in a turn, so by calculation an heir gets up to 40 of 320 KB in 6 s at full size, and a builder folds about 0.04 core more.
 A builder may now also hand on a seated key's segment, since a leaving builder must. A hostile one can so take half of any relay's rate, as a busy client can.

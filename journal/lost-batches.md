@@ -1,6 +1,6 @@
 # Going on without a batch
 
-*Since then, tags in the notices have ended the barring of items ([bug 18](bug-18-a-lost-batch-bars-other-items.md)), and the wait for a slow builder has changed ([bug 17](bug-17-batches-given-up-while-served.md)).*
+*Since then, tags in the notices have ended the barring of items ([bug 18](bugs/bug-18-a-lost-batch-bars-other-items.md)), and the wait for a slow builder has changed ([bug 17](bugs/bug-17-batches-given-up-while-served.md)).*
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Builders propose what the mesh will not carry
 
 **The problem.** A removed or twinned relay's items waited for [an heir](heirs.md) to put them in a new segment. That took up to 10 ticks to begin, and ran at about 60 items a second in each shard.
-With 345 void items that lived 17 s, 71 expired waiting, in virtual time ([bug 38](bug-38-removed-while-cut-off.md), [bug 39](bug-39-two-processes-one-key.md)).
+With 345 void items that lived 17 s, 71 expired waiting, in virtual time ([bug 38](bugs/bug-38-removed-while-cut-off.md), [bug 39](bugs/bug-39-two-processes-one-key.md)).
 The missing invariant: whoever vouched for an item gets it included, whatever becomes of its relay, that relay's key, or a twin.
 
 | option | verdict |
@@ -35,7 +35,7 @@ Now the cap counts only segments that no quorum has said it holds. The answers t
 | a hostile builder | a hostile relay's items in honest blocks, past that relay's credit | 2,048 a block, or 16,384 if it gives them to a quorum; 128 MiB at each builder |
 | relays that sign rivals | builders pass their versions to each other | 4 MB/s, and a call to each other builder in 2 s |
 
-[The network can't tell that thief from a relay that was cut off](bug-38-removed-while-cut-off.md), so the first row can only be bounded. At first it had no end.
+[The network can't tell that thief from a relay that was cut off](bugs/bug-38-removed-while-cut-off.md), so the first row can only be bounded. At first it had no end.
 
 | way to end it | verdict |
 | --- | --- |
@@ -46,4 +46,4 @@ Now the cap counts only segments that no quorum has said it holds. The answers t
 
 In the simulator, once each, `private-blocks` kept its p99 of 2.05 ticks, and a builder took 0.060 core where it had taken 0.027. `membership` did not change.
 
-**What is left** is only time: [bug 305](bug-305-orphans-travel-slowly.md).
+**What is left** is only time: [bug 305](bugs/bug-305-orphans-travel-slowly.md).

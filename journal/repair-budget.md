@@ -85,8 +85,8 @@ The worst pairs were at one builder whose loop waited for a core. That is how we
 
 - The budget is a bound for each kind of repair, and no one number. The door doesn't narrow when its builder is short: it is about 0.03 core.
 - Stand-ins are bounded only by one input for each feed and the export's room for others' segments. A builder that is not short pays for them.
-- A relay tries one builder at a time. Each further censor that it meets costs about 4 ticks ([bug 81](bug-81-censored-all-round.md)), and two censors that let late vouchers through can keep it for 16 ticks a try.
+- A relay tries one builder at a time. Each further censor that it meets costs about 4 ticks ([bug 81](bugs/bug-81-censored-all-round.md)), and two censors that let late vouchers through can keep it for 16 ticks a try.
 - Hostile relays can fill the half of the door that far strangers share. A try beyond a relay's second builder then waits for a spare turn.
 - With one shard there are no exports, so nothing shows that a need has ended, and such a link stays for 10 minutes.
-- A swamped builder hears late that the others are short too, and may say that it is not ready for a few seconds of a general shortage ([bug 73](bug-73-builders-behind-under-attack.md)).
-- Nothing was changed for thin lines but the order of shedding. Bugs [15](bug-15-a-backlog-is-no-flood.md), [76](bug-76-late-as-a-cut-heals.md) and [82](bug-82-shortages.md) are open.
+- A swamped builder hears late that the others are short too, and may say that it is not ready for a few seconds of a general shortage ([bug 73](bugs/bug-73-builders-behind-under-attack.md)).
+- Nothing was changed for thin lines but the order of shedding. Bugs [15](bugs/bug-15-a-backlog-is-no-flood.md), [76](bugs/bug-76-late-as-a-cut-heals.md) and [82](bugs/bug-82-shortages.md) are open.

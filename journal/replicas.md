@@ -2,7 +2,7 @@
 
 **The problem.** At dc2b026 a relay answered once two peers had synced its segment. That had three faults.
 
-- Two peers can both lie ([bug 25](bug-25-one-disk.md)).
+- Two peers can both lie ([bug 25](bugs/bug-25-one-disk.md)).
 - Four peers wrote each segment with a proof of 128 KB, which is about 1 MB/s at every relay. At full size that is 4 GB/s, to hold 6 MB/s of items. We took it for the trigger of [the collapse](collapse.md).
 - A keeper merged its copies with a fold every 16 ticks, and had grown five rules to bound what it held.
 
@@ -70,7 +70,7 @@ The old keeper merged, which rewrites all that is pending: 60 MB each time at a 
 A record goes when a witnessed batch has settled or closed all of it. The price is that one straggler holds the front. A hostile relay can arrange that, so the bound is 120 s of writes, which is 2 GB.
 
 - **Proofs stay only on the disk.** To hold them would take 1.2 GB in a halt. A start reads the last file alone, and the rest is read a file at a time once the builder has caught up. What peers have not brought by then is folded under one proof for each page.
-- **A replica's number is the builder's running time,** in milliseconds over all its lives. Its age needs no other record, and no clock. That ended [bug 183](bug-183-short-lives-keep-expired-items.md).
+- **A replica's number is the builder's running time,** in milliseconds over all its lives. Its age needs no other record, and no clock. That ended [bug 183](bugs/bug-183-short-lives-keep-expired-items.md).
 
 ## Wrong guesses
 

@@ -77,7 +77,7 @@ Rule 3 now counts only witnesses whose own disks are not in doubt. That costs no
 
 ## A final answer that was wrong
 
-The rule that this section chose counted only the feeds that were linked, and [has been replaced](bug-01-witnesses.md).
+The rule that this section chose counted only the feeds that were linked, and [has been replaced](bugs/bug-01-witnesses.md).
 
 We had conceded that a client might fetch a batch in the second before any relay heard of it. An outside check, which killed all four builders together and wiped or restored their disks, saw that happen five times.
 It is a wrong answer, so it should have been a wait. The replacement can't be excluded, but telling anybody can.

@@ -58,7 +58,7 @@ Longer rounds did not end the halt. A voter guessed the size from the items that
 | **count the proposals that were unavailable** | that happens only under attack, or in a real shortage, so other runs are as they were |
 
 After one, a proposer takes only 16,384 items that came late. Known equivocators always have that bound, and a final block now shows them up. From the third, blocks halve, which is for rivals that came in time.
-A voter also waits longer after each. **The attack still cost a round at each height** ([until later](bug-57-private-blocks.md)): blocks came every 8.7 s, where the interval was 4. We have not run it at full size, nor with rivals that all come in time.
+A voter also waits longer after each. **The attack still cost a round at each height** ([until later](bugs/bug-57-private-blocks.md)): blocks came every 8.7 s, where the interval was 4. We have not run it at full size, nor with rivals that all come in time.
 
 ## What failed
 
@@ -81,7 +81,7 @@ Segments that are included, and not yet expired, can be replayed as in 2 until a
 At the rated load's Zipf rates a replay alone made nothing late, with 16 to 250 origins in each shard: the reserve, and a feed's share of work, absorbed it. So a plotter first uses up the reserve with its own old segments.
 With 16 origins in each shard, **124 honest cells missed their six ticks** in 10 s, and with the plotter alone none. Those are `included-rows` and `no-included-rows` in the rig, where the blocks never come. We have not run it on processes.
 
-Unlike an expired segment, an included one can't be told by itself from one that is owed. The cure is for a starting builder to settle by notices, as a relay does, before it has the batches. It would need them faster than peers now allow. It was [mended another way](bug-78-replayed-rows.md).
+Unlike an expired segment, an included one can't be told by itself from one that is owed. The cure is for a starting builder to settle by notices, as a relay does, before it has the batches. It would need them faster than peers now allow. It was [mended another way](bugs/bug-78-replayed-rows.md).
 
 ### Witnesses
 
@@ -100,11 +100,11 @@ A relay judges its inputs by what it holds, so if they all prove the empty set i
 | an overload | **125.2% of the rating is accepted** | passes |
 | an overload, and 100 items/s more at that relay | [**142.4%**](../scenarios/regressions/a-blind-relay-in-an-overload.toml) | passes |
 
-Both failures pass if the same peers censor only a few origins. In shards a relay has its terms from its builders. In one mesh it works them out from what it hears, and takes silence for spare credit. It now [heeds builders there too](bug-40-a-blind-relay.md).
+Both failures pass if the same peers censor only a few origins. In shards a relay has its terms from its builders. In one mesh it works them out from what it hears, and takes silence for spare credit. It now [heeds builders there too](bugs/bug-40-a-blind-relay.md).
 
 ### Proposers in a row
 
-This [has been mended since](bug-22-turns-in-a-row.md). Turns went by the hashes of keys, so hostile builders can choose theirs to be in a row. [In the simulator](../scenarios/regressions/proposers-in-a-row.toml), with 13 of 40, the chain stood for longer than the audit's 66 s, and 1,262 of 2,632 items expired. They lived 30 to 60 s.
+This [has been mended since](bugs/bug-22-turns-in-a-row.md). Turns went by the hashes of keys, so hostile builders can choose theirs to be in a row. [In the simulator](../scenarios/regressions/proposers-in-a-row.toml), with 13 of 40, the chain stood for longer than the audit's 66 s, and 1,262 of 2,632 items expired. They lived 30 to 60 s.
 
 The real engine is worse, in two ways. Each round is 1.5 s longer than the last, and not 1. And the next height begins one turn after the last one *began*, so it meets all of the row again but one.
 We sorted 22 builders' keys by hand, and killed seven in a row, on real processes. **Blocks came after 53, 41, 32, 23 and 16 s,** where the interval was 4, and 63 of 861 items expired.

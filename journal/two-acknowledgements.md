@@ -2,8 +2,8 @@
 
 ## The problem
 
-One answer had to do two jobs, and did neither. It waited for two peers' receipts, so it missed the bound of one tick ([bug 102](bug-102-acknowledgements-take-over-a-tick.md)).
-And two receipts can both be lies ([bug 25](bug-25-one-disk.md)). Only over a third of the builders, or over a tenth of all relays, can't all lie, and their word takes two or three ticks.
+One answer had to do two jobs, and did neither. It waited for two peers' receipts, so it missed the bound of one tick ([bug 102](bugs/bug-102-acknowledgements-take-over-a-tick.md)).
+And two receipts can both be lies ([bug 25](bugs/bug-25-one-disk.md)). Only over a third of the builders, or over a tenth of all relays, can't all lie, and their word takes two or three ticks.
 
 So the client chooses, as in Kafka's `acks` and MongoDB's write concern. `logged` is the relay's own sync. `replicated` is the default, since a loss under default settings is a fault.
 
@@ -13,8 +13,8 @@ So the client chooses, as in Kafka's `acks` and MongoDB's write concern. `logged
 | --- | --- | --- | --- |
 | the status of `logged` | 202 | 200 | A program that knows only 200 can't take the weaker answer for the safer. |
 | how a client asks again | `replicated` in the story | a second endpoint; a long poll | Stories already have a route, a stream and a bound on their cost. |
-| the flag after a restart | vouchers are asked for again | saving it | It needs no format. The price is [bug 241](bug-241-old-items-are-told-as-replicated-late.md). |
-| a decided batch | counts only once it is witnessed | counting it at once, as we first did | Builders drop its segments, so no more vouchers come. But they also delete a batch that is replaced, and [a review](review-of-replicas.md) lost an item so. |
+| the flag after a restart | vouchers are asked for again | saving it | It needs no format. The price is [bug 241](bugs/bug-241-old-items-are-told-as-replicated-late.md). |
+| a decided batch | counts only once it is witnessed | counting it at once, as we first did | Builders drop its segments, so no more vouchers come. But they also delete a batch that is replaced, and [a review](reviews/review-of-replicas.md) lost an item so. |
 | a resend's proof | is not checked | checked among the wasteful | The ID is the body's hash, and a good proof of it is on the disk. An unchecked proof is never logged: if the first copy is lost meanwhile, the resend is refused. |
 | who ends the wait | the relay at 1.9 s, and the API 25 ms later | the relay alone | The API knows of the sync, so a stalled relay's client hears `unconfirmed`, and not `timeout`. At a long tick only a logged item gets the longer wait. |
 | when a wallet tries another relay | 20 ticks after sending, or half of the item's spare life | two ticks, with uploads between; seven | A second relay's copy adds work just when the network is late. |
@@ -42,7 +42,7 @@ In the outside check's `chain`, on four starved cores, most requests for `replic
 The bound is that 1% of a run's requests may end unconfirmed, and 0.1% outside repair. We take the share of the requests for `replicated`, which is twice as strict as the share of all.
 A builder whose disk is full counts as down for "too few builders", since it can't sync.
 
-Small networks miss that bound, and `starved.toml` does too: [bug 240](bug-240-too-many-unconfirmed.md). Three ways to keep the gate useful were weighed.
+Small networks miss that bound, and `starved.toml` does too: [bug 240](bugs/bug-240-too-many-unconfirmed.md). Three ways to keep the gate useful were weighed.
 
 - Excusing those requests in the audit would have let a run pass that misses the bound.
 - A mark in each scenario must fail exactly, and one request in a hundred comes and goes with any change to the protocol. Searches have no files to mark.
@@ -50,7 +50,7 @@ Small networks miss that bound, and `starved.toml` does too: [bug 240](bug-240-t
 
 ## Wrong guesses
 
-- With [bug 19](bug-19-expired-of-an-included-item.md) mended, 17 of 180 searched seeds left too many requests unconfirmed, and 1 without the mend. We blamed the pace of searches.
+- With [bug 19](bugs/bug-19-expired-of-an-included-item.md) mended, 17 of 180 searched seeds left too many requests unconfirmed, and 1 without the mend. We blamed the pace of searches.
   The cause was the simulator: its builders kept no batches unless a disk was lost, so they could answer no search after a plain restart. With batches it was 3 of 180.
   That probably also explains much of the 14.6% of refusals that the same mend had cost in an earlier trial.
 - The lab's clients first recorded every story that they heard by ID, and the audit found final answers that changed. It was comparing what a client is told with the relay's inner story, which waits for the disk.

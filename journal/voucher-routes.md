@@ -1,6 +1,6 @@
 # How over a third of the builders' vouchers reach a relay in time
 
-The routes are as below. [Their schedule has changed](closing-the-gap.md), and they now [reach one link further](bug-230-far-from-every-builder.md).
+The routes are as below. [Their schedule has changed](closing-the-gap.md), and they now [reach one link further](bugs/bug-230-far-from-every-builder.md).
 
 **Problem.** The default answer now waits until over a third of the builders have synced the item, and must come within 2 s. [Vouchers](vouchers.md) were made for another job:
 they named a cell and not a segment, so a twin's would do; they came 3.2 ticks after the row closed; they came once; and they came only through the relay's own builder, which is hostile 3 times in 10.

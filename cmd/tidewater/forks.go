@@ -20,7 +20,7 @@ type forksCmd struct {
 	Seed     uint64 `default:"1" help:"The first seed."`
 	Count    uint64 `default:"4" help:"How many seeds to try. Each takes about a minute."`
 	Parallel int    `default:"4" help:"How many to run at once. Each needs about a third of a core."`
-	// Hostile and Relays add the faults of journal/votes.md and journal/bug-01-witnesses.md; how many more bugs they find was
+	// Hostile and Relays add the faults of journal/votes.md and journal/bugs/bug-01-witnesses.md; how many more bugs they find was
 	// not measured. They are off so that a seed draws what it always drew. Give each after a change to the chain, as CI does.
 	Hostile  bool   `help:"Make as many builders hostile as the chain can bear: they propose wrong blocks, equivocate, or run twice with one key."`
 	Relays   bool   `help:"Also leave relays down, behind and cut off, while the builders lose their disks."`

@@ -31,11 +31,11 @@ type nodeFlags struct {
 	Join    []string   `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
 	checkpointFlag
 	// Token lets the owner work from another machine, and is off since a secret can have no default. Set it behind a
-	// proxy, or if the API is not on loopback. There is no gain to measure. See journal/bug-71-web-page-takes-profiles.md.
+	// proxy, or if the API is not on loopback. There is no gain to measure. See journal/bugs/bug-71-web-page-takes-profiles.md.
 	Token string `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
 	// AllowOrigin and TLSCert let a browser's wallet call the node. They are off since only the operator knows which pages
 	// to trust, and has a certificate. Set them to serve such wallets. There is no gain to measure, and no journal entry
-	// on the choice; journal/embedding.md has the wallet, and journal/bug-115-small-bytes-parse-large.md TLS's memory.
+	// on the choice; journal/embedding.md has the wallet, and journal/bugs/bug-115-small-bytes-parse-large.md TLS's memory.
 	AllowOrigin []string `env:"TIDEWATER_ALLOW_ORIGIN" placeholder:"ORIGIN" help:"Let the pages of these origins call the API, such as https://wallet.example.org, or * for all."`
 	TLSCert     string   `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
 	TLSKey      string   `name:"tls-key" env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"The certificate's PEM key."`
@@ -50,7 +50,7 @@ type nodeFlags struct {
 	// line, and too low a figure delays proofs. Set it if a tick's proofs crowd the line. See journal/thin-lines.md.
 	UplinkMbit float64 `env:"TIDEWATER_UPLINK_MBIT" placeholder:"N" help:"What the line can send, in Mbit/s. Set it on a home line, so that proofs take turns on it."`
 	// Pprof shows where CPU and memory go; its own cost was not measured. It is off since profiles show a node's insides, and
-	// take its time. Turn it on while you look for a fault, as in journal/soak.md. See journal/bug-71-web-page-takes-profiles.md.
+	// take its time. Turn it on while you look for a fault, as in journal/soak.md. See journal/bugs/bug-71-web-page-takes-profiles.md.
 	Pprof     bool       `env:"TIDEWATER_PPROF" help:"Serve Go's profiles to the owner, under /debug/pprof/."`
 	LogLevel  slog.Level `env:"TIDEWATER_LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
 	LogFormat string     `env:"TIDEWATER_LOG_FORMAT" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text or json (${default})."`
@@ -154,11 +154,11 @@ type builderCmd struct {
 	GiveUpOn []int `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt, or launching without them: see docs/operations.md."`
 
 	// GiveUpOnRelays does the same for relays, with the same risk, and is as unmeasured. Set it only if the chain has halted, so
-	// that it can't remove them, and they are gone for good. See journal/bug-01-witnesses.md.
+	// that it can't remove them, and they are gone for good. See journal/bugs/bug-01-witnesses.md.
 	GiveUpOnRelays []int `env:"TIDEWATER_GIVE_UP_ON_RELAYS" placeholder:"N" help:"Wait for no word from these relays, to vote or to call a batch final. Only for ending a halt, or launching without them: see docs/operations.md."`
 
 	// Redirect ends a halt of builders that can't dial each other, because both have wrong addresses in the roster. It has no risk, since the
-	// handshake says who is there, and no gain to measure. It is off since only an operator knows the right ones. See journal/bug-176-a-builder-that-nobody-can-dial.md.
+	// handshake says who is there, and no gain to measure. It is off since only an operator knows the right ones. See journal/bugs/bug-176-a-builder-that-nobody-can-dial.md.
 	Redirect []string `env:"TIDEWATER_REDIRECT" placeholder:"WRONG=RIGHT" help:"Dial the second HOST:PORT wherever the roster has the first. Only for ending a halt: see docs/operations.md."`
 }
 

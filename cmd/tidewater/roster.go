@@ -166,7 +166,7 @@ type rosterSubmitCmd struct {
 	rosterSource
 	Timeout time.Duration `default:"5m" help:"How long to wait."`
 	// BatchesLost lets a hostile or dead builder be removed while some batches are gone for good. It is off since the leaver may have the only copies.
-	// Give it only once no builder can supply them. There is no gain to measure. See journal/bug-138-history-leaves-with-a-builder.md.
+	// Give it only once no builder can supply them. There is no gain to measure. See journal/bugs/bug-138-history-leaves-with-a-builder.md.
 	BatchesLost bool `help:"Vacate a builder's seat though the builder at --api lacks batches. Any that only the leaver has go with it."`
 
 	alone time.Duration // for which the builder could hear of no block, since its key was ended

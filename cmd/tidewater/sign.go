@@ -92,7 +92,7 @@ type rosterSignCmd struct {
 
 	Dir string `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The folder of a relay that signs its own leave or new key (${default}). It must have stopped and handed on its items, and won't start with this key again."`
 	// FolderLost frees a seat whose disk is gone; there is no gain to measure. It is off since only the folder shows that no item
-	// is left behind. Give it only if the relay has stopped and its folder is lost. See journal/bug-35-leaving-with-items.md.
+	// is left behind. Give it only if the relay has stopped and its folder is lost. See journal/bugs/bug-35-leaving-with-items.md.
 	FolderLost bool `help:"Sign that without the folder. If the relay is running, what it accepts may never be included."`
 }
 

@@ -26,7 +26,7 @@ type verifyCmd struct {
 	Item   []item.ID `placeholder:"ID" sep:"none" help:"Fail unless the file vouches for this item. Repeat the flag for several."`
 	Height uint64    `placeholder:"N" help:"Fail unless the file is of the batch at this height."`
 	// ProofOnly checks files that no quorum signs; there is no gain to measure. It is off since exit 0 would be taken for
-	// inclusion. Give it for coverage, or an owner's batch. See journal/bug-20-verify-asks-one-question.md.
+	// inclusion. Give it for coverage, or an owner's batch. See journal/bugs/bug-20-verify-asks-one-question.md.
 	ProofOnly bool   `help:"Ask only whether a proof covers the items, of coverage or a batch that was sealed for its owner. That shows no inclusion."`
 	Genesis   string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	Roster    string `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`

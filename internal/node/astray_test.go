@@ -61,7 +61,7 @@ func (r *rollback) start(w *network, n genesis.Node) (*client.Node, func()) {
 }
 
 // someCrashes is the one in the middle, since each takes seconds to recover from, or else all of them.
-// Set TIDEWATER_EVERY_CRASH after a change to the rollback; what more it finds was not measured. See journal/bug-94-unwitnessed-branch.md.
+// Set TIDEWATER_EVERY_CRASH after a change to the rollback; what more it finds was not measured. See journal/bugs/bug-94-unwitnessed-branch.md.
 func (r *rollback) someCrashes(t *testing.T) []*vfs.MemFS {
 	r.mu.Lock()
 	defer r.mu.Unlock()

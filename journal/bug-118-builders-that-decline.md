@@ -1,44 +1,0 @@
-# Bug 118: builders that decline a surrounded relay kept it from all others (partly fixed)
-
-**Found by** someone who tried to break the fixes for censored relays.
-
-**How it showed.** We changed the three hostile builders of `scenarios/open/a-lane-of-censors.toml` so that their beats say that they do not subscribe, as one that is short of time does.
-**92 accepted items expired,** and reached no honest builder. With 128 relays and 13 builders, where places are plenty, nothing was late.
-The lab now has that attack, as `declining`. It is used only where it is named, so the searches' seeds draw what they did.
-
-**Causes.**
-
-- All the feeds of a builder that declines look for others, and fill their spare places. A full builder believed a relay's need only at its home, the first of its builders that is alive, and the hostile one is.
-- A relay has two places for builders, and gave them by rank to those that it did not doubt. It judges only those that subscribe. So two that declined kept both.
-- Each refusal doubles a lane's wait, so a relay that had been turned away rested for 16 s, whatever it held.
-
-**Fix.** No one builder decides whether a relay gets to the others.
-
-- Away from home, a relay in need is a *guest* for 4 ticks. It goes before other strangers, and never before a feed that the layout chose. Each builder has it once in 4 ticks for each builder there is, so a liar holds one such place on average.
-- A builder that a relay has dialled takes the place of one that declines. One that nobody dialled does not.
-- A relay that no builder serves, and whose live segment has too few vouchers, dials each builder in turn. That is within bug 95's ration, and not while it is cut off.
-
-| simulated, one run each | expired before | expired now | pairs late now |
-| --- | --- | --- | --- |
-| the first case: 1,000 relays, and 3 of 10 builders | 92 | 0 | 7, the worst at 7.8 ticks: [bug 81](bug-81-censored-all-round.md) |
-| `scenarios/regressions/builders-decline-surrounded-relays.toml`: 400, and 1 of 4 | 52 | 0 | 0 |
-
-**Tests.** That scenario, `TestARelayWhoseHomeDeclinesItFindsAPlaceElsewhere`, `TestTwoBuildersThatDeclineARelayDoNotKeepItFromTheOthers` and `TestARelayWhoseSegmentsAreNotVouchedForTriesEveryBuilderInTurn`.
-
-**Cost.** A relay with no builder gets no vouchers, so it makes up to one more dial a second while it has items pending. A guest can push out a relay that had a spare place by its rank.
-
-**Tried,** and not kept. To believe every need in full at every builder let nothing expire, but a few liars could then take the places of all.
-To count a builder as home only while its beat lists the relay is no use, since a hostile one lists it.
-
-**Still open.** Need can't be checked: a liar can make true segments and show them to nobody. At full size a builder has one or two places to spare in a shard, and the shard has 25 hostile relays.
-If they come in turns they hold one place at every builder for 50 s in 80. `TestLiarsCannotKeepASparePlaceFromARelayInNeed` shows it at one builder, and is expected to fail. The lab has no such attack.
-A layout with under 8 places in a shard may leave a builder none to spare.
-
-**Attacked** by a tester who did not write it, by reading and in the simulator only, since it takes hostile builders and hundreds of relays. The scenario with 400 relays passes with seeds 1, 2 and 3. The first case, with 1,000, was not played again.
-
-**Spare places across shards were tried,** in one builder's table at full size: a guest could push out a stranger of any shard, of which there were 28. One shard's liars then kept nobody out.
-But every shard has liars, and all 400 kept the relay out for 28 s, where 25 do for 50 s now. That still lets items expire, and lets guests take all of another shard's spare places. It was not kept.
-
-**Left to try.** Take a needy relay's segments on a short call that needs no place, within a budget of checks.
-
-**Since then** [tries](repair-budget.md) have replaced the round of all builders. A relay whose builder declines it dials no other unless its vouchers are overdue, so the spare places stay free. Liars can still take them.

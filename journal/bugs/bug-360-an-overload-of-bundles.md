@@ -1,0 +1,21 @@
+# Bug 360: too little is accepted in an overload of bundles (open)
+
+**Found** by [the outside check of bundles](../reviews/review-from-outside-of-bundles.md). On real processes, `bundles-over-the-rating` with seed 125700 accepted 73% of the rating in its worst 10 s, where promise 5 owes 90%.
+The cores were busy and two nodes restarted, so that alone was no verdict. The simulator shows it with no fault.
+
+Each run below offers 2.5 times the rating for 32 s, with Zipf 1 over the relays, the `free` prover and seed 1. In those with bundles, 98% of the items come in them.
+
+| rating | relays | items in a bundle | accepted in all, as a share of the rating | the audit's example of a 10 s window |
+| --- | --- | --- | --- | --- |
+| 200 | 6 | no bundles | 114% | passes |
+| 200 | 6 | 2 to 100 | 93% | 89.2% |
+| 1,000 | 16 | 2 to 100 | 110% | passes |
+| 1,000 | 16 | 2 to 500 | 84% | 85.4% |
+| 4,000 | 32 | 2 to 1,000 | 78% | 72.9%. Also, 2.3% of the requests for `replicated` end `unconfirmed` |
+
+The last row passes since [ledgers believe bundles](../the-ceiling.md), and the fourth does not. Every refusal is explicit, and nothing accepted is lost. The cause was not sought. Larger ratings were not tried.
+
+The changes to credit and the ceiling up to 4dd05ace closed most of the gap. The last row now passes, and the fourth misses with 89.6%.
+The second now accepts 125.5% in one window, as [bug 84](bug-84-over-the-rating.md) describes. On real processes the script accepted 82%, in a window with busy cores.
+
+**Test.** `scenarios/open/an-overload-of-bundles.toml`, the fourth row, is expected to fail.

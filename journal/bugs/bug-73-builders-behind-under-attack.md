@@ -1,0 +1,46 @@
+# Bug 73: at full size, builders fall behind under attack (open)
+
+**Found by** the review at 2efa78f.
+
+**How it shows.** At full size on real machines, builders run short of cores under attack and fall behind: 121,155 pairs were late, the worst at 26 ticks. One machine can't hold that run. `scenarios/open/builders-fall-behind-under-attack.toml` shows the same symptom by giving the builders too few cores, so it may not have the whole cause.
+
+**In the simulator,** `sharded-hostile-builders` fails too unless it is given `--machines`: a builder then has two cores, and the attack fills them. The corrections did not bring that.
+
+| its first 30 s, one run each | pairs late, of 22.8 million | never covered | p99, in ticks | batches |
+| --- | --- | --- | --- | --- |
+| before this round (2efa78f) | 371,335 | 22,362 | 7.35 | 11 |
+| with most of the corrections (24b9e9e) | 370,023 | 56,076 | 7.44 | 17 |
+| with dials rationed, and the other corrections up to 0ffa278 | 174,138 | 11,160 | 6.02 | 13 |
+
+No honest relay's item expired in any. More were never covered in the second, perhaps since blocks now come on time and take items that a slow builder has yet to get. We did not trace that.
+
+**Cause.** On real machines a builder's loop waits for a core or the collector: see [real-machines.md](../real-machines.md). In the simulator the builder that we watched also had 200 to 400 handshakes a second, as relays left the hostile builders.
+
+`TestALoopDoesNotWaitForACoreBehindItsOwnFolds`, expected to fail, shows the first: beside four of a builder's tasks on one core, steps of 50 ms wait for about 190 ms of folds. It is no builder under the full load.
+
+**What was changed.** Relays [ration their dials](bug-95-a-storm-of-dials.md) to far builders, and dial one at a time while a builder declines their proofs. The scenario in `scenarios/open` still fails. The full run has not been repeated.
+
+**Tried, and not kept:** folds below the loop in priority, the first cure in real-machines.md. Each of a builder's folds ran on a thread of its own, at a niceness of 10. The test's wait fell to 20 ms.
+But items were no sooner. On real processes, with that scenario cut to 12 relays, 190 items/s and 18 s, and seven builders on one core, one run each:
+
+| | pairs late in the shortage | p99 and worst wait, in ticks | the busiest loop was in a step |
+| --- | --- | --- | --- |
+| as it is | 97 of 7,540 | 7.04, 9.17 | 14% of the time |
+| with the trial | 280 of 8,965 | 7.08, 10.27 | 11% |
+
+An export is a fold too, and other builders wait for it. All had only three cores, and their loops were far from full, so this says little of a loop that is in a step 96% of the time.
+
+**Left to try.** That trial at full size; fewer handshakes for hostile relays that will be turned away; and a simulator that steals cores and runs a collector.
+
+**The versions for one machine** have 140 relays and 13 builders, and need 18 of 32 cores. They were run at 4e3668c, and gave **no verdict on time**: the host took 30% to 55% of the cores' time in the runs where that was measured.
+The code from before the corrections, which had passed three of them on another machine, then failed `hostile` as badly. In every run nothing unproven was sealed, and no relay gave an item up early.
+
+| | worst pair, in ticks | valid items refused or lost to time |
+| --- | --- | --- |
+| with a third of the relays killed | 10.9 | 1,425 refused |
+| with hostile relays | 66.7; again, 17.8; at 2efa78f, 19.0 | 23,711 refused and 328 expired; 8,428 refused; 7,548 refused |
+| with hostile builders | 44.1 | 14,958 refused |
+| with those, and 3 cores for all builders | 104.6 | 9,092 refused and 665 expired |
+
+**Since then** repair has [a budget](../repair-budget.md), and a builder's loop hears the other builders first. The scenario in `scenarios/open` still fails: its builders share one core, and the relays go on accepting.
+Its mark has one more violation. A builder that is far behind now says that it is not ready unless a third are shedding, and it hears late that they are.
