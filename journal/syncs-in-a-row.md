@@ -24,7 +24,11 @@ Consensus also stood still during each of the log's background syncs, which held
 The usual way is to sync a temporary file, rename it, and sync the folder. Now the temporary name is unique and says what the file is to be, so both syncs can run together, and the rename needs none. Opening the folder renames a whole file that a crash has left, and deletes a torn one.
 On a journalling file system the two syncs can share a commit. A disk that is short of operations, and not slow to answer, gains nothing.
 
-This leaves one narrow case. If the power fails before the file system has committed the rename, *and* that very file is then damaged, it looks torn. The disk is then one write old and doesn't show it, which the fault model counts among old disks.
+This leaves one narrow case. If the power fails before the file system has committed the rename, *and* that very file is then damaged, it looks torn. The disk is then one write old and doesn't show it, which we first counted among old disks.
+
+**That was wrong, and a record now takes its second sync again.** The fault model allows any number of power cuts and of damaged disks, and a reviewer traced a forgotten vote and a forgotten pledge to two final batches.
+`TestDamageAfterAPowerCutNeverBringsBackACellsOlderValue` loaded the older vote. So a voter waits for 7 syncs, and a lone builder's block for 9. The tables on this page have 5, and so has the measurement.
+A batch or a notice still takes one, since it comes back from other nodes.
 
 | not chosen | why |
 | --- | --- |
@@ -45,5 +49,5 @@ Real processes: four builders, one dead, one with 500 ms more on each sync, and 
 
 The last change does nothing for the longest gap, which is a dead proposer's turn and then a slow voter. The last two runs had busy cores.
 
-A lone builder's block took as long as 13 syncs, and takes 7 or fewer: `TestABlockWaitsForFewSyncsInARow`.
+A lone builder's block took as long as 13 syncs, and took 7 or fewer, and now 9: `TestABlockWaitsForFewSyncsInARow`.
 Lookups at such a builder still wait for its index's sync, up to 2.7 s here.

@@ -30,7 +30,13 @@ func OpenCell(disk vfs.FS, path string) (*Cell, error) {
 }
 
 // Save replaces the value durably. A crash leaves the old one or the new.
-func (c *Cell) Save(value []byte) error { return c.place(cellName, cellName, value) }
+func (c *Cell) Save(value []byte) error {
+	if err := c.place(cellName, cellName, value); err != nil {
+		return err
+	}
+	// Under its fresh name a damaged value would pass for a torn one, and a vote or a pledge would be forgotten unseen.
+	return c.dir.sync()
+}
 
 // Load returns the value, or nil if none was ever saved, or a *CorruptError.
 func (c *Cell) Load() ([]byte, error) {

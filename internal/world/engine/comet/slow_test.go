@@ -14,9 +14,9 @@ import (
 )
 
 // A lone builder proposes each block, which is the most that any has to sync: its proposal, the batch, two votes and the notice,
-// the log before its lock, and the name of a new file of the log. A busy machine can only slow a block, so the quickest counts.
+// the log before its lock, and the names of its records and of a new file of the log. A busy machine can only slow a block, so the quickest counts.
 func TestABlockWaitsForFewSyncsInARow(t *testing.T) {
-	const sync, most = 200 * time.Millisecond, 7
+	const sync, most = 200 * time.Millisecond, 9
 	virtual.Exempt() // a sync waits under a mutex, which would stop virtual time
 	c := newCouncil(t, 1)
 	s := c.seats[0]
