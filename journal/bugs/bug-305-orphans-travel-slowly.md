@@ -13,6 +13,11 @@
 
 An item that reaches the builders too late expires, like any late item. Nobody is told anything false.
 
+**Hostile relays can keep it late until it expires** (calculated by two reviewers; no test shows it). It takes a twin that dies before it salvages, with a segment that under a quorum of the builders hold.
+A hostile tenth share a proposal's 2,048 places with it, so their rivals of five items keep out any larger segment. Their rivals also fill the bequests, and each builder begins its bequests at a fixed place in its list, so the list's head may never be sent.
+The item may have been told as `replicated`. Its `expired` is true, and the fault model's row on time allows it, but a builder that vouched has then failed to get it included.
+Beginning every other bequest at the head, and keeping room in each proposal for the rival that has waited longest, would each help. Neither is a whole cure, and neither is built.
+
 **Test.** `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` is expected to fail. Three twins have 10,000 items each, and each twin's are at one builder. After three blocks 12,000 are left, in virtual time, and all are included within eight more.
 
 **Why the pace is there.** Hostile relays can give each builder another version of every segment. With no bound, 40 builders would each send 39 others all of those.
