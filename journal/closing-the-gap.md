@@ -91,6 +91,34 @@ The profiles put a builder's 0.32 core more in four places: the loop 0.08, repli
 A wake has 0.024 of the loop's: gathering replicas 0.008, reviewing them 0.005, and pledges 0.004. The courier has 0.02. Nearly all of that is cache misses, and no line has over 0.003, so we changed none.
 Over half of the replicas' cost is the kernel's copy into its page cache. Direct writes are the next thing to try, and need aligned frames.
 
+### All six runs of 54d6f77
+
+They ran in this order on that set, and the second is ca3703d. Clocks differed by up to 71 ms. 54d6f77 dealt pieces [in turns](pieces-in-turns.md), which has since been undone. Misses are in bold.
+
+| | [sharded](../docs/results/sharded-17.json) | [the control](../docs/results/sharded-18.json) | [sharded again](../docs/results/sharded-19.json) | [faults](../docs/results/sharded-faults-3.json) | [hostile builders](../docs/results/sharded-hostile-builders-2.json) | [hostile relays](../docs/results/sharded-hostile-5.json) |
+| --- | --- | --- | --- | --- | --- | --- |
+| verdict | void | fail | void | fail | void | fail |
+| machines short at some time | 60 | not judged | 60 | 77 | 34 | 37 |
+| pairs apart for that | 17.0% | | 18.7% | 20.3% | 7.6% | 7.1% |
+| wait, p50 / p99, ticks | 1.88 / 3.35 | 1.74 / 3.27 | 1.86 / 3.17 | 1.94 / 3.81 | 2.05 / 3.97 | 2.45 / **12.43** |
+| p99 with nothing apart | 3.72 | 3.27 | 4.08 | 4.45 | 4.35 | 12.33 |
+| worst | **11.67** | **10.74** | **6.19** | **9.62** | **11.61** | **never** |
+| pairs later than six ticks | **3,542** | **3,640** | **4** | **5,168** | **23,909** | **1,844,001, and 48,136 never covered** |
+| more at short machines | 19,344 | | 70,409 | 48,804 | 16,450 | 162,842 |
+| `logged`, p99, ms | 31 | 78 | 26 | 30 | 28 | 43 |
+| `replicated`, p50 / p99, ms | 1,070 / 1,804 | | 1,061 / 1,737 | 1,128 / never | 1,241 / never | 1,413 / never |
+| `unconfirmed` | 0.41% | | 0.16% | **8.97%** | **2.75%** | **22.3%** |
+| refused, as judged | **0.19%** | **0.32%** | 0.083% | 0.002% | 0.000% | 0.017% |
+| answers later than 2 s | 0 | 0 | 0 | 0 | **1** | **4** |
+| accepted and not included | 0 | 0 | 0 | 145, expired | 121, all at hostile relays | 30,613 at hostile relays, and **4 others** |
+| included over two blocks late | 0 | 0 | 0 | 0 | 0 | **2,449** |
+| a relay's worst MB/s in / out | 1.85 / 2.51 | 1.66 / 2.46 | 1.82 / 2.58 | 1.97 / 2.90 | 1.85 / 18.7 | 2.69 / 21.1 |
+| the mean relay's cores, with / without its prover | 0.123 / 0.036 | 0.124 / 0.031 | 0.123 / 0.035 | 0.124 / 0.038 | 0.123 / 0.036 | 0.125 / 0.040 |
+| a builder's cores, mean / worst | 1.85 / **2.25** | 1.51 / 1.78 | 1.83 / **2.30** | 2.05 / 3.16 | 2.22 / 2.76 | 2.34 / 3.33 |
+
+With faults and with hostile builders, a few builders were also over 2 cores before the trouble began. The second of those is void because 3 builders were on short machines while 11 more were hostile.
+The run with faults broke promise 2 as it was then judged, for 583 items that stayed `undecided`: [bug 365](bugs/bug-365-each-search-read-a-whole-batch.md). Among hostile relays, a builder was twice not ready with no excuse.
+
 ## Not done
 
 - **`sharded-quarter` on 32 simulated machines.** It is still void, with 17% of its pairs apart. On its short machines 1,344 requests are refused, where about 3,000 were, and 40 pairs are late. `stolen` passes there.

@@ -33,7 +33,30 @@ after each want of cores; the wait for vouchers, from 1.75 s to 1.9; and the lab
 **The question, written before the machines were started.** The quarter did not collapse, but it has 9 exports into a builder where the target has 39, and 10 builders' vouchers where the target has 40.
 Does `sharded` leave no pair uncovered on 128 machines as they come, and how do its late pairs and refusals compare with ca3703d's on the same machines? The order is this commit, ca3703d, this commit.
 
-[docs/performance.md](../docs/performance.md) has the three runs, of b30d4cf and ca3703d. **The collapse is gone, and the gap to ca3703d is not.** No pair was left uncovered, where dc2b026 had left some in both of its runs on other machines.
+Both runs of b30d4cf fail, and the control passes. In all three, every accepted item reached every builder and was included once. Misses are in bold.
+The control acknowledges on one disk, and has none of the later safeguards for final batches. The machines' clocks differed by up to 130 ms.
+
+| | bound | b30d4cf, [first](../docs/results/sharded-14.json) | ca3703d, [control](../docs/results/sharded-15.json) | b30d4cf, [second](../docs/results/sharded-16.json) |
+| --- | --- | --- | --- | --- |
+| cores stolen from the mean machine | | 0.27 | 0.11 | 0.40 |
+| machines that were [short](../docs/concessions.md) at some time | | 11 | not judged | 34 |
+| wait, p99, in ticks | 4 | 3.30 | 2.61 | 3.90 |
+| the same, with short machines' pairs counted too | | 3.48 | 2.61 | 5.01 |
+| pairs later than 6 ticks, of 48 million | 0 | **389** | 0 | **15,996** |
+| more of those at short machines | | 12,732 | | 176,234 |
+| send to `logged`, p99, ms | 500 | 37 | 23 | 37 |
+| send to `replicated`, median and p99, ms | | 1,061; 1,773 | | 1,171; over 1% `unconfirmed` |
+| requests for `replicated` that ended `unconfirmed` | | 0.34% | | 1.6% |
+| refused, with `unconfirmed`, at machines that were not short | 0.1% | **0.19%** | 0.013% | **0.91%** |
+| answers later than 2 s | 0 | 0 | 0 | **3** |
+| MB/s from peers, worst relay and 10 s | 1.9 | **1.902** | 1.68 | **2.03** |
+| MB/s to peers, likewise | 3.1 | 2.51 | 2.39 | 2.46 |
+| the mean relay's cores, with its prover | 0.13 | **0.132** | 0.124 | **just over 0.13** |
+| a relay's memory, worst MB | 128 | 109 | 103 | 109 |
+| MB/s into a builder, worst | 45 | 35 | 28 | 38 |
+| a builder's cores, mean and worst | 2 | 1.96; **2.39** | 1.36; 1.58 | 2.08; **2.66** |
+
+**The collapse is gone, and the gap to ca3703d is not.** No pair was left uncovered, where dc2b026 had left some in both of its runs on other machines.
 But the control passed with no late pair, and this commit had 13,121 and 192,230. The control had the quietest two minutes: 0.11 core stolen from the mean machine, against 0.27 and 0.40.
 Part of that may be our own doing, since a busier machine has more to steal. Apart from steal, the mean machine was busy for 5.7 cores against 5.0.
 
