@@ -36,3 +36,16 @@ A heat at full size, with a ceiling of 2,500, was stopped unfinished after thirt
 
 So `tidewater genesis` leaves the old ceiling and the old savings to a network of over 300 relays, unless it has shards and more than the rated load.
 **At the rated load on 4,000 relays, a relay is therefore still held to 320 items a second, and a quiet one to bundles of about 100.** Hostile relays at 100,000 items a second are untested, as is a gateway with several seats.
+
+## On real processes one flooder still passed for bundles
+
+`hostile.toml` refused 0.4% in the simulator, and at most 1.5% on eight seeds. On real processes at 4cefad0 it refused 25%, and failed its `min_accepted`. We did not find why the two differ.
+These are real runs of its first 28 s with the free prover, one each:
+
+| try | refused |
+| --- | --- |
+| As it was | 20.7% |
+| A leap that is deferred also counts as an overdraft | 22.8%. Dropped. |
+| No leap is believed during an overload, since no gate then takes a bundle on loan | 13.7%. Kept. |
+
+That is a part of a cure. The honest load there is the whole rating, and each overload that the flooder starts still costs refusals.

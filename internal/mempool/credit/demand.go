@@ -98,7 +98,7 @@ func (l *Ledger) note(a *account, afforded bool, e entry) {
 		spare = l.calmSpare()
 	}
 	switch leap := float32(l.leap(a)); {
-	case afforded && l.bundle > 0 && l.now >= a.overdrawnUntil: // as an honest relay's bundles always are
+	case afforded && l.bundle > 0 && l.now >= a.overdrawnUntil && !l.terms.overloaded(): // it may be a bundle on loan, which no gate takes in an overload
 		e.used = used
 	case e.used > leap:
 		if e.used, e.asked = 0, 0; !afforded {
