@@ -32,3 +32,6 @@ Both now follow the same rule. `TestNorDoTheyMakeARelayDenyAnItem` and `TestAnOl
 **What is left.** Both promises are narrowed. For 130 s a former builder must count as a present one, and a relay whose machine was suspended with both clocks stopped adds that time.
 A relay that no quorum has answered since its start goes by its own clock, and so adds that clock's error. A first version had it need a quorum of vouchers. Four tests then failed, rightly: a relay that starts with half of the builders up owes `replicated`, and the two worlds above look alike to it too.
 After 130 s, a relay that reaches between a third and two thirds of the builders says `unconfirmed`, and learns of no more final batches. The audit does not excuse that.
+
+**A reviewer's objection, unanswered.** The two promises do conflict, but only one of them need give way. Always asking for a quorum would cost time and no right answer, so the 130 s are a choice, and a miss of the fault model as it was set.
+One former builder beside 13 hostile ones is enough. `Tally.Attest` also still trusts a third of a stale roster.

@@ -10,7 +10,7 @@ A star marks what the change's author had not pointed out.
 
 | what | before | now | judgement |
 | --- | --- | --- | --- |
-| Promise 46, and `removed_keys_are_refused` | No batch has a removed key's item. | It may, if a client sent it to that relay. | A weaker promise, as the price of [orphans](orphans.md). The product keeps less still: a thief's own items get in. \*The check has no time limit, and excuses a batch's part by what was announced under its name. |
+| Promise 46, and `removed_keys_are_refused` | No batch has a removed key's item. | It may, if a client sent it to that relay. | A weaker promise, as the price of [orphans](../orphans.md). The product keeps less still: a thief's own items get in. \*The check has no time limit, and excuses a batch's part by what was announced under its name. |
 | `TestNoBuilderVotesForWhatARemovedKeySignedAfterwards` | Such a block fails. | It fails only if it takes the segment's name. | The same weakening. `TestNoBatchHasWhatARemovedKeySignsAfterATrustingPeriod` tests its end. |
 | `TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined` | Nothing unproven, declined or of another shard is carried. | Nothing unproven or of another seat. | No application is asked any more. Not replaced, but for a bound on the amount. |
 | `TestEndlessBequestsAddNothingToAnOverload` | Bequests and clients together stay within 125% of the rating. | One hostile builder adds at most 2,048 items to a block, and its bytes are bounded. | \*Not as strict: in the new test that is twice a rated block, and there is no overload. |
@@ -23,7 +23,7 @@ A star marks what the change's author had not pointed out.
 | `open/late-beside-censoring-builders`, `open/a-full-line-shows-late` | Seeds 1 and 3. | Seeds 3 and 12. | The seeds were chosen to fail. Nothing is lost, since the old ones must now pass, in files that are otherwise the same. Neither bug is fixed. |
 | `regressions/seed-1-late-beside-censoring-builders` | | 60% may end unconfirmed. | No looser than its original, but its pass says nothing of `replicated`. |
 | The sign "out of place" in `hostile/colluding_test.go` | Two kinds of message show it. | Five do. | It was widened to pass. It shows only that the attacker attacked, and the five are all out of place. No bound on the product moved. |
-| `TestABlockWaitsForFewSyncsInARow`, which is new | 7 syncs. | 9. | Right: 7 needed [an unsafe saving](syncs-in-a-row.md), which `TestDamageAfterAPowerCutNeverBringsBackACellsOlderValue` now forbids. The old code's 13 still fail. |
+| `TestABlockWaitsForFewSyncsInARow`, which is new | 7 syncs. | 9. | Right: 7 needed [an unsafe saving](../syncs-in-a-row.md), which `TestDamageAfterAPowerCutNeverBringsBackACellsOlderValue` now forbids. The old code's 13 still fail. |
 | The simulator's chain | Drafting and vetting cost 1.5 and 3 µs an item. | Less from 4 cores up: 0.375 and 1.2 at 8. | It follows a measured change of the product. |
 | Placement | A node is told of twice its need in cores. | One that is alone has all; a gateway has the target's. | Two old regressions may get more cores on processes. |
 | `TestALoggedItemOfARemovedRelayIsCarriedOrCalledLost` | Nothing was handed on, so `lost` was tested. | The text is the same, but the item is always carried. | \*Its second half is dead. `TestARelayThatHearsLateOfItsRemovalSaysThatItsItemsAreLost` has only void segments. |
@@ -61,7 +61,7 @@ A star marks what the change's author had not pointed out.
 
 ## Two arguments
 
-**[Former builders](former-builders.md): no design keeps both promises.** That holds: the two worlds look alike, and a lease would have to outlast any halt. Three things in it are too kind.
+**[Former builders](../former-builders.md): no design keeps both promises.** That holds: the two worlds look alike, and a lease would have to outlast any halt. Three things in it are too kind.
 
 - It does not follow that *both* must be narrowed. A quorum's vouchers would give no wrong answer, and cost only time. The 130 s of wrong answers are a choice.
 - A quorum that has spoken within a few ticks would cut those 130 s to those ticks.
@@ -69,7 +69,7 @@ A star marks what the change's author had not pointed out.
 
 Going over to a rival branch, and stopping for a fork, still rest on a third of a stale roster (`Tally.Attest`).
 
-**[Pieces in turns](pieces-in-turns.md) stay within the fault model.** They did not, unless "half of one honest builder's pieces" is read as its pieces *of that batch*. With 40 builders, two failures lost a final batch that f369974 kept; that entry has both.
+**[Pieces in turns](../pieces-in-turns.md) stay within the fault model.** They did not, unless "half of one honest builder's pieces" is read as its pieces *of that batch*. With 40 builders, two failures lost a final batch that f369974 kept; that entry has both.
 At the worst height, with all the hostile nodes that the model allows, 8 more relays' disks lost a batch, where it had taken 977.
 Turns were then withdrawn, with their own tests, which f369974 did not have. Dealing now differs from f369974's in its pace and in what it remembers, and the row has its old words.
 No new test has the case that turns failed: over 8 builders, and only half of one group left.
