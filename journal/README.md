@@ -115,7 +115,6 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | --- | --- |
 | [real-machines](real-machines.md) | What happened on 1,024 real cores? |
 | [collapse](collapse.md), [real-machines-again](real-machines-again.md), [the-gap-to-ca3703d](the-gap-to-ca3703d.md), [closing-the-gap](closing-the-gap.md) | Why did the main job fail at full size after the corrections, and how far is it mended? |
-| [one-second-on-real-machines](one-second-on-real-machines.md) | Does the aligned schedule reach every builder in a second, at full size? |
 | [gossipsub](gossipsub.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |

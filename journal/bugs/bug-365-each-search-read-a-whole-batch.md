@@ -23,7 +23,7 @@ A request for `replicated` waits while its item is undecided. Restarted relays h
 | before | 123 ms | 137 ms |
 | after | 178 ms | 3.9 ms |
 
-The times include the asker's check, and the answers have the same bytes. **It has not been run again at full size.** The simulator is no check of it, since its builders keep decoded batches.
+The times include the asker's check, and the answers have the same bytes. It did not show [at full size](../one-second-on-real-machines.md) afterwards, in one run where builders had machines of their own. The simulator is no check of it, since its builders keep decoded batches.
 
 **Cost.** 90 MB for each such batch, up to 256 MiB, until 40 ticks after the last find: see [bug 366](bug-366-searches-add-to-a-full-builder.md). Searches that go round more batches than fit are slower than before, by the first column.
 
