@@ -250,3 +250,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [361](bugs/bug-361-not-ready-for-an-expired-item.md) | a restarted relay says `not_ready` to an expired item for longer | open, in whole or part |
 | [365](bugs/bug-365-each-search-read-a-whole-batch.md) | each search read a whole batch | closed |
 | [366](bugs/bug-366-searches-add-to-a-full-builder.md) | searches add to the memory of a full builder | open, in whole or part |
+| [370](bugs/bug-370-a-flood-passes-for-bundles.md) | one flooder passed for bundles | closed |
+| [371](bugs/bug-371-a-removed-key-started-for-ended-items.md) | a removed key started for items that had ended | closed |
