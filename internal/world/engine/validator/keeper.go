@@ -160,8 +160,8 @@ func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*
 				v.linger(ctx, group[i].Head.Height)
 				return errs[i]
 			}
-			v.toDeal(group[i].Head)
 			v.announce(group[i], v.ledger.Apply(group[i].Head, batches[i]))
+			v.toDeal(group[i].Head) // only now does History show the hole below it, for which a deal must wait
 		}
 	}
 	return nil
