@@ -63,3 +63,8 @@ In `bundles-at-twins` the address leads each process to itself. They accepted 60
 conformance/run --seed $RANDOM bundles-{and-power,and-disks,at-twins,at-a-removed-relay,over-the-rating} gone-as-it-answers removed-with-its-peers all-builders-wiped
 conformance/run --safety bundles roster
 ```
+
+## The repeat at 2cd02d6
+
+Ten networks ran again with a fresh seed, on cores that other tests shared. None lost an item within the fault model, or answered wrongly. Two met bug 240.
+`bundles-and-disks` failed row 41: the chain stood still for 14.5 s, where 14 are allowed. That was not traced. The second sync for a vote had just come back.
