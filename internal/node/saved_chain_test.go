@@ -115,3 +115,11 @@ func TestANetworkOfFormatTwoKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 func TestANetworkOfFormatTwoGoesOnFromBackupsAfterALongStop(t *testing.T) {
 	openSaved(t, "format-2", 5*time.Minute, vfs.Default).wantHistory()
 }
+
+func TestANetworkOfFormatThreeKeepsItsHistoryAndItsPendingItems(t *testing.T) {
+	openSaved(t, "format-3", 10*time.Second, vfs.NewMem()).wantHistoryAndPending()
+}
+
+func TestANetworkOfFormatThreeGoesOnFromBackupsAfterALongStop(t *testing.T) {
+	openSaved(t, "format-3", 5*time.Minute, vfs.Default).wantHistory()
+}
