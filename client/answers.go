@@ -111,7 +111,7 @@ type Batch struct {
 // list what still matters of them.
 type Gap struct {
 	// Reason is "slow" if the builder no longer has the events after the cursor,
-	// and "restart" if the cursor comes from an earlier run of the builder. It may also be GapInBatches.
+	// and "restart" if the cursor comes from another builder, or an earlier run of this one. It may also be GapInBatches.
 	Reason string `json:"reason"`
 	// Missed counts the skipped events. After a restart it is unknown, and 0.
 	Missed uint64 `json:"missed"`
@@ -138,7 +138,7 @@ type PoolPage struct {
 	Searched *Searched `json:"searched"`
 }
 
-// A PoolItem is what a builder's owner needs to choose an item for a batch.
+// A PoolItem is all that a pending item says, and where it travels.
 type PoolItem struct {
 	ID      item.ID   `json:"id"`
 	Kind    item.Kind `json:"kind"`
@@ -147,6 +147,7 @@ type PoolItem struct {
 	Nonce   uint64    `json:"nonce,string"`
 	Fee     uint64    `json:"fee,string"`
 	Amount  uint64    `json:"amount,string"`
+	Payload string    `json:"payload"` // in hexadecimal
 	Bytes   int       `json:"bytes"`
 	Expiry  item.Time `json:"expiry_ms"`
 	Segment set.Name  `json:"segment"`

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
@@ -21,16 +22,21 @@ const (
 	FromOldest = "oldest"
 )
 
-// maxEventBytes bounds one line of the stream. A builder splits what it covers
-// into events of at most a few MiB.
-const maxEventBytes = 64 << 20
+const (
+	// maxEventBytes bounds one event of a stream. A builder splits what it covers into events of at most a few MiB.
+	maxEventBytes = 64 << 20
+	// maxSilence is three of a builder's heartbeats. After that it is taken to be paused or cut off.
+	maxSilence = 15 * time.Second
+)
 
-// An Event is one message of a builder's stream. Exactly one of Covered, Decided,
-// Batch and Gap is set.
+// An Event is one message of a builder's stream. Exactly one of Covered, Bodies,
+// Decided, Batch and Gap is set.
 type Event struct {
 	// Cursor resumes the stream just after this event.
 	Cursor  string
 	Covered *Covered
+	// Bodies takes the place of Covered for a subscriber.
+	Bodies *Bodies
 	// Decided is a batch whose items have left the pool. It is not final, or served, until it comes as Batch.
 	Decided *Batch
 	Batch   *Batch
@@ -40,38 +46,81 @@ type Event struct {
 // A Stream reads a builder's events in order. It is for one goroutine.
 type Stream struct {
 	body  io.Closer
-	lines *bufio.Scanner
+	next  func() (Event, error)
 	place string // the last cursor that came whole; the builder sends one before any event
 }
 
-// Stream follows a builder from cursor: FromNow, FromOldest or the Cursor of the
-// last event handled. It ends with ctx, so the Node's HTTP client must not have a Timeout.
+// Stream follows a builder from cursor: FromNow, FromOldest or the Cursor of the last event handled. It
+// ends with ctx, so the Node's HTTP client must not have a Timeout, or when the builder has been silent for 15 s.
 func (n *Node) Stream(ctx context.Context, cursor string) (*Stream, error) {
-	resp, err := n.get(ctx, "/v1/stream?cursor="+url.QueryEscape(cursor))
+	resp, err := n.watch(ctx, "/v1/stream?cursor="+url.QueryEscape(cursor))
 	if err != nil {
 		return nil, err
 	}
 	return newStream(resp), nil
 }
 
+// watch gets an answer that has no end, and fails it when the node falls silent.
+func (n *Node) watch(ctx context.Context, path string) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	silence := time.AfterFunc(maxSilence, func() { cancel(fmt.Errorf("the builder was silent for %v", maxSilence)) })
+	defer silence.Stop()
+	resp, err := n.get(ctx, path)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	resp.Body = watched{resp.Body, silence, cancel}
+	return resp, nil
+}
+
+// watched counts as silence only the time that its reader waits.
+type watched struct {
+	body    io.ReadCloser
+	silence *time.Timer
+	cancel  context.CancelCauseFunc
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.silence.Reset(maxSilence)
+	defer w.silence.Stop()
+	return w.body.Read(p)
+}
+
+func (w watched) Close() error {
+	defer w.cancel(nil)
+	return w.body.Close()
+}
+
 // Follow yields a builder's events from cursor until ctx ends. It reconnects
 // and resumes whenever the stream breaks, so only a Gap event means a loss.
 func (n *Node) Follow(ctx context.Context, cursor string) iter.Seq[Event] {
 	return func(yield func(Event) bool) {
+		for event, err := range resuming(ctx, cursor, n.Stream) {
+			if err == nil && !yield(event) {
+				return
+			}
+		}
+	}
+}
+
+// resuming yields the events of one stream after another, each opened where the last broke off, and the errors that ended them.
+func resuming(ctx context.Context, cursor string, open func(context.Context, string) (*Stream, error)) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
 		resume := cursor
 		connect := func() (wanted bool) {
-			stream, err := n.Stream(ctx, resume)
+			stream, err := open(ctx, resume)
 			if err != nil {
-				return true
+				return yield(Event{}, err)
 			}
 			defer stream.Close()
-			for event, err := stream.Next(); err == nil; event, err = stream.Next() {
-				if !yield(event) {
-					return false
+			for {
+				event, err := stream.Next()
+				if wanted = yield(event, err); !wanted || err != nil {
+					resume = cmp.Or(stream.place, resume)
+					return wanted
 				}
 			}
-			resume = cmp.Or(stream.place, resume)
-			return true
 		}
 		for connect() && wait.For(ctx, minPause) {
 		}
@@ -81,19 +130,23 @@ func (n *Node) Follow(ctx context.Context, cursor string) iter.Seq[Event] {
 func newStream(resp *http.Response) *Stream {
 	lines := bufio.NewScanner(resp.Body)
 	lines.Buffer(make([]byte, 64<<10), maxEventBytes)
-	return &Stream{body: resp.Body, lines: lines}
+	s := &Stream{body: resp.Body}
+	s.next = func() (Event, error) { return s.nextServerSent(lines) }
+	return s
 }
 
 // Next waits for the next event. It returns io.EOF when the builder ends the
 // stream. After any error, open a new stream from the last event's Cursor.
-func (s *Stream) Next() (Event, error) {
+func (s *Stream) Next() (Event, error) { return s.next() }
+
+func (s *Stream) nextServerSent(lines *bufio.Scanner) (Event, error) {
 	var (
 		event   Event
 		payload any
 		decoded error
 	)
-	for s.lines.Scan() {
-		field, value, _ := bytes.Cut(s.lines.Bytes(), []byte(": "))
+	for lines.Scan() {
+		field, value, _ := bytes.Cut(lines.Bytes(), []byte(": "))
 		switch {
 		case string(field) == "id":
 			event.Cursor = string(value)
@@ -103,15 +156,15 @@ func (s *Stream) Next() (Event, error) {
 			// A line cut short by a lost connection fails to decode. That only
 			// counts as the builder's fault if the event turns out to be complete.
 			decoded = json.Unmarshal(value, payload)
-		case len(s.lines.Bytes()) == 0 && decoded != nil:
+		case len(lines.Bytes()) == 0 && decoded != nil:
 			return Event{}, fmt.Errorf("stream event %s: %w", event.Cursor, decoded)
-		case len(s.lines.Bytes()) == 0:
+		case len(lines.Bytes()) == 0:
 			if s.place = cmp.Or(event.Cursor, s.place); payload != nil {
 				return event, nil
 			}
 		}
 	}
-	if err := s.lines.Err(); err != nil {
+	if err := lines.Err(); err != nil {
 		return Event{}, err
 	}
 	return Event{}, io.EOF

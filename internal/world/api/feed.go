@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,14 +16,14 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
 	// feedBytes bounds what is kept for readers who resume or lag. An event
-	// holds on to its bodies until it is first read, so they count too. That
-	// makes it 15 s of rated load.
+	// holds on to its bodies, so they count too. That makes it 15 s of rated load.
 	feedBytes = 128 << 20
 	// feedAge is when every item that an event announced has expired.
 	feedAge = item.MaxLifetime
@@ -51,6 +52,8 @@ type Feed struct {
 	limit int
 	// announced spares the server decoding those batches to list them.
 	announced catalog
+	// turns pace those who subscribe to bodies. The bound on streams is the bound on those who wait.
+	turns *edge.Turns
 
 	mu      sync.Mutex
 	events  []*event // events[i] has the number dropped+1+i
@@ -62,20 +65,42 @@ type Feed struct {
 }
 
 type event struct {
-	bytes int
-	born  time.Time
-	// frame encodes once, on the goroutine of the first reader who wants it.
-	frame func() []byte
+	feed   *Feed
+	number uint64
+	name   string
+	bytes  int
+	born   time.Time
+	json   func([]byte) []byte // appends its data
+
+	at      item.Time      // when its segments were covered
+	covered []*set.Segment // nil unless that is its name
+
+	encode  sync.Once
+	encoded []byte
+}
+
+func plainEvent(name string, data any) *event {
+	return &event{name: name, bytes: framingBytes, json: jsonOf(data)}
+}
+
+func (e *event) cursor() string { return e.feed.cursor(e.number) }
+
+// serverSent encodes the event once, on the goroutine of the first reader who wants it.
+func (e *event) serverSent() []byte {
+	e.encode.Do(func() {
+		e.encoded = append(e.json(fmt.Appendf(nil, "id: %s\nevent: %s\ndata: ", e.cursor(), e.name)), "\n\n"...)
+	})
+	return e.encoded
 }
 
 // NewFeed returns an empty feed.
 func NewFeed() *Feed {
-	return &Feed{run: strings.ToLower(rand.Text()[:10]), limit: feedBytes, grown: make(chan struct{})}
+	return &Feed{run: strings.ToLower(rand.Text()[:10]), limit: feedBytes, turns: edge.NewTurns(subscriberTurns, math.MaxInt), grown: make(chan struct{})}
 }
 
 // ForRating gives a new feed room for as many seconds at a higher rating.
 func (f *Feed) ForRating(g *genesis.Genesis) *Feed {
-	f.limit = chain.ForRating(g, feedBytes)
+	f.limit, f.turns = chain.ForRating(g, feedBytes), edge.NewTurns(chain.ForRating(g, subscriberTurns), math.MaxInt)
 	return f
 }
 
@@ -88,7 +113,9 @@ func (f *Feed) Covered(at item.Time, segments []*set.Segment) {
 			encoded, bodies = encoded+segmentBytes+idBytes*rest[n].Len(), bodies+len(rest[n].Bodies())
 		}
 		part := rest[:n]
-		f.publish("covered", encoded+bodies, func(b []byte) []byte { return appendCovered(slices.Grow(b, encoded), at, part) })
+		f.publish(&event{name: "covered", bytes: encoded + bodies, at: at, covered: part, json: func(b []byte) []byte {
+			return appendCovered(slices.Grow(b, encoded), at, part)
+		}})
 		rest = rest[n:]
 	}
 }
@@ -147,26 +174,25 @@ func jsonOf(payload any) func([]byte) []byte {
 }
 
 // Decided announces a batch that the builders have agreed on, and that relays have yet to witness.
-func (f *Feed) Decided(b client.Batch) { f.publish("decided", framingBytes, jsonOf(b)) }
+func (f *Feed) Decided(b client.Batch) { f.publish(plainEvent("decided", b)) }
 
 // Batch announces a batch whose file can now be fetched.
 func (f *Feed) Batch(b client.Batch) {
 	f.announced.put(b)
-	f.publish("batch", framingBytes, jsonOf(b))
+	f.publish(plainEvent("batch", b))
 }
 
 // Skipped announces that so many heights, before the next batch's, get no event.
 func (f *Feed) Skipped(heights uint64) {
-	f.publish("gap", framingBytes, jsonOf(client.Gap{Reason: client.GapInBatches, Missed: heights}))
+	f.publish(plainEvent("gap", client.Gap{Reason: client.GapInBatches, Missed: heights}))
 }
 
-func (f *Feed) publish(name string, size int, payload func([]byte) []byte) {
+func (f *Feed) publish(e *event) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	number := f.newest() + 1
-	encode := func() []byte { return f.frame(number, name, payload) }
-	f.events = append(f.events, &event{bytes: size, born: time.Now(), frame: sync.OnceValue(encode)})
-	f.bytes += size
+	e.feed, e.number, e.born = f, f.newest()+1, time.Now()
+	f.events = append(f.events, e)
+	f.bytes += e.bytes
 	for len(f.events) > 1 && (f.bytes > f.limit || time.Since(f.events[0].born) > feedAge) {
 		f.bytes -= f.events[0].bytes
 		f.events[0] = nil
@@ -179,9 +205,7 @@ func (f *Feed) publish(name string, size int, payload func([]byte) []byte) {
 
 func (f *Feed) newest() uint64 { return f.dropped + uint64(len(f.events)) }
 
-func (f *Feed) frame(number uint64, name string, payload func([]byte) []byte) []byte {
-	return append(payload(fmt.Appendf(nil, "id: %s-%d\nevent: %s\ndata: ", f.run, number, name)), "\n\n"...)
-}
+func (f *Feed) cursor(after uint64) string { return f.run + "-" + strconv.FormatUint(after, 10) }
 
 // A place is where one reader stands in a feed.
 type place struct {
@@ -224,8 +248,9 @@ func (f *Feed) read(p *place) ([]*event, <-chan struct{}) {
 			gap = client.Gap{Reason: "restart"}
 		}
 		*p = place{after: f.dropped}
-		frame := f.frame(p.after, "gap", jsonOf(gap))
-		out = append(out, &event{frame: func() []byte { return frame }})
+		e := plainEvent("gap", gap)
+		e.feed, e.number = f, p.after
+		out = append(out, e)
 	}
 	for size := 0; p.after < f.newest() && size < readBytes; p.after++ {
 		e := f.events[p.after-f.dropped]

@@ -107,7 +107,7 @@ func (s *Server) getStoryStream(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if !openStream(w, r) {
+	if !openStream(w, r, eventStream) {
 		return nil
 	}
 	controller := http.NewResponseController(w)

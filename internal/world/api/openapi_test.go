@@ -65,7 +65,7 @@ func (c conforming) RoundTrip(req *http.Request) (*http.Response, error) {
 		Status:                 resp.StatusCode, Header: resp.Header, Body: resp.Body,
 		Options: &openapi3filter.Options{
 			IncludeResponseStatus: true,
-			ExcludeResponseBody:   resp.Header.Get("Content-Type") == "text/event-stream",
+			ExcludeResponseBody:   slices.Contains([]string{eventStream, client.FramesType}, resp.Header.Get("Content-Type")),
 		},
 	}
 	if err := openapi3filter.ValidateResponse(req.Context(), input); err != nil {

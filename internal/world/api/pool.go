@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -132,7 +133,7 @@ func describePending(body item.Body, segment set.Name) client.PoolItem {
 	it := body.Decode()
 	return client.PoolItem{
 		ID: body.ID(), Kind: it.Kind, Sender: it.Sender, Target: it.Target, Nonce: it.Nonce, Fee: it.Fee, Amount: it.Amount,
-		Bytes: len(body), Expiry: it.Expiry, Segment: segment,
+		Payload: hex.EncodeToString(it.Payload), Bytes: len(body), Expiry: it.Expiry, Segment: segment,
 	}
 }
 

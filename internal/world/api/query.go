@@ -18,6 +18,7 @@ var parameters = map[string][]string{
 	"GET /v1/pool":                   {"sender", "recipient", "cursor", "limit"},
 	"GET /v1/roster":                 {"after"},
 	"GET /v1/stream":                 {"cursor"},
+	"GET /v1/stream/bodies":          {"cursor", "sender", "recipient", "kind", "min_fee", "payload_prefix"},
 	"GET /v1/batches":                {"from", "limit"},
 	"GET /v1/batches/{height}":       {"commit"},
 	"GET /v1/batches/{height}/heads": {"limit"},

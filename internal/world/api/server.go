@@ -163,6 +163,7 @@ func (s *Server) routes() map[string]handler {
 		"GET /v1/segments/{tick}/{origin}":    s.getSegment,
 		"GET /v1/pool":                        builder(s.getPool),
 		"GET /v1/stream":                      builder(s.getStream),
+		"GET /v1/stream/bodies":               builder(s.getBodies),
 		"GET /v1/batches":                     builder(s.getBatches),
 		"GET /v1/batches/{height}":            builder(s.getBatch),
 		"GET /v1/batches/{height}/items/{id}": builder(s.getInclusion),

@@ -14,34 +14,62 @@ import (
 const heartbeat = 5 * time.Second
 
 // openStream sets a stream's headers, and reports whether its events are wanted too. After a HEAD, the connection has its next request.
-func openStream(w http.ResponseWriter, r *http.Request) bool {
-	w.Header().Set("Content-Type", "text/event-stream")
+func openStream(w http.ResponseWriter, r *http.Request, contentType string) bool {
+	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until its buffer is full
 	return r.Method != http.MethodHead
 }
 
+const eventStream = "text/event-stream"
+
+// A framing writes the feed to one reader, in the format that the reader asked for.
+type framing interface {
+	// open gives the reader its cursor before the first event.
+	open(cursor string) error
+	event(*event) error
+	// alive says that the reader has had everything up to a cursor.
+	alive(cursor string) error
+}
+
 func (s *Server) getStream(w http.ResponseWriter, r *http.Request) error {
+	return s.serveFeed(w, r, eventStream, func(write func([]byte) error) framing { return serverSent(write) })
+}
+
+// serverSent frames the feed as server-sent events.
+type serverSent func([]byte) error
+
+func (write serverSent) open(cursor string) error {
+	return write(fmt.Appendf(nil, "id: %s\n\n", cursor))
+}
+func (write serverSent) event(e *event) error { return write(e.serverSent()) }
+func (write serverSent) alive(string) error   { return write([]byte(": alive\n\n")) }
+
+func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, contentType string, frame func(write func([]byte) error) framing) error {
 	// A browser reconnects to the URL that it began with, so its header is the newer of the two.
 	at, err := s.Feed.seek(cmp.Or(r.Header.Get("Last-Event-ID"), r.URL.Query().Get("cursor")))
 	if err != nil {
 		return core.Reject(codeBadRequest, "%v", err)
 	}
-	if !openStream(w, r) {
+	if !openStream(w, r, contentType) {
 		return nil
 	}
 	c := callerOf(r)
 	slot := s.streams.Enter(c.address, 1, s.hangUp(c, "stream"))
 	defer slot.Leave()
+	out := frame(func(piece []byte) error { return c.write(w, slot, piece) })
 
 	quiet := time.NewTicker(heartbeat)
 	defer quiet.Stop()
 	controller := http.NewResponseController(w)
-	// This sends the headers, and gives a browser a cursor before the first event.
-	gone := c.write(w, slot, s.Feed.greeting(at))
+	var gone error
+	if !at.restarted { // a cursor of this run, ahead of the gap, would hide the gap if the connection broke between them
+		gone = out.open(s.Feed.cursor(at.after))
+	}
 	for gone == nil {
 		events, grown := s.Feed.read(&at)
 		for i := 0; i < len(events) && gone == nil; i++ {
-			gone = c.write(w, slot, events[i].frame())
+			gone = out.event(events[i])
 		}
 		if len(events) > 0 || gone != nil {
 			continue
@@ -52,7 +80,7 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) error {
 		select {
 		case <-grown:
 		case <-quiet.C:
-			gone = c.write(w, slot, []byte(": alive\n\n"))
+			gone = out.alive(s.Feed.cursor(at.after))
 		case <-r.Context().Done():
 			return nil
 		case <-s.stopping:
@@ -60,12 +88,4 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return nil
-}
-
-// greeting names the reader's place, unless it is owed the news of a restart first.
-func (f *Feed) greeting(p place) []byte {
-	if p.restarted {
-		return nil
-	}
-	return fmt.Appendf(nil, "id: %s-%d\n\n", f.run, p.after)
 }

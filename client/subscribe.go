@@ -1,0 +1,149 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"strings"
+
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// FramesType is the content type of a stream of bodies.
+const FramesType = "application/vnd.tidewater.frames"
+
+// Bodies are items that a builder has just covered. They are the reader's to keep.
+type Bodies struct {
+	At    item.Time
+	Items []item.Body
+}
+
+// A Filter picks the items that meet all of its conditions. The zero value picks every item.
+type Filter struct {
+	// Senders and Recipients may list about a hundred accounts between them.
+	Senders, Recipients []item.Hash
+	Kind                item.Kind
+	MinFee              uint64
+	PayloadPrefix       []byte
+}
+
+func (f Filter) query(cursor string) string {
+	query := url.Values{"cursor": {cursor}, "min_fee": {fmt.Sprint(f.MinFee)}, "payload_prefix": {hex.EncodeToString(f.PayloadPrefix)}}
+	if f.Kind != 0 {
+		query.Set("kind", fmt.Sprint(f.Kind))
+	}
+	for name, accounts := range map[string][]item.Hash{"sender": f.Senders, "recipient": f.Recipients} {
+		for _, account := range accounts {
+			query.Set(name, strings.TrimPrefix(query.Get(name)+","+account.String(), ","))
+		}
+	}
+	return query.Encode()
+}
+
+// Subscribe yields the body of each item that passes a filter as a builder covers it, and the builder's batches, until ctx ends.
+//
+// When a stream breaks it resumes, and when a builder can't be reached it goes on to the next. Only a Gap event means a loss,
+// and one comes with every change of builder. An error ends the subscription: every builder has rejected the request itself.
+func Subscribe(ctx context.Context, filter Filter, cursor string, builders ...*Node) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		if len(builders) == 0 {
+			yield(Event{}, errors.New("a subscription needs a builder"))
+			return
+		}
+		at, rejections := 0, 0
+		open := func(ctx context.Context, cursor string) (*Stream, error) {
+			stream, err := builders[at].StreamBodies(ctx, filter, cursor)
+			if err != nil {
+				at = (at + 1) % len(builders)
+			}
+			return stream, err
+		}
+		for event, err := range resuming(ctx, cursor, open) {
+			if p := AsProblem(err); p == nil || p.Refused() {
+				rejections = 0
+			} else if rejections++; rejections == len(builders) {
+				yield(Event{}, err)
+				return
+			}
+			if err == nil && !yield(event, nil) {
+				return
+			}
+		}
+	}
+}
+
+// StreamBodies is [Node.Stream] with Bodies in place of Covered. The two take each other's cursors.
+func (n *Node) StreamBodies(ctx context.Context, filter Filter, cursor string) (*Stream, error) {
+	resp, err := n.watch(ctx, "/v1/stream/bodies?"+filter.query(cursor))
+	if err != nil {
+		return nil, err
+	}
+	if got := resp.Header.Get("Content-Type"); got != FramesType {
+		return nil, errors.Join(fmt.Errorf("%s answers with %q, so it is not a builder", n.base, got), resp.Body.Close())
+	}
+	s, frames := &Stream{body: resp.Body}, bufio.NewReader(resp.Body)
+	s.next = func() (event Event, err error) {
+		for err == nil && event == (Event{Cursor: event.Cursor}) { // a heartbeat, or a kind that is newer than this package
+			if event, err = readFrame(frames); err == nil {
+				s.place = event.Cursor
+			}
+		}
+		return event, err
+	}
+	return s, nil
+}
+
+func readFrame(r io.Reader) (Event, error) {
+	var size uint32
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		return Event{}, err
+	}
+	if size > maxEventBytes {
+		return Event{}, fmt.Errorf("a frame of %d bytes, at most %d", size, maxEventBytes)
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(r, data); err != nil {
+		return Event{}, err
+	}
+	var name string
+	var event Event
+	for _, text := range []*string{&name, &event.Cursor} {
+		if len(data) == 0 || len(data) <= int(data[0]) {
+			return Event{}, errors.New("a frame ends within its header")
+		}
+		end := 1 + int(data[0])
+		*text, data = string(data[1:end]), data[end:]
+	}
+	var err error
+	if name == "bodies" {
+		event.Bodies, err = bodiesOf(data)
+	} else if payload := event.allocate(name); payload != nil {
+		err = json.Unmarshal(data, payload)
+	}
+	if err != nil {
+		return Event{}, fmt.Errorf("stream event %s: %w", event.Cursor, err)
+	}
+	return event, nil
+}
+
+func bodiesOf(data []byte) (*Bodies, error) {
+	if len(data) < 8 {
+		return nil, io.ErrUnexpectedEOF
+	}
+	b := &Bodies{At: item.Time(binary.BigEndian.Uint64(data)), Items: make([]item.Body, 0, len(data)/item.TypicalSize+1)}
+	for data = data[8:]; len(data) > 0; {
+		body, rest, err := item.Cut(data)
+		if err != nil {
+			return nil, err
+		}
+		b.Items, data = append(b.Items, body), rest
+	}
+	return b, nil
+}
