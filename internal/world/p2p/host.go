@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/dial"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -79,7 +80,7 @@ type Config struct {
 
 // DialTCP is the ordinary Config.Dial.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return dial.Context(ctx, "tcp", address)
 }
 
 // EventKind says what happened on a link.
@@ -108,6 +109,7 @@ type Host struct {
 	cfg                        Config
 	handshaker                 *handshaker
 	door                       door
+	unreached                  unreached
 	challenges                 *edge.Pool
 	introductions              *edge.Pool
 	bequests, buildersBequests *edge.Pool
@@ -238,6 +240,9 @@ func (h *Host) connect(ctx context.Context, peer genesis.Node, service string, c
 		return nil, errVacant
 	}
 	raw, err := h.reach(ctx, member.Address)
+	if service == linkService && h.unreached.note(time.Now(), peer, err != nil) {
+		h.cfg.Log.Warn("cannot connect", "peer", h.cfg.Genesis.Describe(peer), "address", member.Address, "err", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
