@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -36,16 +37,21 @@ func LoadKey(path string) (Key, error) {
 	if err != nil {
 		return Key{}, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+	if mode := info.Mode().Perm(); !private(mode, lentByRoot(info)) {
 		return Key{}, fmt.Errorf("key file %s is open to other users (mode %04o): run chmod 600 on it", path, mode)
 	}
-	text, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return Key{}, err
 	}
 	var secret item.Hash
-	if err := secret.UnmarshalText(bytes.TrimSpace(text)); err != nil {
+	if err := secret.UnmarshalText(bytes.TrimSpace(data)); err != nil {
 		return Key{}, fmt.Errorf("key file %s: %w", path, err)
 	}
 	return Key(secret), nil
+}
+
+// private lets a group read only a file that root lends: that is how Kubernetes and systemd give a secret to a service.
+func private(mode os.FileMode, lent bool) bool {
+	return mode&0o077 == 0 || lent && mode&0o077 == 0o040
 }

@@ -26,3 +26,11 @@ func TestAKeyIsSavedOnlyOnceItAndItsNameAreSynced(t *testing.T) {
 		t.Errorf("it synced %q, want %q: %v", synced, want, err)
 	}
 }
+
+func TestAGroupMayReadOnlyAKeyThatRootLends(t *testing.T) {
+	for mode, ifLent := range map[os.FileMode]bool{0o440: true, 0o640: true, 0o660: false, 0o644: false, 0o404: false} {
+		if private(mode, false) || private(mode, true) != ifLent {
+			t.Errorf("mode %04o: private is %v, and %v if lent", mode, private(mode, false), private(mode, true))
+		}
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/text"
 )
 
 const (
@@ -105,11 +107,12 @@ func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:])
 // UnmarshalText reads hexadecimal.
 func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
 
-func unhex(dst, text []byte) error {
-	if len(text) != 2*len(dst) {
-		return fmt.Errorf("want %d hexadecimal digits, got %d", 2*len(dst), len(text))
+func unhex(dst, written []byte) error {
+	digits := text.HexDigits(string(written))
+	if len(digits) != 2*len(dst) {
+		return fmt.Errorf("want %d hexadecimal digits, got %d", 2*len(dst), len(digits))
 	}
-	_, err := hex.Decode(dst, text)
+	_, err := hex.Decode(dst, []byte(digits))
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -52,7 +53,7 @@ func (f itemFields) proveAll(wallet *client.Wallet, in io.Reader) (items []clien
 // submitBundle prints every ID before it sends anything, so that each can be looked up whatever comes of the submission.
 func (c *submitCmd) submitBundle(ctx context.Context, k *kong.Context, wallet *client.Wallet) error {
 	began := time.Now()
-	bundle, err := c.bundle(ctx, wallet, os.Stdin)
+	bundle, err := c.bundle(ctx, wallet, text.Reader(os.Stdin))
 	if err != nil {
 		return err
 	}

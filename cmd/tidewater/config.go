@@ -10,6 +10,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tidewater-chain/tidewater/internal/text"
 )
 
 // configFile is the --config flag. Each key of the file is a flag of the
@@ -24,12 +26,12 @@ func (configFile) BeforeResolve(k *kong.Context, at *kong.Path) error {
 	if path == "" || k.Selected() == nil || !slices.Contains(k.Selected().Flags, at.Flag) {
 		return nil
 	}
-	text, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("config: %w", err)
 	}
 	var settings map[string]any
-	if err := toml.Unmarshal(text, &settings); err != nil {
+	if err := toml.Unmarshal(data, &settings); err != nil {
 		if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := bad.Position()
 			return fmt.Errorf("%s:%d: %w", path, line, err)

@@ -4,13 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/text"
 )
 
 // An applicant is a file that keygen printed.
@@ -26,11 +26,11 @@ var seatPattern = regexp.MustCompile(`^(relay|builder)[-_]?(\d{1,9})(\.json)?$`)
 
 func readApplicant(file string) (applicant, error) {
 	a := applicant{file: file, claim: -1}
-	text, err := os.ReadFile(file)
+	data, err := text.ReadFile(file)
 	if err != nil {
 		return a, err
 	}
-	if json.Unmarshal(text, &a.Member) != nil || a.Vacant() {
+	if json.Unmarshal(data, &a.Member) != nil || a.Vacant() {
 		return a, errors.New("this is not what `tidewater keygen` prints")
 	}
 	if name := seatPattern.FindStringSubmatch(filepath.Base(file)); name != nil {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -66,7 +66,7 @@ type itemFields struct {
 }
 
 func (f itemFields) prove(w *client.Wallet) (client.Submission, error) {
-	payload, err := hex.DecodeString(f.Payload)
+	payload, err := text.Hex(f.Payload)
 	if err != nil {
 		return client.Submission{}, fmt.Errorf("payload: %w", err)
 	}
@@ -114,7 +114,7 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 		return errors.New("the output is binary: pipe it to a program, or redirect it to a file")
 	}
 	if c.Bundle {
-		bundle, err := c.bundle(ctx, wallet, os.Stdin)
+		bundle, err := c.bundle(ctx, wallet, text.Reader(os.Stdin))
 		if err == nil {
 			_, err = bundle.WriteTo(k.Stdout)
 		}
@@ -128,7 +128,7 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 		return write(k.Stdout, s)
 	}
 	done := make(chan error, 1)
-	go func() { done <- c.proveLines(wallet, os.Stdin, k.Stdout, k.Stderr) }()
+	go func() { done <- c.proveLines(wallet, text.Reader(os.Stdin), k.Stdout, k.Stderr) }()
 	select {
 	case err := <-done:
 		return err

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
+	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/version"
 )
 
@@ -64,9 +65,9 @@ func (f *simulateFlags) simulate(ctx context.Context, plan *scenario.Plan, cores
 	options := sim.Options{Commit: version.Commit(), Machines: f.Machines, Cores: cores, Slowness: f.Slowness, Measured: f.Measured}
 	if f.Costs != "" {
 		options.Costs = new(cost.Table)
-		text, err := os.ReadFile(f.Costs)
+		data, err := text.ReadFile(f.Costs)
 		if err == nil {
-			err = json.Unmarshal(text, options.Costs)
+			err = json.Unmarshal(data, options.Costs)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("--costs: %w", err)

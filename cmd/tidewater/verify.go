@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -58,7 +59,7 @@ func (c *verifyCmd) verifier(g *genesis.Genesis) (*verify.Verifier, error) {
 	}
 	var history client.RosterPage
 	if c.Roster != "" {
-		file, err := os.ReadFile(c.Roster)
+		file, err := text.ReadFile(c.Roster)
 		if err == nil {
 			err = json.Unmarshal(file, &history)
 		}

@@ -4,17 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/tidewater-chain/tidewater/internal/text"
 )
 
 // ReadFile reads a scenario file and works out its plan.
 func ReadFile(path string) (*Plan, error) {
-	source, err := os.ReadFile(path)
+	source, err := text.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/text"
 )
 
 const (
@@ -62,7 +63,7 @@ func (s *Server) postRoster(w http.ResponseWriter, r *http.Request) error {
 	limit := 3 * roster.MaxRequestBytes(s.Genesis) // as JSON
 	slot := s.downloads.Enter(callerOf(r).address, limit, s.hangUp(callerOf(r), "download"))
 	defer slot.Leave()
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, int64(limit)))
+	body, err := io.ReadAll(text.Reader(http.MaxBytesReader(w, r.Body, int64(limit))))
 	if err != nil {
 		return core.Reject(codeBadRequest, notARequest, err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
@@ -67,7 +68,7 @@ func (s *Server) postBatch(w http.ResponseWriter, r *http.Request) error {
 
 func readChoice(body io.Reader) (core.Choice, error) {
 	var req client.SealRequest
-	decoder := json.NewDecoder(body)
+	decoder := json.NewDecoder(text.Reader(body))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(&req)
 	if _, more := decoder.Token(); err == nil && !errors.Is(more, io.EOF) {

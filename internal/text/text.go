@@ -1,0 +1,35 @@
+// Package text reads input as people save and type it.
+package text
+
+import (
+	"encoding/hex"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Reader returns UTF-8, whichever byte order mark r begins with. Windows PowerShell's > writes UTF-16, and Notepad may mark UTF-8.
+func Reader(r io.Reader) io.Reader {
+	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+}
+
+// ReadFile is os.ReadFile through a [Reader].
+func ReadFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(Reader(file))
+}
+
+// HexDigits returns hexadecimal without the 0x that wallets' libraries put before it.
+func HexDigits(s string) string {
+	return strings.TrimPrefix(strings.ToLower(s), "0x")
+}
+
+// Hex decodes hexadecimal in either case, with or without 0x.
+func Hex(s string) ([]byte, error) { return hex.DecodeString(HexDigits(s)) }
