@@ -18,7 +18,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +39,7 @@ const (
 // When the node answers with an error, the methods return a *[Problem].
 type Node struct {
 	base      string
+	user      *url.Userinfo // for a gateway, or nil
 	http      *http.Client
 	token     string
 	ack       Ack
@@ -52,15 +52,13 @@ func NewNode(baseURL string, httpClient *http.Client) *Node {
 	if httpClient == nil {
 		httpClient = http.DefaultClient
 	}
-	if !strings.Contains(baseURL, "://") {
-		baseURL = "http://" + baseURL
-	}
-	return &Node{base: strings.TrimRight(baseURL, "/"), http: httpClient}
+	base, user := cutCredentials(baseURL)
+	return &Node{base: base, user: user, http: httpClient}
 }
 
 // WithToken returns a client of the same node that presents its owner's token.
 func (n *Node) WithToken(token string) *Node {
-	return &Node{base: n.base, http: n.http, token: token, ack: n.ack}
+	return &Node{base: n.base, user: n.user, http: n.http, token: token, ack: n.ack}
 }
 
 // An Ack is what must be true of an item before a relay answers its submission with success.
@@ -75,10 +73,10 @@ const (
 
 // WithAck returns a client of the same relay whose submissions ask for another acknowledgement.
 func (n *Node) WithAck(ack Ack) *Node {
-	return &Node{base: n.base, http: n.http, token: n.token, ack: ack}
+	return &Node{base: n.base, user: n.user, http: n.http, token: n.token, ack: ack}
 }
 
-// URL returns the node's base URL.
+// URL returns the node's base URL, without any user or password.
 func (n *Node) URL() string { return n.base }
 
 // Submit sends an encoded item and its proof to a relay. Success means that the
@@ -131,6 +129,7 @@ func (n *Node) post(ctx context.Context, path string, items, proof []byte) (*htt
 	req.Header.Set("Content-Type", "application/octet-stream")
 	if n.asksFirst {
 		req.Header.Set("Expect", "100-continue")
+		req.Header.Set("Tidewater-Expect", "100-continue") // over HTTP/2, a relay can't see the other
 	}
 	req.Header["Idempotency-Key"] = nil // not sent: it tells net/http that the request may be repeated
 	return n.do(req)
@@ -281,6 +280,9 @@ func (n *Node) get(ctx context.Context, path string) (*http.Response, error) {
 func (n *Node) do(req *http.Request) (*http.Response, error) {
 	if n.token != "" {
 		req.Header.Set("Authorization", "Bearer "+n.token)
+	} else if n.user != nil {
+		password, _ := n.user.Password()
+		req.SetBasicAuth(n.user.Username(), password)
 	}
 	resp, err := n.http.Do(req)
 	if err != nil {

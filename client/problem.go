@@ -38,7 +38,7 @@ const problemType = "urn:tidewater:problem:"
 var notAccepted = []string{
 	"truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
 	"bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined",
-	"over_rating", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
+	"over_rating", "over_quota", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
 }
 
 // Conclusive reports whether the problem is a relay's word that it did not take the item from this request.

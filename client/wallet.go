@@ -24,7 +24,7 @@ import (
 const DefaultLifetime = time.Minute
 
 const (
-	// A relay must answer within answerWithin or answerTicks, whichever is longer. The upload is given uploadTime more.
+	// A relay must answer within answerWithin or answerTicks, whichever is longer. The upload is given Wallet.UploadTime more.
 	answerWithin = 2 * time.Second
 	answerTicks  = 4
 	uploadTime   = 3 * time.Second
@@ -57,6 +57,8 @@ var (
 type Wallet struct {
 	// OnFailure, if set before first use, is told of each failure that may be retried.
 	OnFailure func(error)
+	// UploadTime, if set before first use, is how long an upload may take on a slow line. By default a silent relay is left after 3 s more than its answer may take.
+	UploadTime time.Duration
 
 	key     *item.Key
 	genesis *genesis.Genesis
@@ -209,7 +211,7 @@ func (w *Wallet) insist(ctx context.Context, relay *Node, b Bundle) (stories []S
 
 // attempt submits once. It is undecided if it failed, but the relay may carry the item all the same.
 func (w *Wallet) attempt(ctx context.Context, relay *Node, b Bundle) (stories []Story, undecided bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, uploadTime+max(answerWithin, w.tick.Of(answerTicks)))
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(w.UploadTime, uploadTime)+max(answerWithin, w.tick.Of(answerTicks)))
 	defer cancel()
 	var connections atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connections.Add(1) }})

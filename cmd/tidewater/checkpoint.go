@@ -55,7 +55,7 @@ func (c *checkpointCmd) Run(ctx context.Context, k *kong.Context) error {
 		err = checkpoint.UnmarshalText([]byte(status.Chain.Checkpoint))
 	}
 	if err != nil {
-		return fmt.Errorf("--api %s: %w", c.API, err)
+		return fmt.Errorf("--api %s: %w", shown(c.API), err)
 	}
 	if c.Renew {
 		checkpoint.AsOf = item.TimeOf(time.Now())

@@ -8,11 +8,15 @@ package main
 import (
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tidewater-chain/tidewater/client"
 )
 
 type cli struct {
@@ -66,6 +70,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
+	http.DefaultTransport.(*http.Transport).DialContext = client.DialContext
 	parser := newParser(ctx)
 	command, err := parser.Parse(withHelp(os.Args[1:]))
 	if parseErr, ok := errors.AsType[*kong.ParseError](err); ok {
@@ -92,4 +97,12 @@ func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
 		kong.Vars{"version": versionLine()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	}, options...)...)
+}
+
+// shown is a node's address as it may be printed, which is without a gateway's user and password.
+func shown(address string) string {
+	if strings.Contains(address, "@") {
+		return client.NewNode(address, nil).URL()
+	}
+	return address
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/item"
@@ -78,7 +78,7 @@ func (s *rosterSource) update(ctx context.Context) (_ *roster.Roster, err error)
 		return client.NewNode(s.API, nil).History(ctx, after)
 	})
 	if err != nil {
-		err = fmt.Errorf("--api %s: %w", s.API, withRemedy(err))
+		err = fmt.Errorf("--api %s: %w", shown(s.API), withRemedy(err))
 	}
 	return s.trust.Roster, err
 }
@@ -96,7 +96,7 @@ func (s *rosterSource) fetchCurrent(ctx context.Context) (*roster.Roster, error)
 		return nil, withRemedy(expired)
 	}
 	if unready != nil {
-		return nil, fmt.Errorf("--api %s: it may not know the latest roster: %w", s.API, unready)
+		return nil, fmt.Errorf("--api %s: it may not know the latest roster: %w", shown(s.API), unready)
 	}
 	return r, nil
 }
@@ -144,7 +144,7 @@ func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err := table.Flush(); err != nil || current {
 		return err
 	}
-	return fmt.Errorf("--api %s: that is the roster of %s, and may not be the latest: the node is behind, or the chain stands, or this clock is ahead", c.API, utc(c.trust.AsOf))
+	return fmt.Errorf("--api %s: that is the roster of %s, and may not be the latest: the node is behind, or the chain stands, or this clock is ahead", shown(c.API), utc(c.trust.AsOf))
 }
 
 type rosterHistoryCmd struct{ rosterSource }
@@ -200,7 +200,7 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 			return err
 		}
 		if errors.Is(err, errShutOut) {
-			return fmt.Errorf("--api %s: %w", c.API, err)
+			return fmt.Errorf("--api %s: %w", shown(c.API), err)
 		}
 		if !wait.For(ctx, askPause) {
 			return fmt.Errorf("the request is not in force after %v, and may yet be; submitting it again is safe (last error: %v)", c.Timeout, err)
@@ -208,7 +208,7 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 		// A builder also turns a request down just after granting it, so its word is checked first.
 		next, _ := c.update(ctx)
 		if problem, ok := errors.AsType[*client.Problem](err); ok && !problem.Refused() && next.Granting(q) == nil {
-			return fmt.Errorf("--api %s: %w", c.API, err)
+			return fmt.Errorf("--api %s: %w", shown(c.API), err)
 		}
 		r = next
 	}
@@ -245,11 +245,11 @@ func mayHear(r *roster.Roster, status client.Status) bool {
 func (c *rosterSubmitCmd) checkWitness(ctx context.Context, builder *client.Node, r *roster.Roster, q *roster.Request) error {
 	status, err := builder.Status(ctx)
 	if err != nil {
-		return fmt.Errorf("--api %s: %w", c.API, err)
+		return fmt.Errorf("--api %s: %w", shown(c.API), err)
 	}
 	for n := len(r.Genesis().Relays); n < r.Genesis().Nodes() && goes(r, q, status); n++ {
 		if h := r.Latest(n); !h.Vacant() && !losesKey(r, q, n) {
-			return fmt.Errorf("--api %s is a builder whose key this request ends, and it may never hear of that; submit to another, such as %s", c.API, seatName(r.Genesis(), n))
+			return fmt.Errorf("--api %s is a builder whose key this request ends, and it may never hear of that; submit to another, such as %s", shown(c.API), seatName(r.Genesis(), n))
 		}
 	}
 	return nil
@@ -283,7 +283,7 @@ func losesKey(r *roster.Roster, q *roster.Request, n genesis.Node) bool {
 }
 
 func readRequest(path string) (*roster.Request, []byte, error) {
-	file, err := os.ReadFile(path)
+	file, err := text.ReadFile(path)
 	if err != nil {
 		return nil, nil, err
 	}

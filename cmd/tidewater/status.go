@@ -37,9 +37,9 @@ func (c *statusCmd) Run(ctx context.Context, k *kong.Context) error {
 		}
 		switch {
 		case !c.JSON:
-			printStatus(table, address, status, err)
+			printStatus(table, shown(address), status, err)
 		case err != nil:
-			k.Errorf("%s: %v", address, err)
+			k.Errorf("%s: %v", shown(address), err)
 		default:
 			if err := json.NewEncoder(k.Stdout).Encode(status); err != nil {
 				return err

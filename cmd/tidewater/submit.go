@@ -18,6 +18,7 @@ type submitCmd struct {
 	Wait        bool          `help:"Follow the item until it is included or expires."`
 	Bundle      bool          `help:"Make an item of each line of JSON on standard input, as prove --stdin does, and submit them all under one proof."`
 	Timeout     time.Duration `default:"150s" help:"Give up after this long (${default}), which outlasts any item."`
+	UploadTime  time.Duration `placeholder:"DURATION" help:"How long one upload may take on a slow line, before another relay is tried (3s)."`
 	itemFields  `embed:""`
 }
 
@@ -40,6 +41,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	wallet.UploadTime = c.UploadTime
 	wallet.OnFailure = func(err error) { fmt.Fprintln(k.Stderr, err) }
 	if c.Bundle {
 		return c.submitBundle(ctx, k, wallet)
