@@ -25,6 +25,8 @@ const maxAsking = 16
 type Bundle struct {
 	Bodies []item.Body
 	Proof  proof.Proof
+	// After, unless it is zero, is an item that a wallet must not let this bundle overtake: see [Node.After].
+	After item.ID
 }
 
 // Stories is a relay's answer to a bundle.
@@ -66,7 +68,7 @@ func (w *Wallet) Fold(items ...Submission) (Bundle, error) {
 		bodies[i], parts[i] = s.Body, proof.Part{IDs: []item.ID{s.Body.ID()}, Proof: s.Proof}
 	}
 	whole, err := proof.BundleAll(w.prover, parts)
-	return Bundle{bodies, whole.Proof}, err
+	return Bundle{Bodies: bodies, Proof: whole.Proof}, err
 }
 
 // A BundleReceipt is a [Receipt] for each item of a bundle.

@@ -64,3 +64,33 @@ func ExampleWallet_SubmitBundle() {
 		log.Fatal(err)
 	}
 }
+
+func ExampleWallet_SendInOrder() {
+	var wallet *client.Wallet // as in the first example
+	withdrawals := make([]item.Item, 5000)
+	for i := range withdrawals {
+		withdrawals[i] = item.Item{Nonce: uint64(i), Amount: 250, Fee: 3}
+	}
+	bundles, err := wallet.ProveAll(withdrawals...)
+	if err != nil {
+		log.Fatal(err)
+	}
+	stories, err := wallet.SendInOrder(context.Background(), bundles...)
+	fmt.Println(len(stories), "were accepted:", err)
+}
+
+func ExampleSubscribe() {
+	builders := []*client.Node{client.NewNode("http://builder-a:7400", nil), client.NewNode("http://builder-b:7400", nil)}
+	for event, err := range client.Subscribe(context.Background(), client.Filter{MinFee: 10}, client.FromNow, builders...) {
+		switch {
+		case err != nil:
+			log.Fatal(err)
+		case event.Gap != nil:
+			fmt.Println("some items were missed, and Node.Pool lists those that are still pending")
+		case event.Bodies != nil:
+			for _, body := range event.Bodies.Items {
+				fmt.Println(body.ID(), body.Decode().Payload)
+			}
+		}
+	}
+}

@@ -43,6 +43,7 @@ type Node struct {
 	http      *http.Client
 	token     string
 	ack       Ack
+	after     item.ID
 	asksFirst bool // before each upload, whether the relay has room
 }
 
@@ -58,7 +59,9 @@ func NewNode(baseURL string, httpClient *http.Client) *Node {
 
 // WithToken returns a client of the same node that presents its owner's token.
 func (n *Node) WithToken(token string) *Node {
-	return &Node{base: n.base, user: n.user, http: n.http, token: token, ack: n.ack}
+	owners := *n
+	owners.token = token
+	return &owners
 }
 
 // An Ack is what must be true of an item before a relay answers its submission with success.
@@ -73,7 +76,9 @@ const (
 
 // WithAck returns a client of the same relay whose submissions ask for another acknowledgement.
 func (n *Node) WithAck(ack Ack) *Node {
-	return &Node{base: n.base, user: n.user, http: n.http, token: n.token, ack: ack}
+	asking := *n
+	asking.ack = ack
+	return &asking
 }
 
 // URL returns the node's base URL, without any user or password.
@@ -105,6 +110,9 @@ func (n *Node) upload(ctx context.Context, path string, query url.Values, items,
 	query.Set("sent", fmt.Sprint(time.Now().UnixMilli()))
 	if n.ack != "" {
 		query.Set("ack", string(n.ack))
+	}
+	if n.after != (item.ID{}) {
+		query.Set("after", n.after.String())
 	}
 	path += "?" + query.Encode()
 	var wasIdle atomic.Bool

@@ -37,7 +37,7 @@ const problemType = "urn:tidewater:problem:"
 // notAccepted lists the codes with which a relay says that it did not take an item, and never will from that request.
 var notAccepted = []string{
 	"truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
-	"bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined",
+	"bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined", "out_of_order", "order_broken",
 	"over_rating", "over_quota", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
 }
 

@@ -50,7 +50,8 @@ var (
 	ErrNoChain = errors.New("this network has no chain, so items are sealed but never included")
 )
 
-// A Wallet gets one sender's items included. It is safe for concurrent use.
+// A Wallet gets one sender's items included. It is safe for concurrent use, and
+// holds submissions back, in turn, while its relays have as many as they can take.
 //
 // Retrying is safe because a wallet only ever sends the same bytes again, and
 // the chain includes an ID once, however many relays carry it.
@@ -68,6 +69,7 @@ type Wallet struct {
 	tick    set.Cadence
 	prover  proof.System
 	relays  []*Node
+	window  *window
 	first   atomic.Int64 // index of the relay that accepted last
 }
 
@@ -79,12 +81,12 @@ func NewWallet(g *genesis.Genesis, key *item.Key, relays ...*Node) (*Wallet, err
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{key: key, genesis: g, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays}, nil
+	return &Wallet{key: key, genesis: g, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays, window: newWindow()}, nil
 }
 
 // WithKey returns a wallet like w for another sender.
 func (w *Wallet) WithKey(key *item.Key) *Wallet {
-	return &Wallet{OnFailure: w.OnFailure, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays}
+	return &Wallet{OnFailure: w.OnFailure, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays, window: w.window}
 }
 
 // A Submission is an item with its proof.
@@ -93,7 +95,7 @@ type Submission struct {
 	Proof proof.Proof
 }
 
-func (s Submission) bundle() Bundle { return Bundle{[]item.Body{s.Body}, s.Proof} }
+func (s Submission) bundle() Bundle { return Bundle{Bodies: []item.Body{s.Body}, Proof: s.Proof} }
 
 // Prove signs and proves an item. It sets the network and the sender. An item
 // without a kind is a transaction, and one without an expiry gets DefaultLifetime.
@@ -131,7 +133,11 @@ func (w *Wallet) Submit(ctx context.Context, s Submission) (Receipt, error) {
 }
 
 // SubmitBundle is [Wallet.Submit] for a bundle from [Wallet.Fold]. If a relay turns it down for one of its items, [Problem.Item] says which.
-func (w *Wallet) SubmitBundle(ctx context.Context, b Bundle) (BundleReceipt, error) {
+func (w *Wallet) SubmitBundle(ctx context.Context, b Bundle) (_ BundleReceipt, err error) {
+	if err := w.window.enter(ctx, b.lifeLeft()-w.minLife); err != nil {
+		return BundleReceipt{}, err
+	}
+	defer func() { w.window.leave(err == nil) }()
 	undecided := false
 	for refused := false; ; refused = !undecided {
 		r := w.offer(ctx, b, refused)
@@ -170,7 +176,7 @@ func (w *Wallet) offer(ctx context.Context, b Bundle, refused bool) round {
 	for i := 0; i < len(w.relays) && !r.hopeless; i++ {
 		at := (first + i) % len(w.relays)
 		relay := *w.relays[at]
-		relay.asksFirst = refused
+		relay.asksFirst, relay.after = refused, cmp.Or(b.After, relay.after)
 		stories, undecided, err := w.insist(ctx, &relay, b)
 		if err == nil {
 			w.first.Store(int64(at))
@@ -178,6 +184,9 @@ func (w *Wallet) offer(ctx context.Context, b Bundle, refused bool) round {
 		}
 		r.err = fmt.Errorf("relay %s: %w", w.relays[at].URL(), err)
 		problem := cmp.Or(AsProblem(err), new(Problem))
+		if problem.Refused() {
+			w.window.narrow()
+		}
 		r.undecided = r.undecided || undecided
 		r.hopeless = ctx.Err() != nil || slices.Contains(itemAtFault, problem.Status)
 		r.pause = min(r.pause, problem.RetryAfter())

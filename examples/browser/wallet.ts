@@ -12,7 +12,7 @@ const attempts = 10;
 /** Only with one of these does a relay say that it did not take an item. Any other answer, from anyone, leaves that open. */
 const notAccepted: Problem["code"][] = [
   "truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
-  "bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined",
+  "bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined", "out_of_order", "order_broken",
   "over_rating", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
 ];
 

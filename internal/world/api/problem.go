@@ -40,7 +40,7 @@ func statusOf(r *core.Refusal) int {
 		return http.StatusMethodNotAllowed
 	case codeOversized:
 		return http.StatusRequestEntityTooLarge
-	case core.CodeOverRating, core.CodeNoCredit, core.CodeRelayBusy, core.CodeProverBusy:
+	case core.CodeOverRating, core.CodeNoCredit, core.CodeRelayBusy, core.CodeProverBusy, codeOutOfOrder:
 		return http.StatusTooManyRequests
 	case codeInternal:
 		return http.StatusInternalServerError

@@ -12,8 +12,8 @@ import (
 
 // parameters lists the query parameters of the routes that have any.
 var parameters = map[string][]string{
-	"POST /v1/items":                 {"ack", "wait", "sent"},
-	"POST /v1/bundles":               {"items", "ack", "wait", "sent"},
+	"POST /v1/items":                 {"ack", "wait", "sent", "after"},
+	"POST /v1/bundles":               {"items", "ack", "wait", "sent", "after"},
 	"GET /v1/items":                  {"sender", "recipient", "cursor", "limit"},
 	"GET /v1/pool":                   {"sender", "recipient", "cursor", "limit"},
 	"GET /v1/roster":                 {"after"},

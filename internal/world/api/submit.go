@@ -154,7 +154,10 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 		defer cancel()
 		return ask(ctx)
 	}
-	if q.Sent, err = s.sentOf(r); err == nil && asksFirst(r) {
+	if q.Sent, err = s.sentOf(r); err == nil {
+		err = screen(func(ctx context.Context) error { return s.checkAfter(ctx, r) })
+	}
+	if err == nil && asksFirst(r) {
 		err = screen(func(ctx context.Context) error { return s.Relay.ScreenUnseen(ctx, q.Source, items) })
 	}
 	if err != nil {

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// A narrow relay holds each submission for a second, and refuses those beyond its room once they are uploaded.
+type narrow struct {
+	room          int64
+	busy, uploads atomic.Int64
+}
+
+func (n *narrow) RoundTrip(req *http.Request) (*http.Response, error) {
+	n.uploads.Add(1)
+	sent, _ := io.ReadAll(req.Body)
+	status, answer := refused.Status, any(refused)
+	defer n.busy.Add(-1)
+	if n.busy.Add(1) <= n.room {
+		time.Sleep(time.Second)
+		status, answer = http.StatusOK, Story{ID: item.Body(sent).ID()}
+	}
+	body, err := json.Marshal(answer)
+	return &http.Response{StatusCode: status, Body: io.NopCloser(bytes.NewReader(body)), Request: req}, err
+}
+
+func TestAWalletSendsAsFastAsItsRelayTakesAndWastesFewUploads(t *testing.T) {
+	const items = 5000
+	for room, within := range map[int64]time.Duration{60: 100 * time.Second, 300: 25 * time.Second, items: 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			relay, began := &narrow{room: room}, time.Now()
+			w, _ := NewWallet(network, item.NewKey([32]byte{1}), NewNode("relay", &http.Client{Transport: relay}))
+			var all sync.WaitGroup
+			for nonce := range uint64(items) {
+				body, _ := item.Item{Kind: item.Transaction, Nonce: nonce, Expiry: item.TimeOf(began.Add(item.MaxLifetime))}.Encode()
+				all.Go(func() {
+					if _, err := w.Submit(t.Context(), Submission{Body: body}); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			all.Wait()
+			if took, uploads := time.Since(began), relay.uploads.Load(); took > within || uploads > items*1.25 {
+				t.Errorf("with room for %d, it took %v and %d uploads", room, took, uploads)
+			}
+		})
+	}
+}
+
+func TestAnItemThatGetsNoTurnIsKnownNotToBeSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relay := says(accepted)
+		w, s := walletOf(t, relay)
+		for range firstWindow {
+			<-w.window.places
+		}
+		if _, err := w.Submit(t.Context(), s); err == nil || errors.Is(err, ErrUndecided) || len(relay.posts) > 0 {
+			t.Errorf("after %d uploads: %v", len(relay.posts), err)
+		}
+	})
+}

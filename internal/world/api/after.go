@@ -1,0 +1,37 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+const (
+	codeOutOfOrder  core.Code = "out_of_order"
+	codeOrderBroken core.Code = "order_broken"
+)
+
+// checkAfter fails unless a submission can't be in an earlier batch than the item that it names as `after`. Order holds only among one relay's
+// items, and a client can't tell which relay a balancer has picked. So this relay must have logged that item, or the item must be in the chain.
+func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
+	query := r.URL.Query()
+	if !query.Has("after") {
+		return nil
+	}
+	var after item.ID
+	if err := after.UnmarshalText([]byte(query.Get("after"))); err != nil {
+		return core.Reject(codeBadRequest, "after: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout/2) // the relay may ask the builders, and must still have time for the submission
+	defer cancel()
+	switch story, err := s.Node.Story(ctx, after); {
+	case err != nil:
+	case story.State == core.StateAccepted, story.State == core.StateCovered, story.State == core.StateIncluded:
+		return nil
+	case story.State == core.StateExpired:
+		return core.Reject(codeOrderBroken, "item %v has expired without being included, so nothing can come after it", after)
+	}
+	return core.Refuse(codeOutOfOrder, "this relay neither carries item %v nor knows it to be included; send this to the relay that accepted that item, or again once that item is final", after)
+}

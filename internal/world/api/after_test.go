@@ -1,0 +1,30 @@
+package api
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/core"
+)
+
+func TestASubmissionIsTakenOnlyAfterTheItemThatItNames(t *testing.T) {
+	r := newRig(t)
+	for state, want := range map[core.State]core.Code{
+		core.StateAccepted: "", core.StateCovered: "", core.StateIncluded: "",
+		"": codeOutOfOrder, core.StateLost: codeOutOfOrder, core.StateUndecided: codeOutOfOrder, core.StateExpired: codeOrderBroken,
+	} {
+		earlier, later, before := newBody().ID(), newBody(), r.submits.Load()
+		if state != "" {
+			r.change(func() { r.stories[earlier] = core.Story{ID: earlier, State: state} })
+		}
+		_, err := r.client.After(earlier).Submit(t.Context(), later, proofOf(later))
+		p, taken := client.AsProblem(err), r.submits.Load() > before
+		if taken != (want == "") || taken != (err == nil) || !taken && (p.Code != string(want) || !p.Conclusive() || p.Refused() != (want == codeOutOfOrder)) {
+			t.Errorf("after an item that is %q: taken is %v, with %v; want %q", state, taken, err, want)
+		}
+	}
+	body := newBody()
+	resp, answer := r.send("POST", "/v1/items?after=12", bytes.NewReader(append(body, proofOf(body)...)))
+	wantAnswer(t, resp, answer, 400, codeBadRequest)
+}
