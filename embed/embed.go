@@ -5,6 +5,7 @@
 package embed
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -15,6 +16,8 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/node"
+	"github.com/tidewater-chain/tidewater/internal/world/api"
+	"github.com/tidewater-chain/tidewater/internal/world/spool"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -35,6 +38,12 @@ type Orderer interface {
 	// that doesn't fit or the end of ctx, the default is used. One call is made at a time. The block may yet not become final.
 	Order(ctx context.Context, draft *batch.Batch) (batch.Order, error)
 }
+
+// Gateway has the settings trusted_proxy, customer_header, quota and customer_quota of docs/operations.md.
+type Gateway = api.Gateway
+
+// Limits has the settings max_connections, max_streams, upload_timeout and idle_timeout.
+type Limits = api.Limits
 
 // Config describes one node. The first four fields are required.
 type Config struct {
@@ -65,9 +74,13 @@ type Config struct {
 	// Origins are those whose pages may call the API, and Certificate has it served over TLS.
 	Origins     []string
 	Certificate *tls.Certificate
+	// GetCertificate takes the place of a Certificate that is to be renewed. It is called for each handshake, and must return one.
+	GetCertificate func() *tls.Certificate
+	Gateway        Gateway
+	Limits         Limits
 	// KeepBatches is how many of its newest batches a builder keeps at least; 0 is all.
 	KeepBatches int
-	// Log is slog.Default() if nil.
+	// Log is slog.Default() if nil. The node never waits for it, and drops lines if it falls far behind.
 	Log *slog.Logger
 }
 
@@ -79,10 +92,15 @@ func Run(ctx context.Context, c Config) error {
 	if err := c.Genesis.Check(); err != nil {
 		return err
 	}
+	log := spool.Start(cmp.Or(c.Log, slog.Default()))
+	defer log.Close()
 	opts := node.Options{
 		Genesis: c.Genesis, Key: c.Key, Dir: c.Dir, API: c.API, Address: c.Listen, Token: c.Token, Origins: c.Origins,
 		Join: c.Join, Checkpoint: c.Checkpoint,
-		Certificate: c.Certificate, KeepBatches: c.KeepBatches, Log: c.Log, Seams: node.Seams{Prover: c.Prover},
+		Gateway: c.Gateway, Limits: c.Limits, KeepBatches: c.KeepBatches, Log: log.Logger(), Seams: node.Seams{Prover: c.Prover},
+	}
+	if opts.Certificate = c.GetCertificate; c.Certificate != nil {
+		opts.Certificate = func() *tls.Certificate { return c.Certificate }
 	}
 	if c.Checker != nil {
 		opts.Check = c.Checker.Check

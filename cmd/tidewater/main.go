@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -77,7 +78,12 @@ func main() {
 		err = exitError{parseErr.Unwrap(), usageStatus}
 	}
 	parser.FatalIfErrorf(err)
-	parser.FatalIfErrorf(command.Run())
+	err = command.Run()
+	if name := command.Command(); err != nil && (name == "relay" || name == "builder") { // its last words must not wait for a log that nobody reads
+		failure, _ := errors.AsType[exitError](err)
+		time.AfterFunc(time.Second, func() { os.Exit(max(1, failure.status)) })
+	}
+	parser.FatalIfErrorf(err)
 }
 
 // withHelp reads `tidewater help COMMAND` as `tidewater COMMAND --help`, and no command at all as help.

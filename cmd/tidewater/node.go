@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,10 +13,14 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/node"
+	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
+	"github.com/tidewater-chain/tidewater/internal/world/spool"
 )
 
 // nodeFlags are the settings that relays and builders share.
@@ -32,13 +35,15 @@ type nodeFlags struct {
 	checkpointFlag
 	// Token lets the owner work from another machine, and is off since a secret can have no default. Set it behind a
 	// proxy, or if the API is not on loopback. There is no gain to measure. See journal/bugs/bug-71-web-page-takes-profiles.md.
-	Token string `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
+	Token     string `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
+	TokenFile string `env:"TIDEWATER_TOKEN_FILE" placeholder:"FILE" help:"A file that has the token, which keeps it out of the list of processes."`
 	// AllowOrigin and TLSCert let a browser's wallet call the node. They are off since only the operator knows which pages
 	// to trust, and has a certificate. Set them to serve such wallets. There is no gain to measure, and no journal entry
 	// on the choice; journal/embedding.md has the wallet, and journal/bugs/bug-115-small-bytes-parse-large.md TLS's memory.
 	AllowOrigin []string `env:"TIDEWATER_ALLOW_ORIGIN" placeholder:"ORIGIN" help:"Let the pages of these origins call the API, such as https://wallet.example.org, or * for all."`
-	TLSCert     string   `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
+	TLSCert     string   `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. A renewed one is served within seconds."`
 	TLSKey      string   `name:"tls-key" env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"The certificate's PEM key."`
+	clientFlags
 	// ProverSocket brings a real prover; none has been measured. It is off since none ships, and it takes a node from
 	// 0.081 core to 0.101 with the stand-in. Set it wherever proofs must be secure. See journal/real-provers.md.
 	ProverSocket string `env:"TIDEWATER_PROVER_SOCKET" placeholder:"FILE" help:"The Unix socket of a prover in another process. Without one, the stand-in runs in this one."`
@@ -58,11 +63,20 @@ type nodeFlags struct {
 
 // options checks the settings and reads the files that they name. It also sets
 // the Go runtime up for a node, so the process should run one node and no more.
-func (f *nodeFlags) options(role string) (node.Options, error) {
-	opts := node.Options{Role: role, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, AppSocket: f.AppSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
+func (f *nodeFlags) options(role string, log *slog.Logger) (node.Options, error) {
+	opts := node.Options{Role: role, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, AppSocket: f.AppSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: log}
 	err := f.check()
 	if err != nil {
 		return opts, err
+	}
+	if opts.Gateway, err = f.gateway(); err != nil {
+		return opts, err
+	}
+	if opts.Limits, err = f.limits(); err != nil {
+		return opts, err
+	}
+	if opts.Token, err = f.token(); err != nil {
+		return opts, fmt.Errorf("--token-file: %w", err)
 	}
 	if opts.Genesis, err = genesis.Load(f.Genesis); err != nil {
 		return opts, fmt.Errorf("--genesis: %w", err)
@@ -71,14 +85,25 @@ func (f *nodeFlags) options(role string) (node.Options, error) {
 		return opts, fmt.Errorf("--key: %w", err)
 	}
 	if f.TLSCert != "" || f.TLSKey != "" {
-		certificate, err := tls.LoadX509KeyPair(f.TLSCert, f.TLSKey)
-		if err != nil {
+		if opts.Certificate, err = api.CertificateFiles(f.TLSCert, f.TLSKey, log); err != nil {
 			return opts, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
-		opts.Certificate = &certificate
 	}
 	opts.TuneRuntime()
 	return opts, nil
+}
+
+// token leaves out the end of line with which a secret is usually saved, and which no header can carry.
+func (f *nodeFlags) token() (string, error) {
+	if f.TokenFile == "" {
+		return cmp.Or(strings.TrimSpace(f.Token), f.Token), nil
+	}
+	saved, err := text.ReadFile(f.TokenFile)
+	token := strings.TrimSpace(string(saved))
+	if err == nil && (token == "" || f.Token != "") {
+		err = errors.New("want a file that is not empty, and no --token beside it")
+	}
+	return token, err
 }
 
 func (f *nodeFlags) check() error {
@@ -120,12 +145,21 @@ func checkAddress(setting, address string) error {
 	return nil
 }
 
-// runNode outlives its terminal, whatever reads its log, and the log rotators that send SIGHUP to every daemon. It has nothing to reload.
-func runNode(ctx context.Context, opts node.Options) error {
+// run outlives its terminal, whatever reads its log, and the log rotators that send SIGHUP to every daemon. The role adds its own settings.
+func (f *nodeFlags) run(ctx context.Context, role string, add func(*node.Options) error) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-	err := node.Run(ctx, opts)
+	log := spool.Start(f.logger())
+	defer log.Close()
+	opts, err := f.options(role, log.Logger())
+	if err == nil {
+		err = add(&opts)
+	}
+	if err != nil {
+		return exitError{err, usageStatus}
+	}
+	err = stopWithin(ctx, opts.StopTime(), func() error { return node.Run(ctx, opts) })
 	switch {
-	case errors.Is(err, node.ErrCheckpoint):
+	case errors.Is(err, node.ErrCheckpoint), errors.Is(err, node.ErrFewDescriptors):
 		return exitError{err, usageStatus}
 	case errors.Is(err, node.ErrNoSeat), errors.Is(err, node.ErrRetired):
 		return exitError{fmt.Errorf("--key: %w", err), usageStatus}
@@ -135,20 +169,39 @@ func runNode(ctx context.Context, opts node.Options) error {
 	return err
 }
 
-type relayCmd struct{ nodeFlags }
+// stopWithin gives up on a node that a stuck disk or loop keeps from ending. The process then ends as in a crash, which loses nothing.
+func stopWithin(ctx context.Context, patience time.Duration, run func() error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- run() }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(patience):
+		return fmt.Errorf("the node had not stopped after %v, so its disk or its loop is stuck", patience)
+	}
+}
+
+type relayCmd struct {
+	nodeFlags
+	quotaFlags
+}
 
 func (c *relayCmd) Run(ctx context.Context) error {
-	opts, err := c.options("relay")
-	if err != nil {
-		return exitError{err, usageStatus}
-	}
-	opts.HandOn = handOnSignal()
-	return runNode(ctx, opts)
+	return c.run(ctx, "relay", func(opts *node.Options) error {
+		opts.HandOn = handOnSignal()
+		return c.addTo(&opts.Gateway)
+	})
 }
 
 type builderCmd struct {
 	nodeFlags
 	KeepBatches uint32 `env:"TIDEWATER_KEEP_BATCHES" default:"1000" placeholder:"N" help:"How many of the newest batches to keep, or 0 for all (${default}). Those of the last 130 s, or 790 s with a chain, are kept whatever this says. They take 6 MB a second at 20,000 items a second."`
+	MaxStreams  uint32 `env:"TIDEWATER_MAX_STREAMS" placeholder:"N" help:"How many clients may follow the stream (1024)."`
 	// GiveUpOn ends a halt in which a builder waits for one that never answers; the time saved was not measured. It is off since
 	// a batch that only the absent one has could be replaced. Set it when that one is gone for good. See journal/lost-batches.md.
 	GiveUpOn []int `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt, or launching without them: see docs/operations.md."`
@@ -177,27 +230,26 @@ func redirected(pairs []string) (func(context.Context, string) (net.Conn, error)
 	}, nil
 }
 
-func (c *builderCmd) Run(ctx context.Context) error {
-	opts, err := c.options("builder")
-	if err != nil {
-		return exitError{err, usageStatus}
-	}
+func (c *builderCmd) Run(ctx context.Context) error { return c.run(ctx, "builder", c.addTo) }
+
+func (c *builderCmd) addTo(opts *node.Options) (err error) {
 	for _, builder := range c.GiveUpOn {
 		if seats := len(opts.Genesis.Builders); builder < 0 || builder >= seats {
-			return exitError{fmt.Errorf("--give-up-on: %d, want 0 to %d", builder, seats-1), usageStatus}
+			return fmt.Errorf("--give-up-on: %d, want 0 to %d", builder, seats-1)
 		}
 	}
 	for _, relay := range c.GiveUpOnRelays {
 		if seats := len(opts.Genesis.Relays); relay < 0 || relay >= seats {
-			return exitError{fmt.Errorf("--give-up-on-relays: %d, want 0 to %d", relay, seats-1), usageStatus}
+			return fmt.Errorf("--give-up-on-relays: %d, want 0 to %d", relay, seats-1)
 		}
 	}
 	if c.AppSocket != "" && opts.Genesis.BlockInterval() == 0 {
-		return exitError{errors.New("--app-socket: this network has no chain, and so no blocks to order"), usageStatus}
+		return errors.New("--app-socket: this network has no chain, and so no blocks to order")
 	}
 	if opts.Dial, err = redirected(c.Redirect); err != nil {
-		return exitError{err, usageStatus}
+		return err
 	}
 	opts.KeepBatches, opts.Absent, opts.AbsentRelays = int(c.KeepBatches), c.GiveUpOn, c.GiveUpOnRelays
-	return runNode(ctx, opts)
+	opts.Limits.Streams = int(c.MaxStreams)
+	return nil
 }

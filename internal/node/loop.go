@@ -75,7 +75,9 @@ func (n *node) serveOwn() {
 func (n *node) turn(work func()) {
 	n.stepped = "call" // unless it steps the machine
 	began := time.Now()
+	n.pulse.begin(began)
 	cpu := quiet.CPUTime(work)
+	n.pulse.end()
 	took := time.Since(began)
 	n.metrics.observeStep(n.stepped, cpu, took)
 	n.opts.Stepped(n.stepped, cpu, took)

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/version"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
+	"github.com/tidewater-chain/tidewater/internal/world/spool"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -77,6 +78,15 @@ func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
 	m.appCalls.WithLabelValues("failed") // from 0 too
 	m.appCalls.WithLabelValues("late")
 	return m
+}
+
+// watchHost reports what may keep a node from its work. None of it waits for the loop.
+func (n *node) watchHost() {
+	with := n.metrics.with
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "loop_busy_seconds", Help: "How long the loop has been at its present event. At 10, /livez fails."},
+		func() float64 { return n.pulse.busyFor().Seconds() })
+	with.NewCounterFunc(prometheus.CounterOpts{Name: "log_lines_dropped_total", Help: "Lines that were dropped, since the log was not read in time."},
+		func() float64 { return float64(spool.Dropped(n.log)) })
 }
 
 func (n *node) watchApp() app.Watch { return app.Watch{Log: n.log, Calls: n.metrics.appCalls} }

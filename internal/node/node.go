@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
@@ -78,12 +80,14 @@ type node struct {
 	log     *slog.Logger
 	started time.Time
 
-	prover  proof.System
-	commits chain.Verifier // nil if there is no chain
-	workers *workers
-	host    *p2p.Host
-	metrics *metrics
-	role    role
+	prover    proof.System
+	commits   chain.Verifier // nil if there is no chain
+	workers   *workers
+	host      *p2p.Host
+	metrics   *metrics
+	role      role
+	strangers descriptors
+	pulse     pulse
 
 	draining        atomic.Bool
 	handingOn       atomic.Bool
@@ -184,7 +188,7 @@ func newNode(opts Options) *node {
 
 // prepare finds out who the node is, and gives it a prover.
 func (n *node) prepare(ctx context.Context) (err error) {
-	if err := cmp.Or(n.opts.checkEngine(), n.checkFolder()); err != nil {
+	if err := cmp.Or(n.opts.checkEngine(), n.fitDescriptors(), n.checkFolder()); err != nil {
 		return err
 	}
 	if err = n.takeSeat(ctx); n.stopWaiting != nil {
@@ -208,6 +212,7 @@ func (n *node) prepare(ctx context.Context) (err error) {
 	n.entitle()
 	n.metrics = newMetrics(n.opts.Genesis, n.prover)
 	n.workers = newWorkers(&watchedProver{System: n.prover, log: n.log, failures: n.metrics.proverErrors}, n.opts.Cores, n.post, n.metrics.observeTask)
+	n.watchHost()
 	n.metrics.registry.MustRegister(statusCollector{n.Status, n.self})
 	return nil
 }
@@ -224,7 +229,7 @@ func (n *node) openHost() error {
 	cfg := p2p.Config{
 		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Roster: n.currentRoster, Self: n.self, Key: n.opts.Key, Listener: listeners[0], Former: listeners[1:], Dial: n.opts.Dial,
 		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
-		BuildersFirst: !n.opts.Genesis.IsRelay(n.self),
+		BuildersFirst: !n.opts.Genesis.IsRelay(n.self), Handshakes: n.strangers.handshakes,
 	}
 	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {
 		cfg.Introduced = n.introduced
@@ -325,11 +330,19 @@ func (n *node) serve(ctx context.Context, clients net.Listener) error {
 	return err
 }
 
-func (n *node) apiConfig() api.Config {
+// apiSettings is the part of the API's configuration that needs no seat.
+func (n *node) apiSettings(behind api.Node, registry *prometheus.Registry) api.Config {
 	cfg := api.Config{
-		Node: n, Genesis: n.opts.Genesis, Registry: n.metrics.registry, Log: n.log,
-		Token: n.opts.Token, Origins: n.opts.Origins, Certificate: n.opts.Certificate,
+		Node: behind, Genesis: n.opts.Genesis, Registry: registry, Log: n.log, BusyFor: n.pulse.busyFor,
+		Token: n.opts.Token, Origins: n.opts.Origins, Certificate: n.opts.Certificate, Gateway: n.opts.Gateway, Limits: n.opts.Limits,
+		LocalPaths: []string{n.opts.Dir, n.opts.ProverSocket, n.opts.AppSocket},
 	}
+	cfg.Limits.Connections = n.strangers.clients
+	return cfg
+}
+
+func (n *node) apiConfig() api.Config {
+	cfg := n.apiSettings(n, n.metrics.registry)
 	if n.roster != nil {
 		cfg.Roster = rosterAPI{n.roster, n}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
@@ -41,8 +42,11 @@ type Options struct {
 	Token string
 	// Origins are those whose pages may call the API.
 	Origins []string
-	// Certificate, if set, has the API served over TLS.
-	Certificate *tls.Certificate
+	// Certificate, if set, has the API served over TLS. It is called for each handshake.
+	Certificate func() *tls.Certificate
+	// Gateway tells clients apart behind a proxy, and Limits bounds them.
+	Gateway api.Gateway
+	Limits  api.Limits
 	// ProverSocket is the Unix socket of a prover in another process, or empty for the stand-in in this one.
 	ProverSocket string
 	// AppSocket is the Unix socket of the operator's own software, in place of Check at a relay and Order at a builder.
@@ -87,6 +91,8 @@ type Seams struct {
 	// Uptime names the machine's present boot, and says how long that has lasted.
 	Uptime func() (boot string, up time.Duration, err error)
 	FS     vfs.FS
+	// OpenFiles is how many descriptors the process may have.
+	OpenFiles func() int
 	// Prover takes the place of the stand-in.
 	Prover proof.System
 	// Versions are those of the protocol that the node offers, in place of this build's.
@@ -122,6 +128,9 @@ func (s Seams) withDefaults() Seams {
 	if s.Uptime == nil {
 		s.Uptime = systemUptime
 	}
+	if s.OpenFiles == nil {
+		s.OpenFiles = openFiles
+	}
 	if s.FS == nil {
 		s.FS = vfs.Default
 	}
@@ -138,4 +147,9 @@ func (s Seams) withDefaults() Seams {
 		s.App = func(app chain.App) chain.App { return app }
 	}
 	return s
+}
+
+// StopTime is by when a node that is told to stop has done so, unless it is stuck. By default that is within the 15 s that deploy/ gives it.
+func (o *Options) StopTime() time.Duration {
+	return o.Genesis.Tick().Of(drainLimit+pullTime) + 9*time.Second
 }

@@ -24,10 +24,8 @@ func (n *node) serveWaiting(ctx context.Context) (stop func()) {
 		n.log.Warn("cannot listen for clients", "err", err)
 		return nil
 	}
-	cfg := api.Config{
-		Node: waiting{}, Genesis: n.opts.Genesis, Roster: rosterAPI{n.roster, n}, Registry: prometheus.NewRegistry(),
-		Log: n.log, Origins: n.opts.Origins, Certificate: n.opts.Certificate,
-	}
+	cfg := n.apiSettings(waiting{}, prometheus.NewRegistry())
+	cfg.Roster = rosterAPI{n.roster, n}
 	if n.opts.Role != "builder" {
 		cfg.Relay = waiting{}
 	}

@@ -18,7 +18,7 @@ type handler func(http.ResponseWriter, *http.Request) error
 func (s *Server) inTurns(h http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if len(r.Trailer) > maxHeaderLines { // one header can name thousands
-			_ = callerOf(r).conn.Close()
+			callerOf(r).cut()
 			panic(http.ErrAbortHandler)
 		}
 		if !isSubmission(r) {
@@ -48,6 +48,7 @@ func (s *Server) answer(h handler) http.HandlerFunc {
 			return
 		}
 		problem := problemOf(err)
+		problem.Detail = s.private.Replace(problem.Detail)
 		if problem.Code == string(codeInternal) {
 			s.Log.Error("request failed", "route", r.Pattern, "error", err)
 		}

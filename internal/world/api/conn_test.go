@@ -54,7 +54,7 @@ func TestLinesCountForOneRequestAndNotInItsBody(t *testing.T) {
 func TestTLSIsGivenNoLongHandshakeToHold(t *testing.T) {
 	lender := httptest.NewTLSServer(nil) // of a certificate
 	defer lender.Close()
-	r := newRig(t, func(s *Server) { s.Certificate = &lender.TLS.Certificates[0] })
+	r := newRig(t, func(s *Server) { s.Certificate = func() *tls.Certificate { return &lender.TLS.Certificates[0] } })
 	config := &tls.Config{InsecureSkipVerify: true, NextProtos: append(slices.Repeat([]string{"x"}, 3000), "http/1.1")}
 	if conn, err := tls.Dial("tcp", r.addr, config); err == nil {
 		conn.Close()

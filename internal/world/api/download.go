@@ -77,7 +77,7 @@ func (c *caller) send(w http.ResponseWriter, r *http.Request, held *edge.Slot, c
 func (c *caller) write(w http.ResponseWriter, held *edge.Slot, piece []byte) error {
 	held.Touch()
 	c.slot.Touch()
-	if err := c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	if err := c.control.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
 	_, err := w.Write(piece)

@@ -22,6 +22,7 @@ const (
 	codeWrongRole  core.Code = "wrong_role"
 	codeBadMethod  core.Code = "method_not_allowed"
 	codeSlowUpload core.Code = "upload_too_slow"
+	codeOverQuota  core.Code = "over_quota"
 	codeTimeout    core.Code = "timeout"
 	codeInternal   core.Code = "internal"
 )
@@ -40,7 +41,7 @@ func statusOf(r *core.Refusal) int {
 		return http.StatusMethodNotAllowed
 	case codeOversized:
 		return http.StatusRequestEntityTooLarge
-	case core.CodeOverRating, core.CodeNoCredit, core.CodeRelayBusy, core.CodeProverBusy, codeOutOfOrder:
+	case codeOverQuota, core.CodeOverRating, core.CodeNoCredit, core.CodeRelayBusy, core.CodeProverBusy, codeOutOfOrder:
 		return http.StatusTooManyRequests
 	case codeInternal:
 		return http.StatusInternalServerError

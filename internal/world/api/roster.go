@@ -90,5 +90,5 @@ func (s *Server) postRoster(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return err
 	}
-	return getLive(w, r)
+	return writeJSON(w, healthy)
 }

@@ -60,8 +60,8 @@ func TestARequestThatLosesItsShareOfMemoryStopsWaiting(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // for it to read its body; the test passes if it has not
 	r.server.downloads.Enter(edge.SourceOf(&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}), limit, func() {}).Leave()
 
-	r.server.callers.Range(func(conn, _ any) bool {
-		for _, open := r.server.callers.Load(conn); open; _, open = r.server.callers.Load(conn) {
+	r.server.open.Range(func(conn, _ any) bool {
+		for _, open := r.server.open.Load(conn); open; _, open = r.server.open.Load(conn) {
 			time.Sleep(time.Millisecond)
 		}
 		return true

@@ -22,7 +22,7 @@ func (s *Server) owner(h handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		switch {
 		case s.Token == "" && s.exposed: // a tunnel or a port mapping may bring others in over loopback, and leave no header to say so
-			return core.Reject(codeNotOwner, "this node's API is not on loopback, so its owner needs a token: start it with one")
+			return core.Reject(codeNotOwner, "this node's API is not on loopback, or is behind a proxy, so its owner needs a token: start it with one")
 		case s.Token == "" && !isLocal(r):
 			return core.Reject(codeNotOwner, "this is for the node's owner: ask over loopback, or start the node with a token")
 		case s.Token != "" && subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.Token)) != 1:

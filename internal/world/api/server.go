@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,8 +32,8 @@ const (
 	maxConnections = 2048
 	// A gateway has connectionsPerCore, if those are more. A core proves 130 items a second, and their clients may wait for 2 s.
 	connectionsPerCore = 512
-	// maxStreams is generous for an audience of a builder's own programs.
-	maxStreams = 64
+	// maxStreams leaves half of the connections to other clients.
+	maxStreams = maxConnections / 2
 	// maxDownloadBytes bounds the answers that wait in memory for their readers: 45 of
 	// the longest pages, or 500 batches, which are read from the disk a piece at a time.
 	maxDownloadBytes = 64 << 20
@@ -87,8 +88,14 @@ type Config struct {
 	Token string
 	// Origins are those whose pages may call the API, such as https://wallet.example, or * for all.
 	Origins []string
-	// Certificate, if set, has the API served over TLS.
-	Certificate *tls.Certificate
+	// Certificate, if set, has the API served over TLS. It is called for each handshake.
+	Certificate func() *tls.Certificate
+	Gateway     Gateway
+	Limits      Limits
+	// LocalPaths are the node's folder and sockets, whose places no answer may give away.
+	LocalPaths []string
+	// BusyFor, if set, says how long the node's loop has been at one event.
+	BusyFor func() time.Duration
 	// Registry is served at /metrics, and gets the API's own metrics.
 	Registry *prometheus.Registry
 	// Debug, if set, is served to the owner under /debug/.
@@ -105,33 +112,41 @@ type Server struct {
 	connections, uploads, streams, downloads, followers *edge.Pool
 	requests, scrapes, lookups, searches                *edge.Turns
 
-	callers     sync.Map // net.Conn to its *caller
-	catalog     catalog
-	trees       trees
-	genesisFile func() ([]byte, error)
-	network     func() item.Network
-	exposed     bool // it listens beyond loopback
-	stopping    chan struct{}
+	open         sync.Map // net.Conn to its *connection
+	tls          *tls.Config
+	multiplexers multiplexers
+	accounts     accounts
+	private      *strings.Replacer
+	catalog      catalog
+	trees        trees
+	genesisFile  func() ([]byte, error)
+	network      func() item.Network
+	exposed      bool // it listens beyond loopback, or behind a proxy
+	stopping     chan struct{}
 }
 
 // New returns a server that is ready to Serve.
 func New(config Config) *Server {
+	config.Limits = config.Limits.WithDefaults(config.Cores)
 	s := &Server{
 		Config:      config,
 		metrics:     newMetrics(config.Registry),
-		connections: edge.NewPool(max(maxConnections, connectionsPerCore*config.Cores)),
+		connections: edge.NewPool(config.Limits.Connections),
 		uploads:     edge.NewPool(core.MostPlaces(config.Cores)),
-		streams:     edge.NewPool(maxStreams),
+		streams:     edge.NewPool(config.Limits.Streams),
 		downloads:   edge.NewPool(maxDownloadBytes),
 		followers:   edge.NewPool(maxFollowers),
 		genesisFile: sync.OnceValues(func() ([]byte, error) { return jsonLine(config.Genesis) }),
 		network:     sync.OnceValue(config.Genesis.Network),
-		requests:    edge.NewTurns(requestTurns*runtime.GOMAXPROCS(0), maxConnections),
+		requests:    edge.NewTurns(requestTurns*runtime.GOMAXPROCS(0), config.Limits.Connections),
 		scrapes:     edge.NewTurns(1, maxConnections),
 		lookups:     edge.NewTurns(maxLookups, maxWaitingLookups),
 		searches:    edge.NewTurns(1, maxWaitingLookups),
+		accounts:    newAccounts(),
+		private:     withoutFolders(config.LocalPaths),
 		stopping:    make(chan struct{}),
 	}
+	s.tls = &tls.Config{GetConfigForClient: s.offer}
 	s.route()
 	return s
 }
@@ -175,7 +190,7 @@ func (s *Server) routes() map[string]handler {
 		"POST /v1/roster":                     builder(s.postRoster),
 		"GET /v1/status":                      s.getStatus,
 		"GET /v1/openapi.json":                getOpenAPI,
-		"GET /livez":                          getLive,
+		"GET /livez":                          s.getLive,
 		"GET /readyz":                         s.getReady,
 		"GET /syncz":                          builder(s.getSynced),
 		"GET /metrics":                        s.getMetrics,
@@ -185,22 +200,25 @@ func (s *Server) routes() map[string]handler {
 // Serve answers clients until ctx ends, and then lets requests in progress
 // finish, for which the node must still be running. It closes the listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	s.exposed = !isLoopback(listener.Addr().String())
+	s.exposed = !isLoopback(listener.Addr().String()) || len(s.Gateway.Proxies) > 0
 	server := &http.Server{
 		DisableGeneralOptionsHandler: true, // it would take no turn
 
-		Handler:           s.inTurns(crossOrigin(s.Origins, s.mux)),
+		Handler:           s.identified(s.inTurns(crossOrigin(s.Origins, s.mux))),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       readTimeout,
+		ReadTimeout:       s.Limits.UploadTimeout,
 		WriteTimeout:      writeTimeout,
-		IdleTimeout:       idleTimeout,
+		IdleTimeout:       s.Limits.IdleTimeout,
 		ConnContext:       s.connected,
 		ConnState:         s.connectionChanged,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 	}
+	if s.Certificate != nil {
+		allowHTTP2(server)
+	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(s.listenerOn(listener)) }()
+	go func() { failed <- server.Serve(clientListener{listener}) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/version"
@@ -57,6 +58,10 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	status.NotReady = s.private.Replace(status.NotReady)
+	if status.Chain != nil {
+		status.Chain.NotVoting = s.private.Replace(status.Chain.NotVoting)
+	}
 	if status.Links == nil {
 		status.Links = []core.LinkStatus{}
 	}
@@ -77,7 +82,7 @@ func (s *Server) getReady(w http.ResponseWriter, r *http.Request) error {
 	if !status.Ready {
 		return core.Refuse(cmp.Or(status.Code, core.CodeNotReady), "%s", status.NotReady)
 	}
-	return getLive(w, r)
+	return writeJSON(w, healthy)
 }
 
 // getSynced is for rollouts. A builder is ready long before it has the older batches, of which the next to be stopped may have the last copies.
@@ -97,8 +102,16 @@ func (s *Server) getSynced(w http.ResponseWriter, r *http.Request) error {
 	return s.getReady(w, r)
 }
 
-func getLive(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, map[string]bool{"ok": true})
+var healthy = map[string]bool{"ok": true}
+
+// stuckAfter is a hundred times the longest that an event takes at rated load. An overload makes a node late, and a restart would not mend that.
+const stuckAfter = 10 * time.Second
+
+func (s *Server) getLive(w http.ResponseWriter, _ *http.Request) error {
+	if s.BusyFor != nil && s.BusyFor() >= stuckAfter {
+		return core.Refuse(codeTimeout, "the node's loop has been stuck for over %v; restart it", stuckAfter)
+	}
+	return writeJSON(w, healthy)
 }
 
 func getOpenAPI(w http.ResponseWriter, _ *http.Request) error {

@@ -67,7 +67,7 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request, items int) ([]core
 		return nil, err
 	}
 	upload := &io.LimitedReader{R: r.Body, N: maxDiscardBytes}
-	stories, err := s.submit(w.Header(), r, ack, items, upload)
+	stories, err := s.withinQuota(w.Header(), callerOf(r), items, func() ([]core.Story, error) { return s.submit(w.Header(), r, ack, items, upload) })
 	outcome, code := labelsOf(err)
 	if err != nil && asksFirst(r) && upload.N == maxDiscardBytes {
 		if outcome == "refused" { // for nothing but a few headers
@@ -90,14 +90,17 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request, items int) ([]core
 }
 
 // asksFirst reports whether a client holds its upload back until the first read of it. net/http has turned away any other Expect.
-func asksFirst(r *http.Request) bool { return r.ProtoAtLeast(1, 1) && r.Header.Get("Expect") != "" }
+// Over HTTP/2 it hides that header, so a client may say the same in another.
+func asksFirst(r *http.Request) bool {
+	return r.ProtoAtLeast(1, 1) && r.Header.Get("Expect") != "" || r.ProtoMajor == 2 && r.Header.Get("Tidewater-Expect") != ""
+}
 
 // discardRest reads and drops the rest of a body, which costs no buffer, no check and nothing of the node's
 // loop. Many clients read nothing until they have written everything, and closing a socket with unread bytes resets it.
 func (s *Server) discardRest(w http.ResponseWriter, r *http.Request, upload *io.LimitedReader, outcome, code string) {
 	var rest io.Reader = upload
 	if code == string(codeOversized) {
-		rest = impatient{upload, http.NewResponseController(w), time.Now().Add(readTimeout)}
+		rest = impatient{upload, http.NewResponseController(w), time.Now().Add(s.Limits.UploadTimeout)}
 	}
 	_, cutOff := io.Copy(io.Discard, rest)
 	if cutOff != nil || upload.N == 0 || code == string(codeSlowUpload) {
@@ -229,7 +232,7 @@ func (s *Server) arrivalOf(r *http.Request) item.Time {
 		return 0
 	}
 	now := s.Now() // first, so that a stall between the two makes it no younger
-	if age, known := sinceArrival(callerOf(r).conn); known {
+	if age, known := sinceArrival(callerOf(r).conn.stream.socket); known {
 		return now.Add(-age)
 	}
 	return 0
@@ -272,7 +275,7 @@ func rejectItem(err error) error {
 func (s *Server) uploading(c *caller, items int, read func() error) error {
 	slot := s.uploads.Enter(c.source(), core.Places(items), func() {
 		s.metrics.evictions.WithLabelValues("upload").Inc()
-		_ = c.conn.SetReadDeadline(time.Now()) // fails only if the read is failing anyway
+		_ = c.control.SetReadDeadline(longAgo) // fails only if the read is failing anyway
 	})
 	err := read()
 	if !slot.Leave() {
@@ -345,7 +348,7 @@ func fill(upload io.Reader, buf []byte) (int, error) {
 	case err == nil, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		return n, nil
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return n, core.Refuse(codeSlowUpload, "the request did not arrive within %v; send it faster", readTimeout)
+		return n, core.Refuse(codeSlowUpload, "the request did not arrive within this relay's upload_timeout; send it faster")
 	}
 	return n, core.Reject(codeTruncated, "the body could not be read to its end (%v); send it again", err)
 }

@@ -15,7 +15,7 @@ func crossOrigin(origins []string, h http.Handler) http.Handler {
 	return cors.New(cors.Options{
 		AllowedOrigins: origins,
 		AllowedHeaders: []string{"Content-Type", "Last-Event-ID"},
-		ExposedHeaders: []string{"Retry-After"},
+		ExposedHeaders: []string{"Retry-After", "RateLimit", "RateLimit-Policy"},
 		MaxAge:         7200, // the most that Chromium honours
 	}).Handler(h)
 }

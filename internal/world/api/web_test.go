@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -33,16 +34,16 @@ func TestOnlyAllowedOriginsMayReadAndNoneMayBeTheOwner(t *testing.T) {
 	}
 }
 
-func TestTheAPIServesTLSWithOneRequestAtATime(t *testing.T) {
+func TestTheAPIServesTLSWithHTTP2(t *testing.T) {
 	lender := httptest.NewUnstartedServer(nil) // of a certificate, and of a client that trusts it and would speak HTTP/2
 	lender.EnableHTTP2 = true
 	lender.StartTLS()
 	defer lender.Close()
-	r := newRig(t, func(s *Server) { s.Certificate = &lender.TLS.Certificates[0] })
+	r := newRig(t, func(s *Server) { s.Certificate = func() *tls.Certificate { return &lender.TLS.Certificates[0] } })
 	body := newBody()
 	must(client.NewNode("https://"+r.addr, lender.Client()).Submit(t.Context(), body, proofOf(body)))(t)
 	resp := must(lender.Client().Get("https://" + r.addr + "/v1/batches/11"))(t)
-	if resp.Body.Close(); resp.StatusCode != http.StatusOK || resp.ProtoMajor != 1 {
+	if resp.Body.Close(); resp.StatusCode != http.StatusOK || resp.ProtoMajor != 2 {
 		t.Errorf("got %s over %s", resp.Status, resp.Proto)
 	}
 	if client.NewNode(r.addr, nil).Live(t.Context()) == nil {

@@ -41,8 +41,8 @@ type door struct {
 	quota        *DialQuota // under Host.mu
 }
 
-func newDoor(quota *DialQuota) door {
-	return door{edge.NewPool(maxHandshakes), edge.NewTurns(handshakeTurns, maxHandshakes), edge.NewTurns(SpareTurns, maxHandshakes), quota}
+func newDoor(handshakes int, quota *DialQuota) door {
+	return door{edge.NewPool(handshakes), edge.NewTurns(handshakeTurns, maxHandshakes), edge.NewTurns(SpareTurns, maxHandshakes), quota}
 }
 
 // enter gives a connection its slot, and returns the function with which it waits for its turn.

@@ -9,6 +9,7 @@
 package p2p
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,8 @@ type Config struct {
 	Listener net.Listener
 	// Former does likewise, at any address that the node is leaving.
 	Former []net.Listener
+	// Handshakes, if set, is how many may be unfinished, in place of MaxHandshakes.
+	Handshakes int
 	// Dial opens a raw connection to a roster address.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Unspaced, if set, lets proofs go as fast as they are sent, and lifts each [ReadQuota], while it is true. It is for the lab's hostile and scripted peers.
@@ -158,7 +161,7 @@ func Start(cfg Config) (*Host, error) {
 	h.challenges, h.introductions = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions)
 	h.bequests, h.buildersBequests = edge.NewPool(maxBequests), edge.NewPool(maxBequests+len(cfg.Genesis.Builders))
 	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)
-	h.door = newDoor(NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
+	h.door = newDoor(cmp.Or(cfg.Handshakes, maxHandshakes), NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
 	var err error
 	if h.handshaker, err = newHandshaker(cfg, &h.traffic); err != nil {
 		return nil, errors.Join(err, cfg.closeListeners())
