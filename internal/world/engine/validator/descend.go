@@ -136,7 +136,8 @@ func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor u
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		if width := uint64(v.width()); top > floor+width && !v.Batches.Has(top-width) {
-			beside.Go(func() { v.fetchRuns(ctx, tip, top, floor) })
+			atHorizon := func(head chain.Head) bool { return tip.Head.BygoneBelow(head, 0) }
+			beside.Go(func() { v.fetchRuns(ctx, top, floor, runsAtOnce, atHorizon) })
 		}
 		for n, err := range v.lineage(ctx, top, floor, take) {
 			if !yield(n, err) || err != nil || tip.Head.BygoneBelow(n.Head, 0) {

@@ -164,8 +164,10 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		if !v.wants(height) {
 			break
 		}
+		began := time.Now()
 		err := v.fill(ctx, height)
 		if err == nil {
+			v.fetchAhead(ctx, height, time.Since(began))
 			continue
 		}
 		if v.linger(ctx, height); failure == nil {

@@ -79,10 +79,17 @@ func (r *retention) oldestByDate(keep int, tip uint64) uint64 {
 
 // wants is for a batch that the builder lacks. The head above may show that no story depends on it.
 func (v *Validator) wants(height uint64) bool {
-	above := v.ownNotice(height + 1)
+	if above := v.ownNotice(height + 1); above != nil {
+		return v.wantsUnder(&above.Head, height)
+	}
+	return v.wantsUnder(nil, height)
+}
+
+// wantsUnder is given the head above, or nil.
+func (v *Validator) wantsUnder(above *chain.Head, height uint64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if above != nil && v.tip.Head.BygoneBelow(above.Head, core.StoryRetention) {
+	if above != nil && v.tip.Head.BygoneBelow(*above, core.StoryRetention) {
 		v.retention.storied = max(v.retention.storied, height+1)
 	}
 	return height >= v.retention.oldestWanted(v.Keep, v.tip.Height())

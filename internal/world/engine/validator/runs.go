@@ -47,8 +47,8 @@ func (v *Validator) answerRun(_ int, request []byte) ([]byte, error) {
 	return w.Buffer(), nil
 }
 
-// fetchRuns goes from top down to just above floor, or to the tip's horizon, and gives up at the first run that nobody has whole.
-func (v *Validator) fetchRuns(ctx context.Context, tip *chain.Notice, top, floor uint64) {
+// fetchRuns goes from top down to just above floor, or to the last that is needed, and gives up at the first run that nobody has whole.
+func (v *Validator) fetchRuns(ctx context.Context, top, floor uint64, atOnce int, last func(chain.Head) bool) {
 	runs := (top - floor + runHeights - 1) / runHeights
 	take := func(ctx context.Context, run uint64, above <-chan struct{}, here chan<- struct{}) (*chain.Notice, error) {
 		first, ended := top-(runs-run)*runHeights, false
@@ -67,19 +67,19 @@ func (v *Validator) fetchRuns(ctx context.Context, tip *chain.Notice, top, floor
 				if err != nil {
 					return err
 				}
-				ended = height == floor+1 || tip.Head.BygoneBelow(head, 0)
+				ended = height == floor+1 || last(head)
 			}
 			return nil
 		}
 		const lengthsBytes = 1 << 10
-		q := query{service: runService, request: w.Buffer, bytes: runBytes, limit: runBytes + lengthsBytes, accept: accept}
+		q := query{service: runService, request: w.Buffer, bytes: atOnce * runBytes, limit: runBytes + lengthsBytes, accept: accept} // they share the line
 		if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), run), q); err != nil || ended {
 			return nil, errors.Join(err, errEndOfRuns)
 		}
 		close(here)
 		return nil, nil
 	}
-	for range descend(ctx, runs, 0, runsAtOnce, take) {
+	for range descend(ctx, runs, 0, atOnce, take) {
 	}
 }
 

@@ -1,0 +1,85 @@
+package validator
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// The backfill judges one height at a time, and each would cost it several round trips. So it fetches ahead, in rounds.
+// That decides nothing: it only puts on the disk what the backfill is about to ask for.
+//
+// Invariant: a round asks for at most twice what the line has just brought in a quickRound, so calls never starve each other on a thin line.
+
+const (
+	quickRound = veryLate * answerTime
+	// roundBytes bounds the memory.
+	roundBytes   = 64 << 20
+	typicalProof = 128 << 10
+)
+
+// fetchAhead follows a batch that took some time to fetch. It goes down from there until something fails, or the line is full with one batch at a time.
+func (v *Validator) fetchAhead(ctx context.Context, above uint64, took time.Duration) {
+	for bytes := v.Batches.Size(above); ; {
+		bytes = min(roundBytes, int(float64(2*bytes)*quickRound.Seconds()/max(took, time.Millisecond).Seconds()))
+		began := time.Now()
+		r := v.planRound(above, bytes)
+		if r.heights < 2 || !v.fetchRound(ctx, r) {
+			return
+		}
+		above, bytes, took = above-r.heights, r.bytes, time.Since(began)
+	}
+}
+
+// A round is some heights from a top downwards. Its sizes are estimates.
+type round struct {
+	top, heights   uint64
+	bytes, largest int
+}
+
+// planRound takes the batches below a height that are lacked and wanted, as far as their heads are known and their bytes fit.
+func (v *Validator) planRound(above uint64, bytes int) round {
+	r := round{top: above - 1}
+	child, known := v.Head(above)
+	for known && child.Height > 1 && !v.Batches.Has(child.Height-1) && v.wantsUnder(&child, child.Height-1) {
+		if child, known = v.Head(child.Height - 1); !known {
+			break
+		}
+		size := typicalProof + int(child.Items)*item.TypicalSize
+		if r.bytes+size > bytes {
+			break
+		}
+		r.heights, r.bytes, r.largest = r.heights+1, r.bytes+size, max(r.largest, size)
+	}
+	if r.inRuns() { // the rest go with the next round
+		whole := r.heights - r.heights%runHeights
+		r.heights, r.bytes = whole, r.bytes*int(whole)/int(r.heights)
+	}
+	return r
+}
+
+func (r round) inRuns() bool { return r.heights >= runHeights && r.largest*runHeights <= runBytes }
+
+// fetchRound reports whether all of a round is on the disk.
+func (v *Validator) fetchRound(ctx context.Context, r round) bool {
+	ctx, cancel := context.WithTimeout(ctx, veryLate*quickRound)
+	defer cancel()
+	floor := r.top - r.heights
+	if r.inRuns() {
+		v.fetchRuns(ctx, r.top, floor, min(roundBytes/runBytes, 2*len(v.Backbone.Others())), func(chain.Head) bool { return false })
+	}
+	fetch := func(ctx context.Context, height uint64, _ <-chan struct{}, _ chan<- struct{}) (*chain.Notice, error) {
+		if v.Batches.Has(height) {
+			return nil, nil
+		}
+		return nil, v.fetch(ctx, height)
+	}
+	for _, err := range descend(ctx, r.top, floor, v.width(), fetch) {
+		if err != nil {
+			return false
+		}
+	}
+	return true
+}
