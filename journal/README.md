@@ -76,6 +76,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [final-without-a-checkpoint](final-without-a-checkpoint.md) | How soon after the builders can a relay say `final`? |
 | [restored-builders](restored-builders.md) | How can builders that have forgotten their votes be kept from forking the chain? |
 | [heads](heads.md), [forgetting](forgetting.md) | Which batches may a builder serve, and when does a node that lost its disk count again? |
+| [fetching-ahead](fetching-ahead.md) | How does a wiped builder get its older batches at the speed of its line? |
 | [lost-batches](lost-batches.md) | How can the chain go on without a batch, and include nothing twice? *Its barring of items is superseded by [the tags of bug 18](bugs/bug-18-a-lost-batch-bars-other-items.md).* |
 | [pieces-in-turns](pieces-in-turns.md) | How few builders need store each batch at relays? Withdrawn: the fault model needs all. |
 | [syncs-in-a-row](syncs-in-a-row.md) | How many syncs must a block wait for? |
