@@ -2,7 +2,7 @@
 
 import copy
 
-from checks import admission, bundles, chain, delivery, evidence, nodes, replicas, roster, sealing, stories, traffic
+from checks import admission, bundles, chain, delivery, evidence, nodes, replicas, roster, sealing, stories, subscribers, traffic
 from checks.facts import Facts
 from record import NEVER, Decision, Strike
 from spec.codec import PROOF_BYTES, TICK, Reader, uint
@@ -737,3 +737,29 @@ def a_bad_item_that_is_not_named(record, facts):
 @caught_by(bundles.early_answers_are_refusals)
 def success_before_the_upload(record, facts):
     _change(record.bundles, _bundle(facts), uploaded=False)
+
+
+def _frame(facts):
+    item = _calm_item(facts).id
+    return next(frame for frame in facts.record.frames if item in frame.items)
+
+
+@caught_by(subscribers.no_body_is_skipped_silently)
+def a_frame_that_never_came(record, facts):
+    record.frames.remove(_frame(facts))
+
+
+@caught_by(subscribers.no_body_is_skipped_silently)
+def a_restart_with_no_gap(record, facts):
+    record.frames.append(_frame(facts)._replace(cursor="another-1"))
+
+
+@caught_by(subscribers.bodies_are_what_was_covered)
+def a_body_too_few(record, facts):
+    _change(record.frames, frame := _frame(facts), items=frame.items[1:])
+
+
+@caught_by(subscribers.bodies_come_within_a_tick)
+def one_builders_bodies_held_back(record, facts):
+    builder = _frame(facts).builder
+    record.frames = [frame._replace(at=record.end + 1000 * TICK) if frame.builder == builder else frame for frame in record.frames]

@@ -85,6 +85,17 @@ class Story(NamedTuple):
     answer: dict
 
 
+class Frame(NamedTuple):
+    """One frame of a builder's stream of bodies."""
+    builder: int
+    at: float
+    name: str
+    cursor: str
+    dated: float  # by the builder
+    items: list   # the hashes of its bodies
+    said: dict    # its JSON, if it has any
+
+
 class Announcement(NamedTuple):
     """One segment of a `covered` event."""
     builder: int
@@ -95,6 +106,7 @@ class Announcement(NamedTuple):
     digest: str
     items: list
     dated: float = 0  # by the builder
+    cursor: str = ""
 
     @property
     def name(self):
@@ -236,6 +248,7 @@ class Record:
     bundles: list[Bundle] = field(default_factory=list)
     stories: list[Story] = field(default_factory=list)
     announcements: list[Announcement] = field(default_factory=list)
+    frames: list[Frame] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)
     decisions: list[Decision] = field(default_factory=list)
     catalogues: list[Catalogue] = field(default_factory=list)

@@ -22,6 +22,8 @@ CHECKS = {
     "lost_batches_are_accounted_for", "damage_is_reported", "never_crashes",
     # The same of bundles.
     "bundles_are_whole", "bundles_are_answered", "repeated_bundles_are_safe", "bad_bundles_are_rejected", "early_answers_are_refusals",
+    # The same of subscribers.
+    "no_body_is_skipped_silently", "bodies_are_what_was_covered",
 }  # fmt: skip
 assert CHECKS <= PROMISE_OF.keys(), f"no such checks: {CHECKS - PROMISE_OF.keys()}"
 

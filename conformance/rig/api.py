@@ -2,7 +2,7 @@
 
 import asyncio
 import json
-from contextlib import closing, suppress
+from contextlib import aclosing, closing, suppress
 from typing import NamedTuple
 
 from record import now
@@ -39,15 +39,21 @@ class Api:
 
     async def events(self, path):
         """Yields each server-sent event's fields, until the connection ends."""
+        text = ""
+        async with aclosing(self.chunks(path)) as chunks:
+            async for chunk in chunks:
+                *events, text = (text + chunk.decode()).split("\n\n")
+                for event in events:
+                    yield dict(line.split(": ", 1) for line in event.splitlines() if ": " in line)
+
+    async def chunks(self, path):
+        """Yields the pieces of a stream, until the connection ends."""
         with suppress(*BROKEN):
             reader, writer = await self._connect()
             with closing(writer):
                 status, _ = await self._ask(reader, writer, path, None)
-                text = ""
                 while status == 200 and (chunk := await _chunk(reader)):
-                    *events, text = (text + chunk.decode()).split("\n\n")
-                    for event in events:
-                        yield dict(line.split(": ", 1) for line in event.splitlines() if ": " in line)
+                    yield chunk
 
     def hang_up(self):
         while self._idle:

@@ -3,10 +3,13 @@
 import asyncio
 import json
 import random
+from functools import partial
 
 from record import Announcement, Catalogue, Decision, Download, Listing, Lookup, Status, Story, now
 from scenarios import SEED
 from spec.seats import seat
+
+from .subscriber import subscribe
 
 RETRY_S = 0.05
 
@@ -23,7 +26,7 @@ class Observers:
     def for_ever(self):
         """Returns the coroutines that watch a run."""
         honest = self.record.honest
-        jobs = (self._follow, self._collect_batches, self._sample_coverage, self._seal)
+        jobs = (self._follow, partial(subscribe, self.record), self._collect_batches, self._sample_coverage, self._seal)
         return [*(job(self.nodes[builder]) for builder in honest(self.record.builders) for job in jobs),
                 *(self._sample_stories(self.nodes[relay]) for relay in honest(self.record.relays)),
                 *(self._watch(self.nodes[node]) for node in honest(range(len(self.nodes))))]
@@ -81,7 +84,7 @@ class Observers:
                 if event.get("event") == "covered":
                     data = json.loads(event["data"])
                     self.record.announcements += [
-                        Announcement(builder.number, now(), s["tick"], s.get("shard", 0), s["origin"], s["digest"], s["items"], data["at_ms"])
+                        Announcement(builder.number, now(), s["tick"], s.get("shard", 0), s["origin"], s["digest"], s["items"], data["at_ms"], cursor)
                         for s in data["segments"]]
                 elif event.get("event") == "decided":  # it is listed a little later, and is judged by this time
                     batch = json.loads(event["data"])
