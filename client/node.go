@@ -160,7 +160,7 @@ func (n *Node) Segment(ctx context.Context, name set.Name) (Segment, error) {
 	return decode[Segment](n.get(ctx, "/v1/segments/"+name.String()))
 }
 
-// Pool lists about limit of a builder's covered items, oldest first. The cursor
+// Pool lists up to limit of a builder's covered items, oldest first. The cursor
 // is empty or the previous page's Next. A limit of 0 leaves it to the builder.
 func (n *Node) Pool(ctx context.Context, cursor string, limit int) (PoolPage, error) {
 	path := fmt.Sprintf("/v1/pool?cursor=%s&limit=%d", url.QueryEscape(cursor), limit)

@@ -30,7 +30,9 @@ func TestPoolPagesListEveryItemOnce(t *testing.T) {
 	for _, limit := range []int{0, 1, 4, 15} {
 		var got []item.ID
 		for page, first := (client.PoolPage{}), true; first || page.Next != ""; first = false {
-			page = must(r.client.Pool(t.Context(), page.Next, limit))(t)
+			if page = must(r.client.Pool(t.Context(), page.Next, limit))(t); limit > 0 && len(page.Items) > limit {
+				t.Errorf("limit %d: a page has %d items", limit, len(page.Items))
+			}
 			for _, it := range page.Items {
 				got = append(got, it.ID)
 			}

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"path"
 	"strconv"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -53,7 +54,7 @@ func describeSegment(s *set.Segment) client.Segment {
 	return client.Segment{Name: s.Name(), Digest: s.Digest(), Items: s.IDs()}
 }
 
-// nameOf reads a segment's name, which is also a cursor into the pool.
+// nameOf reads a segment's name.
 func nameOf(text string) (name set.Name, err error) {
 	if _, err = fmt.Sscanf(text, "%d/%d", &name.Tick, &name.Origin); err != nil {
 		_, err = fmt.Sscanf(text, "%d.%d/%d", &name.Tick, &name.Shard, &name.Origin)
@@ -69,7 +70,7 @@ func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	after, err := nameOf(cmp.Or(r.URL.Query().Get("cursor"), "0/0"))
+	from, err := poolCursorOf(r.URL.Query().Get("cursor"))
 	if err != nil {
 		return err
 	}
@@ -82,7 +83,7 @@ func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
 		answer = s.search
 	}
 	return answer(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
-		page, err := s.poolPage(ctx, after, filter, limit)
+		page, err := s.poolPage(ctx, from, filter, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -90,16 +91,37 @@ func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
-// poolPage lists whole segments, so that a cursor is a segment's name and stays good
-// whatever comes and goes. The loop only hands segments over: the filter runs here.
-func (s *Server) poolPage(ctx context.Context, after set.Name, filter *index.Query, limit int) (client.PoolPage, error) {
+// A poolCursor is the first item that a page may list. Segments never change, so it stays good whatever comes and goes.
+type poolCursor struct {
+	segment  set.Name
+	position int
+}
+
+func (c poolCursor) String() string { return fmt.Sprintf("%v/%d", c.segment, c.position) }
+
+func poolCursorOf(text string) (c poolCursor, err error) {
+	if text == "" {
+		return c, nil
+	}
+	if c.segment, err = nameOf(path.Dir(text)); err == nil {
+		c.position, err = strconv.Atoi(path.Base(text))
+	}
+	if err != nil {
+		return c, core.Reject(codeBadRequest, "cursor: %.40q is not the next of a page", text)
+	}
+	return c, nil
+}
+
+// poolPage lists up to limit items. The loop only hands segments over: the filter runs here.
+func (s *Server) poolPage(ctx context.Context, from poolCursor, filter *index.Query, limit int) (client.PoolPage, error) {
 	page, step := client.PoolPage{Items: []client.PoolItem{}, Searched: searchedIn(inPool)}, limit
 	var passed []item.Body
 	settled := func() error { return nil }
 	if filter != nil {
 		step, settled = maxPage, func() error { return s.Builder.Settled(ctx, filter.Matches, passed) }
 	}
-	for {
+	after := from.segment
+	for after.Origin--; ; {
 		segments, pending, err := s.Builder.Pool(ctx, after, step)
 		if err != nil {
 			return page, err
@@ -108,31 +130,32 @@ func (s *Server) poolPage(ctx context.Context, after set.Name, filter *index.Que
 			return page, settled()
 		}
 		for _, segment := range segments {
-			for _, body := range segment.Items() {
-				if filter != nil && !filter.Matches(body) {
+			after = segment.Name()
+			for position, body := range segment.Items() {
+				if after == from.segment && position < from.position || filter != nil && !filter.Matches(body) {
 					continue
 				}
 				switch listed, err := pending(body); {
 				case err != nil:
 					return page, err
 				case listed:
-					page.Items = append(page.Items, describePending(body, segment.Name()))
+					page.Items = append(page.Items, describePending(segment.ID(position, body), body, after))
 				case filter != nil:
 					passed = append(passed, body)
 				}
-			}
-			if after = segment.Name(); len(page.Items) >= limit {
-				page.Next = after.String()
-				return page, settled()
+				if len(page.Items) == limit {
+					page.Next = poolCursor{after, position + 1}.String()
+					return page, settled()
+				}
 			}
 		}
 	}
 }
 
-func describePending(body item.Body, segment set.Name) client.PoolItem {
+func describePending(id item.ID, body item.Body, segment set.Name) client.PoolItem {
 	it := body.Decode()
 	return client.PoolItem{
-		ID: body.ID(), Kind: it.Kind, Sender: it.Sender, Target: it.Target, Nonce: it.Nonce, Fee: it.Fee, Amount: it.Amount,
+		ID: id, Kind: it.Kind, Sender: it.Sender, Target: it.Target, Nonce: it.Nonce, Fee: it.Fee, Amount: it.Amount,
 		Payload: hex.EncodeToString(it.Payload), Bytes: len(body), Expiry: it.Expiry, Segment: segment,
 	}
 }
