@@ -1,6 +1,10 @@
 package genesis
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/tidewater-chain/tidewater/set"
+)
 
 // Rings is how many rings join the relays of a shard. A relay has two peers on each.
 const Rings = 4
@@ -50,3 +54,6 @@ func (g *Genesis) Draw(stream, i int) uint64 {
 	z = (z ^ z>>27) * 0x94d049bb133111eb
 	return z ^ z>>31
 }
+
+// SeatOf returns the seat that makes the segment of a name.
+func SeatOf(name set.Name) Seat { return Seat{Shard: name.Shard, Origin: name.Origin} }

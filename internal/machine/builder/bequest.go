@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -19,9 +20,14 @@ func (b *Builder) Orphans(name set.Name) []*set.Segment { return b.orphans.Named
 
 // tendOrphans is for each tick. With no chain nothing is settled, and no builder takes bequests.
 func (b *Builder) tendOrphans() {
-	if b.noteExpired(b.orphans.Tick()); b.cfg.Genesis.BlockInterval() > 0 {
+	if b.noteExpired(b.orphans.Tick(b.will.Available())); b.cfg.Genesis.BlockInterval() > 0 {
 		b.will.Tick(b.estate(), b.mesh.Roster())
+		b.replicas.Covered(b.will.Released())
 	}
+}
+
+func (b *Builder) equivocates(seat genesis.Seat) bool {
+	return b.mesh.Pool().Shard(seat.Shard).Equivocators.Has(seat.Origin)
 }
 
 // estate is the builder's orphans, and the live segments that other builders may lack. Once its key has left the roster, that is all of them.

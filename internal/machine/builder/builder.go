@@ -292,7 +292,7 @@ func (b role) Proven(c fold.Claim, segments []*set.Segment) {
 		b.oldAt = b.mesh.Steady()
 	}
 	b.index.add(segments)
-	b.replicas.Covered(segments)
+	b.replicas.Covered(b.will.Vouchable(segments, b.equivocates))
 	b.route(c, segments)
 	b.mesh.Emit(core.Covered{Segments: segments})
 }

@@ -29,9 +29,6 @@ const sureItems = 16 << 10
 // rivalItems can be sent to every voter without holding up the first round. Voters may lack an equivocator's, at any height.
 const rivalItems = sureItems / 8
 
-// orphanInputs is how many proofs a proposal folds for orphans. A builder's own are under one or two.
-const orphanInputs = 16
-
 // excusedProposals may have been unavailable by their own proposers' doing. Hostile turns seldom come more in a row.
 const excusedProposals = 2
 
@@ -83,7 +80,7 @@ func (b *Builder) propose(e core.Propose) {
 		return urgent
 	})
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
-	c := caution{ripe: ripe, available: b.will.Available(), unavailable: e.Unavailable}
+	c := caution{ripe: ripe, available: b.will.Available(), had: b.will.Had(), unavailable: e.Unavailable, ration: b.ration()}
 	for shard := range b.shards {
 		c.equivocators = append(c.equivocators, b.Equivocators(shard))
 	}
@@ -91,11 +88,17 @@ func (b *Builder) propose(e core.Propose) {
 	fits := func(s *set.Segment) bool {
 		return chain.Fits(s, now) && !slices.ContainsFunc(deferring, func(n *chain.Notice) bool { return n.Settlement.Defers(s.Name()) })
 	}
-	orphans := b.orphans.Proposable(min(orphanInputs, max(1, b.mesh.InputBudget()-len(gathering.Inputs))), fits)
+	orphans := b.orphans.Proposable(min(orphan.MaxProofs, max(1, b.mesh.InputBudget()-len(gathering.Inputs))), c.available, fits)
 	limits.Segments -= min(len(orphans), (limits.Segments+1)/2) // a void segment counts twice
 	perItem := chain.DraftTime(b.cfg.Cores)
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
-		candidates := slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool { return !gathering.Reaches(s.Name()) || !fits(s.Segment) })
+		named := make(map[set.Name]bool, len(orphans))
+		for _, o := range orphans {
+			named[o.Name()] = true
+		}
+		candidates := slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool {
+			return named[s.Name()] || !gathering.Reaches(s.Name()) || !fits(s.Segment)
+		})
 		for _, o := range orphans {
 			candidates = append(candidates, pending{Segment: o.Segment, late: true, inherited: !o.Own(), secondhand: o.Secondhand})
 		}
@@ -108,6 +111,20 @@ func (b *Builder) propose(e core.Propose) {
 		result.inputs = append(result.inputs, inputsOf(orphans, result.Set)...)
 		return result
 	}})
+}
+
+// ration is how many items of secondhand orphans the next block may have in an overload, or else 0. They have had no credit here, so they get
+// a twentieth of the rating. Now and then a block has room for the largest segment, which adds as much again at most.
+func (b *Builder) ration() int {
+	if math.IsInf(b.budget.Terms().Level, 1) {
+		return 0
+	}
+	g := b.cfg.Genesis
+	items := max(1, int(float64(g.RatedItemsPerS)*g.BlockInterval().Seconds()/20))
+	if b.mesh.Chain().Tip().Height()%uint64(1+g.SegmentCeiling()/items) == 0 {
+		return max(items, g.SegmentCeiling())
+	}
+	return items
 }
 
 // inputsOf returns the proofs of those orphans that a set has.
@@ -183,9 +200,7 @@ type pending struct {
 	inherited, secondhand bool
 }
 
-func (s pending) seat() genesis.Seat {
-	return genesis.Seat{Shard: s.Name().Shard, Origin: s.Name().Origin}
-}
+func (s pending) seat() genesis.Seat { return genesis.SeatOf(s.Name()) }
 
 // caution keeps a block to what its voters can get. They fetch from the proposer whatever they lack, and a hostile
 // relay can give each builder a block's worth that no other has: in old rows, or as rivals, which nobody would ask for.
@@ -193,17 +208,25 @@ func (s pending) seat() genesis.Seat {
 // Invariant: a block has at most rivalItems of rows that aren't ripe, and of those segments of known equivocators and inherited orphans
 // that no quorum is known to hold. It has at most sureItems of those and of secondhand orphans; and once a proposal has been
 // unavailable, of all that came late too. If more are, blocks shrink until one passes, and shows up the rivals.
+//
+// That room is too small for a segment of every origin's, so the origins share it over many blocks.
 type caution struct {
-	equivocators []set.Bitmap       // by shard
-	available    map[item.Hash]bool // the digests of those of their segments, and of the orphans, that a quorum holds
+	equivocators []set.Bitmap         // by shard
+	available    map[item.Hash]bool   // the digests of those of their segments, and of the orphans, that a quorum holds
+	had          map[genesis.Seat]int // see bequest.Will.Had
 	ripe         set.Tick
 	unavailable  int
+	ration       int // see Builder.ration
 }
 
 func (c caution) choose(waiting []pending, limits chain.Limits) []*set.Segment {
-	var usual, late, rivals []*set.Segment
+	var usual, late, secondhand, rivals []*set.Segment
 	for _, s := range waiting {
 		switch name := s.Name(); {
+		case s.secondhand && c.ration > 0:
+			if c.available[s.Digest()] {
+				secondhand = append(secondhand, s.Segment)
+			}
 		case (c.equivocators[name.Shard].Has(name.Origin) || s.inherited) && !c.available[s.Digest()] || name.Tick > c.ripe:
 			rivals = append(rivals, s.Segment)
 		case s.late && c.unavailable > 0 || s.secondhand:
@@ -212,10 +235,12 @@ func (c caution) choose(waiting []pending, limits chain.Limits) []*set.Segment {
 			usual = append(usual, s.Segment)
 		}
 	}
-	doubtful := append(share(rivals, chain.Limits{Items: min(rivalItems, limits.Items), Segments: limits.Segments}), late...)
-	sure := chain.Limits{Items: min(sureItems, limits.Items), Segments: limits.Segments}
-	limits.Items = max(sure.Items, limits.Items>>max(0, c.unavailable-excusedProposals))
-	return share(append(share(doubtful, sure), usual...), limits)
+	within := func(items int, segments []*set.Segment) []*set.Segment {
+		return shareAfter(c.had, segments, chain.Limits{Items: min(items, limits.Items), Segments: limits.Segments})
+	}
+	doubtful := within(sureItems, slices.Concat(within(rivalItems, rivals), within(c.ration, secondhand), late))
+	limits.Items = max(min(sureItems, limits.Items), limits.Items>>max(0, c.unavailable-excusedProposals))
+	return share(append(doubtful, usual...), limits)
 }
 
 // byArrival puts first the segments that came first. An origin chooses its rows, so by their order it could put off for ever what it had already sent.
@@ -257,23 +282,30 @@ func sortBacklogs(segments []pending) {
 // share returns as many of some segments, given in the order of their claims, as fit in a block. A full one is
 // shared max-min among the origins, so one that has little waiting is never kept out by those that have much.
 func share(segments []*set.Segment, limits chain.Limits) []*set.Segment {
+	return shareAfter(nil, segments, limits)
+}
+
+// shareAfter is share among origins that have had so many items already.
+func shareAfter(had map[genesis.Seat]int, segments []*set.Segment, limits chain.Limits) []*set.Segment {
 	// An origin's place in the queue is the part of the block that it would then have.
 	places, taken, total := make(map[*set.Segment]float64, len(segments)), map[genesis.Seat]float64{}, 0.0
 	for _, s := range segments {
-		seat, part := genesis.Seat{Shard: s.Name().Shard, Origin: s.Name().Origin}, max(float64(s.Len())/float64(limits.Items), 1/float64(limits.Segments))
+		seat, part := genesis.SeatOf(s.Name()), max(float64(s.Len())/float64(limits.Items), 1/float64(limits.Segments))
 		taken[seat], total = taken[seat]+part, total+part
-		places[s] = taken[seat]
+		places[s] = taken[seat] + float64(had[seat])/float64(limits.Items)
 	}
 	if total > 1 {
 		slices.SortStableFunc(segments, func(a, b *set.Segment) int { return cmp.Compare(places[a], places[b]) })
 	}
-	items := 0
-	for n, s := range segments {
-		if items += s.Len(); n == limits.Segments || items > limits.Items {
-			return segments[:n]
+	items, count, stopped := 0, 0, map[genesis.Seat]bool{}
+	return slices.DeleteFunc(segments, func(s *set.Segment) bool {
+		if seat := genesis.SeatOf(s.Name()); stopped[seat] || count == limits.Segments || items+s.Len() > limits.Items {
+			stopped[seat] = true // a segment that is too large holds up only its own origin
+			return true
 		}
-	}
-	return segments
+		items, count = items+s.Len(), count+1
+		return false
+	})
 }
 
 func (b *Builder) proposed(e proposed) {

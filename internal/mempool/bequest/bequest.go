@@ -43,12 +43,14 @@ type Giver struct {
 type Asset struct {
 	*set.Segment
 	Under *proof.Input
+	// Inherited says that it came in a bequest, so the giver has not vouched for it.
+	Inherited bool
 }
 
 // Under appends some segments that are under one proof.
 func Under(assets []Asset, in proof.Input, segments []*set.Segment) []Asset {
 	for _, s := range segments {
-		assets = append(assets, Asset{s, &in})
+		assets = append(assets, Asset{Segment: s, Under: &in})
 	}
 	return assets
 }
@@ -60,8 +62,6 @@ type (
 		Assets []Asset
 		// ListOnly says that the giver may send this heir no bequest yet.
 		ListOnly bool
-		// Start is how far into what the heir lacks a bequest begins, from 0 to 1, so that givers of the same segments send different ones.
-		Start float64
 	}
 	// Offered is an event at the giver.
 	Offered struct {
@@ -111,8 +111,8 @@ func (o Offer) Draw(lacking set.Bitmap) (b Bequest, _ Offered) {
 		}
 	}
 	var whole []*set.Segment
-	lacking, start, bytes, opened := slices.Clone(lacking), int(o.Start*float64(len(places))), 0, map[set.RowID]bool{}
-	for _, i := range slices.Concat(places[start:], places[:start]) {
+	lacking, bytes, opened := slices.Clone(lacking), 0, map[set.RowID]bool{}
+	for _, i := range places {
 		if bytes > bequestBytes {
 			break
 		}

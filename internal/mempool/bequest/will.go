@@ -2,7 +2,6 @@ package bequest
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -36,48 +35,76 @@ type Will struct {
 	entries map[item.Hash]*entry
 	order   []*entry
 	heirs   []heir // by builder
+	accounts
 }
 
 type entry struct {
 	Asset
 	holders set.Bitmap // the builders that have last said so
 	told    set.Bitmap // those of them that need no reminder yet
-	heldAt  int        // the last tick at which it was in the estate
+	lackers set.Bitmap // those that have last said that they lack it
+	// The first and the last tick at which it was in the estate.
+	since, heldAt int
+	withheld      bool // see Will.Vouchable
+	rank          rank // as of the last sorting
 }
 
-func (e *entry) seat() genesis.Seat {
-	return genesis.Seat{Shard: e.Name().Shard, Origin: e.Name().Origin}
+// A rank is how likely it is that a client was told `replicated` on this builder's word. What a bequest has room for goes by rank first.
+type rank int
+
+const (
+	widelyHeld rank = iota // it has vouched for the segment, and over a third of the builders hold that
+	vouchedFor             // the others may be hostile, or have lost their disks
+	unvouched
+	onlyListed
+)
+
+func (w *Will) rankOf(e *entry) rank {
+	switch {
+	case e.Under == nil:
+		return onlyListed
+	case e.Inherited || e.withheld:
+		return unvouched
+	case 2*(1+e.holders.Len()) >= w.quorum:
+		return widelyHeld
+	}
+	return vouchedFor
 }
+
+func (e *entry) seat() genesis.Seat { return genesis.SeatOf(e.Name()) }
 
 type heir struct {
 	calling, done bool // it is done if it has been told of all
 	// In ticks: when it may be called, sent a bequest, and reminded.
 	callAt, sendAt, remindAt int
+	bequests                 int // that it has been sent
 }
 
 // NewWill returns a will that has offered nothing.
 func NewWill(cfg core.Config, emit func(core.Effect)) *Will {
-	return &Will{cfg: cfg, emit: emit, entries: map[item.Hash]*entry{}, heirs: make([]heir, len(cfg.Genesis.Builders))}
+	return &Will{cfg: cfg, emit: emit, entries: map[item.Hash]*entry{}, heirs: make([]heir, len(cfg.Genesis.Builders)), accounts: accounts{}}
 }
 
 // Tick takes all that the node has to hand on.
 func (w *Will) Tick(estate []Asset, seats *roster.Roster) {
 	w.ticks++
+	w.accounts.tick(w.lifeTicks())
 	grown := w.hold(estate)
 	if len(w.order) == 0 {
 		return
 	}
 	w.quorum, w.seated = roster.Quorum(seats.Builders()), !seats.Latest(w.cfg.Self).Follows(w.cfg.Term)
+	if grown || slices.ContainsFunc(w.order, func(e *entry) bool { return e.rank != w.rankOf(e) }) {
+		w.sortFairly()
+	}
+	w.noteArrears()
 	for i := range w.heirs {
 		h, builder := &w.heirs[i], len(w.cfg.Genesis.Relays)+i
 		if holder := seats.Latest(builder); holder.Vacant() || builder == w.cfg.Self && w.seated {
 			continue
 		}
-		if h.done && w.ticks >= h.remindAt {
-			for _, e := range w.order {
-				e.told.Remove(i)
-			}
-			h.done = false
+		if w.ticks >= h.remindAt {
+			w.remind(i)
 		}
 		if h.done = h.done && !grown; !h.done && !h.calling && w.ticks >= h.callAt {
 			w.call(i)
@@ -85,53 +112,80 @@ func (w *Will) Tick(estate []Asset, seats *roster.Roster) {
 	}
 }
 
+// remind has an heir told again of what it holds, since it may have restarted or run out of room.
+// An heir that has yet to be told of all is reminded only of what the builder has vouched for.
+func (w *Will) remind(index int) {
+	h := &w.heirs[index]
+	for _, e := range w.order {
+		if h.done || e.rank <= vouchedFor {
+			e.told.Remove(index)
+		}
+	}
+	h.done, h.remindAt = false, w.ticks+remindTicks
+}
+
+func (w *Will) enter(s *set.Segment) *entry {
+	if w.entries[s.Digest()] == nil {
+		e := &entry{Asset: Asset{Segment: s}, since: w.ticks}
+		w.entries[s.Digest()], w.order = e, append(w.order, e)
+	}
+	return w.entries[s.Digest()]
+}
+
 // hold reports whether the estate has anything new.
 func (w *Will) hold(estate []Asset) (grown bool) {
 	for _, a := range estate {
-		e := w.entries[a.Digest()]
-		if e == nil {
-			e, grown = new(entry), true
-			w.entries[a.Digest()], w.order = e, append(w.order, e)
-		}
-		if e.heldAt != w.ticks || e.Under == nil {
+		e := w.enter(a.Segment)
+		if grown = grown || e.heldAt == 0; e.heldAt != w.ticks || e.Under == nil {
 			e.Asset, e.heldAt = a, w.ticks
 		}
 	}
-	w.order = slices.DeleteFunc(w.order, func(e *entry) bool { return e.heldAt != w.ticks })
-	if len(w.order) < len(w.entries) {
-		maps.DeleteFunc(w.entries, func(_ item.Hash, e *entry) bool { return e.heldAt != w.ticks })
-	}
-	if grown {
-		sortFairly(w.order)
-	}
+	w.order = slices.DeleteFunc(w.order, func(e *entry) bool {
+		if e.heldAt == w.ticks {
+			return false
+		}
+		if delete(w.entries, e.Digest()); e.Inherited || !w.available(e) {
+			w.accounts.of(e.seat()).had += float64(e.Len())
+		}
+		return true
+	})
 	return grown
 }
 
-// sortFairly has the origins share whatever room there is: each origin's from the oldest, and first those of the one that has had least.
-// What is only listed comes last.
-func sortFairly(entries []*entry) {
-	const last = 1 << 30
-	slices.SortStableFunc(entries, func(a, b *entry) int { return a.Name().Compare(b.Name()) })
-	places, taken := make(map[*entry]int, len(entries)), map[genesis.Seat]int{}
-	for _, e := range entries {
-		seat := e.seat()
-		if places[e] = last; e.Under != nil {
-			taken[seat] += e.Len()
-			places[e] = taken[seat]
-		}
+// sortFairly has the origins share each rank's room: each origin's from the oldest, and first those of the one that has had least.
+func (w *Will) sortFairly() {
+	type queue struct {
+		genesis.Seat
+		rank
 	}
-	slices.SortStableFunc(entries, func(a, b *entry) int { return cmp.Compare(places[a], places[b]) })
+	slices.SortStableFunc(w.order, func(a, b *entry) int { return a.Name().Compare(b.Name()) })
+	places, taken := make(map[*entry]int, len(w.order)), map[queue]int{}
+	for _, e := range w.order {
+		e.rank = w.rankOf(e)
+		q := queue{e.seat(), e.rank}
+		taken[q] += e.Len()
+		places[e] = taken[q]
+	}
+	slices.SortStableFunc(w.order, func(a, b *entry) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(places[a], places[b])) })
 }
 
 func (w *Will) call(index int) {
-	h, builders := &w.heirs[index], len(w.heirs)
+	h := &w.heirs[index]
 	offer := Offer{Heir: len(w.cfg.Genesis.Relays) + index, ListOnly: w.ticks < h.sendAt}
-	if w.seated {
-		offer.Start = float64(w.cfg.Self%builders) / float64(builders)
-	}
-	if offer.Assets = w.list(index); offer.Assets == nil {
+	list := w.list(index)
+	if len(list) == 0 {
 		h.done, h.remindAt = true, w.ticks+remindTicks
 		return
+	}
+	// Every other bequest goes by age, or a large segment would wait for as long as small ones kept coming.
+	slices.SortStableFunc(list, func(a, b *entry) int {
+		if a.rank != b.rank || h.bequests%2 == 0 {
+			return cmp.Compare(a.rank, b.rank)
+		}
+		return cmp.Compare(a.since, b.since)
+	})
+	for _, e := range list {
+		offer.Assets = append(offer.Assets, e.Asset)
 	}
 	if h.calling = true; w.seated {
 		h.callAt = w.ticks + seatedTicks
@@ -140,26 +194,26 @@ func (w *Will) call(index int) {
 }
 
 // list returns what an heir has yet to be told of. Each origin has an equal part first, since what the heir lacks is listed again and again.
-func (w *Will) list(index int) (assets []Asset) {
+func (w *Will) list(index int) (list []*entry) {
 	listed := map[genesis.Seat]int{}
 	for _, e := range w.order {
 		if !e.told.Has(index) {
 			listed[e.seat()] = 0
 		}
 	}
-	var rest []Asset
+	var rest []*entry
 	for _, e := range w.order {
 		switch {
 		case e.told.Has(index):
 		case listed[e.seat()] < max(1, MaxListed/len(listed)):
 			listed[e.seat()]++
-			assets = append(assets, e.Asset)
+			list = append(list, e)
 		case len(rest) < MaxListed:
-			rest = append(rest, e.Asset)
+			rest = append(rest, e)
 		}
 	}
-	assets = append(assets, rest...)
-	return assets[:min(len(assets), MaxListed)]
+	list = append(list, rest...)
+	return list[:min(len(list), MaxListed)]
 }
 
 // Offered ends a call.
@@ -167,7 +221,7 @@ func (w *Will) Offered(o Offered) {
 	index := o.Heir - len(w.cfg.Genesis.Relays)
 	h := &w.heirs[index]
 	if h.calling = false; w.seated && o.Bytes > 0 {
-		h.sendAt = w.ticks + o.Bytes/Pace(w.cfg.Genesis)
+		h.sendAt, h.bequests = w.ticks+o.Bytes/Pace(w.cfg.Genesis), h.bequests+1
 	}
 	if o.Failed {
 		h.callAt = max(h.callAt, w.ticks+retryTicks)
@@ -178,7 +232,9 @@ func (w *Will) Offered(o Offered) {
 		case e == nil:
 		case o.Lacking.Has(i):
 			e.holders.Remove(index)
+			e.lackers.Add(index)
 		default:
+			e.lackers.Remove(index)
 			e.holders.Add(index)
 			e.told.Add(index)
 		}
@@ -190,9 +246,11 @@ func (w *Will) Offered(o Offered) {
 func (w *Will) Available() map[item.Hash]bool {
 	available := map[item.Hash]bool{}
 	for _, e := range w.order {
-		if 1+e.holders.Len() >= w.quorum {
+		if w.available(e) {
 			available[e.Digest()] = true
 		}
 	}
 	return available
 }
+
+func (w *Will) available(e *entry) bool { return 1+e.holders.Len() >= w.quorum }

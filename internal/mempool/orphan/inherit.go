@@ -2,8 +2,10 @@ package orphan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
@@ -17,8 +19,8 @@ import (
 const (
 	// inheritedBytes bounds what all givers have at one builder.
 	inheritedBytes = 128 << 20
-	// orphanBytes is what each orphan counts for beside its items. Each tick goes through them all, so tiny ones must be few too.
-	orphanBytes = 4 << 10
+	// inheritedOrphans bounds their number. Each tick goes through them all, so tiny ones must be few too.
+	inheritedOrphans = 1 << 15
 	// listsInTick is a giver's list of this tick, and one that was held up.
 	listsInTick = 2
 )
@@ -111,7 +113,7 @@ func (p *Pool) inherit(e bequest.Received) {
 	if len(segments) == 0 {
 		return
 	}
-	g, covered := &gift{e.From, bytes + len(segments)*orphanBytes}, core.Covered{}
+	g, covered := &gift{e.From, bytes}, core.Covered{}
 	for _, a := range bequest.Under(nil, e.Input, segments) {
 		if o := p.find(a.Segment); o != nil {
 			o.Asset, o.Secondhand, o.gift = a, false, g
@@ -119,11 +121,33 @@ func (p *Pool) inherit(e bequest.Received) {
 			p.add(&Orphan{Asset: a, Secondhand: !former, gift: g})
 			covered.Segments = append(covered.Segments, a.Segment)
 		}
+		if name, live := a.Name(), p.mesh.Live(a.Name()); live != nil && live.Title() == a.Title() && live.Digest() != a.Digest() {
+			p.mesh.Pool().Shard(name.Shard).Equivocators.Add(name.Origin)
+		}
 	}
 	if covered.Segments != nil {
 		p.mesh.Emit(covered)
 	}
 	p.makeRoom()
+	p.thinOut()
+}
+
+// thinOut forgets the newest inherited orphans of the origins that have most.
+func (p *Pool) thinOut() {
+	if len(p.orphans) <= inheritedOrphans {
+		return
+	}
+	counts, places := map[genesis.Seat]int{}, map[*Orphan]int{}
+	for _, o := range p.orphans {
+		if seat := genesis.SeatOf(o.Name()); !o.Own() {
+			counts[seat]++
+			places[o] = counts[seat]
+		}
+	}
+	if len(places) > inheritedOrphans {
+		tooMany := slices.Sorted(maps.Values(places))[inheritedOrphans]
+		p.drop(func(o *Orphan) bool { return places[o] >= tooMany })
+	}
 }
 
 // makeRoom forgets the oldest bequests of whichever giver has the most here.

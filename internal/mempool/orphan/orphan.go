@@ -25,6 +25,9 @@ import (
 // mergeTime bounds the fold that puts orphans under one proof. There is at most one in a tick.
 const mergeTime set.Ticks = 0.25
 
+// MaxProofs is how many proofs a proposal folds for orphans.
+const MaxProofs = 16
+
 // An Orphan is one that the builder holds.
 type Orphan struct {
 	bequest.Asset
@@ -160,7 +163,8 @@ func unlist[K comparable](index map[K][]*Orphan, keys map[K]bool, gone map[*Orph
 }
 
 // Tick adopts the live segments whose names a batch has given to others, and returns the orphans that have expired.
-func (p *Pool) Tick() (expired []*set.Segment) {
+// It is told what bequest.Will.Available returns.
+func (p *Pool) Tick(available map[item.Hash]bool) (expired []*set.Segment) {
 	var outrivalled []*set.Segment
 	for _, r := range p.mesh.Pool().Rows() {
 		if r.Outrivalled.Common(r.Live) > 0 {
@@ -170,18 +174,27 @@ func (p *Pool) Tick() (expired []*set.Segment) {
 	p.adoptFromPool(outrivalled)
 	p.tickGivers()
 	expired = p.Drop(func(s *set.Segment) bool { return s.Expiry() <= p.mesh.Time() })
-	p.merge()
+	p.merge(available)
 	return expired
 }
 
-// merge puts the estate under fewer proofs, so that a proposal or a bequest reaches all of it. No set has two segments of one name.
-func (p *Pool) merge() {
+// merge puts the estate under fewer proofs, so that a bequest reaches all of it. If the secondhand orphans that are ready for a block
+// have more proofs than that, and than a proposal can spare, it merges those. No set has two segments of one name.
+func (p *Pool) merge(available map[item.Hash]bool) {
 	if p.merging {
 		return
 	}
+	isReady := func(o *Orphan) bool { return o.Secondhand && available[o.Digest()] }
+	ready := p.lots(func(o *Orphan) bool {
+		return isReady(o) && p.byName[o.Name()][slices.IndexFunc(p.byName[o.Name()], isReady)] == o
+	})
+	lots := p.lots(func(o *Orphan) bool { return !o.Secondhand })
+	if len(ready) > max(len(lots), MaxProofs/2) {
+		lots = ready
+	}
 	var e fold.Extract
 	most, named := max(2, p.mesh.Folder().Within(p.cfg.Genesis.Tick().Of(mergeTime))), map[set.Name]bool{}
-	for _, lot := range p.lots(func(o *Orphan) bool { return !o.Secondhand }) {
+	for _, lot := range lots {
 		if len(e.Inputs) == most || slices.ContainsFunc(lot, func(o *Orphan) bool { return named[o.Name()] }) {
 			continue
 		}
@@ -233,7 +246,7 @@ func (p *Pool) Handle(event core.Event) bool {
 func (p *Pool) Estate() (estate []bequest.Asset) {
 	for _, o := range p.orphans {
 		a := o.Asset
-		if o.Secondhand {
+		if a.Inherited = !o.Own(); o.Secondhand {
 			a.Under = nil
 		}
 		estate = append(estate, a)
@@ -241,12 +254,30 @@ func (p *Pool) Estate() (estate []bequest.Asset) {
 	return estate
 }
 
-// Proposable returns orphans under up to so many proofs, oldest first, whose names differ from each other's and from the live segments'.
-// The givers take turns for those proofs, so none keeps another's orphans out.
-func (p *Pool) Proposable(proofs int, fits func(*set.Segment) bool) (orphans []Orphan) {
-	lots := p.lots(func(o *Orphan) bool {
-		return p.mesh.Live(o.Name()) == nil && p.mesh.Pool().Current(o.Name().Row()) && !p.lapsed(o.Segment) && fits(o.Segment)
-	})
+// Proposable returns orphans under up to so many proofs, oldest first, whose names differ. Those that a quorum holds have the first
+// claim on a proof and on a name, also before a live segment that no quorum holds. The others yield to any live segment.
+func (p *Pool) Proposable(proofs int, available map[item.Hash]bool, fits func(*set.Segment) bool) (orphans []Orphan) {
+	lots := func(ready bool) [][]*Orphan {
+		return inTurns(p.lots(func(o *Orphan) bool {
+			live := p.mesh.Live(o.Name())
+			return available[o.Digest()] == ready && (live == nil || ready && !available[live.Digest()] && live.Title() == o.Title()) &&
+				p.mesh.Pool().Current(o.Name().Row()) && !p.lapsed(o.Segment) && fits(o.Segment)
+		}))
+	}
+	named, folded := map[set.Name]bool{}, map[*proof.Input]bool{}
+	for _, lot := range append(lots(true), lots(false)...) {
+		for _, o := range lot {
+			if !named[o.Name()] && (folded[o.Under] || len(folded) < proofs) {
+				orphans, named[o.Name()], folded[o.Under] = append(orphans, *o), true, true
+			}
+		}
+	}
+	slices.SortFunc(orphans, func(a, b Orphan) int { return a.Name().Compare(b.Name()) })
+	return orphans
+}
+
+// inTurns puts the builder's own lots first. The givers then take turns, so that none keeps another's orphans out.
+func inTurns(lots [][]*Orphan) [][]*Orphan {
 	turns, had := map[*Orphan]int{}, map[bequest.Giver]int{}
 	for _, lot := range lots {
 		if first := lot[0]; !first.Own() {
@@ -255,20 +286,7 @@ func (p *Pool) Proposable(proofs int, fits func(*set.Segment) bool) (orphans []O
 		}
 	}
 	slices.SortStableFunc(lots, func(a, b []*Orphan) int { return cmp.Compare(turns[a[0]], turns[b[0]]) })
-	named := map[set.Name]bool{}
-	for ; len(lots) > 0 && proofs > 0; lots = lots[1:] {
-		before := len(orphans)
-		for _, o := range lots[0] {
-			if !named[o.Name()] {
-				orphans, named[o.Name()] = append(orphans, *o), true
-			}
-		}
-		if len(orphans) > before {
-			proofs--
-		}
-	}
-	slices.SortFunc(orphans, func(a, b Orphan) int { return a.Name().Compare(b.Name()) })
-	return orphans
+	return lots
 }
 
 // Segments lists the orphans' segments.
