@@ -243,7 +243,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [292](bugs/bug-292-a-generator-with-no-client.md) | the race against GossipSub panicked | closed |
 | [293](bugs/bug-293-a-name-that-only-builders-have.md) | the outside check owed a relay a segment that no relay had | closed |
 | [294](bugs/bug-294-a-devnet-before-its-launch.md) | a new devnet answered `unconfirmed` | closed |
-| [305](bugs/bug-305-orphans-travel-slowly.md) | orphans travel slowly | open, in whole or part |
+| [305](bugs/bug-305-orphans-travel-slowly.md) | hostile rivals kept a twin's item out | closed |
 | [330](bugs/bug-330-bundles-outlast-an-overload.md) | refusals outlast an overload of bundles | open, in whole or part |
 | [350](bugs/bug-350-rivals-fill-the-lists.md) | hostile rivals fill a builder's lists | closed |
 | [360](bugs/bug-360-an-overload-of-bundles.md) | too little is accepted in an overload of bundles | open, in whole or part |
@@ -254,3 +254,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [371](bugs/bug-371-a-removed-key-started-for-ended-items.md) | a removed key started for items that had ended | closed |
 | [372](bugs/bug-372-a-deal-before-the-hole-shows.md) | a starting builder dealt before it saw its hole | closed |
 | [373](bugs/bug-373-a-hostile-twin-never-voted.md) | a hostile twin never came to vote | in the lab; not traced |
+| [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late | open, in whole or part |

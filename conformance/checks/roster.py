@@ -23,12 +23,10 @@ def amended_as_asked(facts):
 
 
 def removed_keys_are_refused(facts):
-    """from 12 ticks after its block, a vacated seat has no link, and no new segment but of items that clients sent to its relay"""
+    """from 12 ticks after its block, a vacated seat has no link and no new segment, whatever its key signs"""
     names = {a.name for a in facts.record.announcements} | {name for batch in facts.chain.values() for name in batch.parts}
-    handed_on = {name for name, announced in group(facts.record.announcements, lambda a: a.name).items()
-                 if all(any(facts.seats[s.relay] == name[1:] for s in facts.sent.get(item, [])) for a in announced for item in a.items)}
     for relay, tick in vacancies(facts).items():
-        for name in names - handed_on:
+        for name in names:
             if name[1:] == facts.seats[relay] and name[0] >= tick:
                 yield f"segment {name} of {facts.name(relay)}, whose term ended at tick {tick}"
         for flow in facts.links:

@@ -5,6 +5,7 @@ from spec.codec import TICK, Invalid
 from spec.files import verify_batch, verify_coverage
 
 from .facts import CLOCK_SLACK, group
+from .roster import vacancies
 
 EVENT_LAG = 50
 
@@ -83,9 +84,12 @@ def one_segment_per_name(facts):
 
 
 def segments_keep_their_seats(facts):
-    """a segment has only items that were sent to the relay whose seat it is in"""
+    """a segment has only items that were sent to the relay whose seat it is in, or to one that had been removed by then"""
+    vacant_from = vacancies(facts)
     for a in facts.record.announcements:
         for item in a.items:
+            if any(vacant_from.get(s.relay, a.tick) < a.tick for s in facts.sent.get(item, [])):
+                continue
             if item in facts.sent and (a.shard, a.origin) not in {facts.seats[s.relay] for s in facts.sent[item]} | facts.hostile_seats:
                 yield f"segment {a.name} has {item[:12]}"
 

@@ -35,6 +35,8 @@ type Chain interface {
 	Tip() *chain.Notice
 	// AllKept lists the recent notices, oldest first.
 	AllKept() []*chain.Notice
+	// Kept returns one of those by its height, or nil.
+	Kept(height uint64) *chain.Notice
 	// Settling is the recent notice that settles a segment.
 	Settling(*set.Segment) *chain.Notice
 	// Deferring lists the notices whose deferred segments have nothing more to give for now.

@@ -21,6 +21,7 @@ func (noChain) NotReady() string                    { return "" }
 func (c noChain) Roster() *roster.Roster            { return c.members }
 func (noChain) Tip() *chain.Notice                  { return nil }
 func (noChain) AllKept() []*chain.Notice            { return nil }
+func (noChain) Kept(uint64) *chain.Notice           { return nil }
 func (noChain) Settling(*set.Segment) *chain.Notice { return nil }
 func (noChain) Deferring() []*chain.Notice          { return nil }
 func (noChain) Witnessed() *chain.Notice            { return nil }

@@ -69,6 +69,7 @@ func (c side) NotReady() string                      { return c.Follower.NotRead
 func (c side) Roster() *roster.Roster                { return c.Follower.Roster() }
 func (c side) Tip() *chain.Notice                    { return c.Follower.Tip() }
 func (c side) AllKept() []*chain.Notice              { return c.Follower.AllKept() }
+func (c side) Kept(height uint64) *chain.Notice      { return c.Follower.Kept(height) }
 func (c side) Settling(s *set.Segment) *chain.Notice { return c.Follower.Settling(s) }
 func (c side) Deferring() []*chain.Notice            { return c.Follower.Deferring() }
 func (c side) Witnessed() *chain.Notice              { return c.Tally.Witnessed() }

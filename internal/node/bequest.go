@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -21,6 +23,34 @@ func (n *node) bequeath(offer bequest.Offer) {
 		n.log.Debug("offered segments to a builder", "heir", n.opts.Genesis.Describe(offer.Heir), "segments", len(offer.Assets), "bytes", outcome.Bytes, "failed", outcome.Failed)
 		n.post(outcome)
 	})
+}
+
+// resubmit makes one call to a relay, likewise.
+func (n *node) resubmit(c resubmit.Call) {
+	request, err := c.Request(n.prover)
+	if err != nil {
+		n.post(c.Outcome(nil, err))
+		return
+	}
+	n.host.Bequeath(c.Relay, func(call func([]byte) ([]byte, error)) {
+		outcome := c.Outcome(call(request))
+		n.log.Debug("submitted a removed relay's items", "relay", n.opts.Genesis.Describe(c.Relay), "items", len(c.Bodies), "taken", outcome.Taken)
+		n.post(outcome)
+	})
+}
+
+// hearSender is a relay's side of that. The bundle passes the application and the rules of admission, like a client's.
+func (n *node) hearSender(ctx context.Context, key item.Hash) func([]byte) ([]byte, error) {
+	from, _, _ := n.currentRoster().Find(key) // the handshake has found it
+	return func(request []byte) ([]byte, error) {
+		var relay *relayRole
+		s, err := resubmit.Parse(from, request)
+		if err = cmp.Or(err, n.call(ctx, func() { relay = n.role.(*relayRole) })); err != nil {
+			return nil, err
+		}
+		answer, err := relay.Submit(ctx, s, nil)
+		return resubmit.Reply(answer.Refusal), err
+	}
 }
 
 // hasEstate reports whether a removed node's disk has unexpired items. It then starts, to hand them on.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
 	"github.com/tidewater-chain/tidewater/internal/quiet"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
@@ -139,6 +140,8 @@ func (n *node) apply(effect core.Effect) {
 		n.reseated(e)
 	case bequest.Offer:
 		n.askers.Go(func() { n.bequeath(e) })
+	case resubmit.Call:
+		n.askers.Go(func() { n.resubmit(e) })
 	case core.Task:
 		n.workers.start(e)
 	default:

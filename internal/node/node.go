@@ -29,6 +29,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/internal/version"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
@@ -232,7 +233,7 @@ func (n *node) openHost() error {
 		BuildersFirst: !n.opts.Genesis.IsRelay(n.self), Handshakes: n.strangers.handshakes,
 	}
 	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {
-		cfg.Introduced = n.introduced
+		cfg.Introduced, cfg.Heir = n.introduced, &p2p.Heir{MaxBytes: resubmit.MaxBytes(n.opts.Genesis), Hear: n.hearSender}
 	} else if n.roster != nil {
 		cfg.Heir = &p2p.Heir{MaxBytes: bequest.MaxBytes(n.opts.Genesis), Hear: n.hearGiver}
 	}

@@ -1,25 +1,33 @@
-# Bug 305: orphans travel slowly (open)
+# Bug 305: hostile rivals kept a twin's item out until it expired (fixed)
 
-**Found** while [orphans](../orphans.md) replaced heirs.
+**Found** by two reviewers, by calculation. [Bug 405](bug-405-many-orphans-are-late.md) is the part that costs only time.
 
-**How it shows.** An orphan that every builder has is in the next block. One that only a few builders have must first reach the others, and promise 3 gives that six ticks. These take longer:
+**How it showed.** Two processes have one relay's key, and die. Each has told an item as `replicated`, in segments of one name. The second segment must reach a quorum in bequests, or get some of a block's 2,048 places for what voters may lack.
+Hostile relays give each builder another version of every segment. Their rivals filled both, the smallest first, for as long as they liked.
+`TestHostileRivalsKeepOutNothingThatWasVouchedFor` shows it in virtual time, with 30 relays and 4 builders.
 
-| case | bound | source |
+**The missing invariant:** a builder vouches for no more than it can deliver. At full size a hostile tenth, within its credit, makes 80,000 items a second in 40 versions. Builders vouched for all of them, and can pass on a fortieth.
+
+| option | verdict |
+| --- | --- |
+| Fair shares by origin, alone | Not enough. Among 400 origins, one holder sends each heir 130 bytes of each in a tick, so 600 items take 1,400 ticks. |
+| A higher pace | 39 MB/s from and to each builder, and blocks of four times the rating. |
+| No vouchers for a known equivocator | A relay that once had a twin would never say `replicated` again. |
+| **No vouchers for an origin while the builder is behind with its rivals, unless a quorum holds the segment; and what was vouched for goes first** | Kept. An attack adds to what is owed only in its first ticks. |
+
+**Four more places starved the same segment.** Reading the whole way from giver to block found them.
+
+| place | mend | test, which failed before |
 | --- | --- | --- |
-| A twin's or a removed relay's segments that few builders have | Each builder that has them sends 2 MiB a tick, and at most 1 MiB to one heir in 4 ticks. With 40 builders that is about 300 items a second from each holder. Holders begin at different places, so their rates add up. | calculated |
-| More than 2,048 such items | A proposer takes the rest only once a quorum has answered that it holds them. That takes up to 5 ticks more. | calculated |
-| `logged` items of very many relays that are removed at once | A former key is a stranger at a builder's door, which has 8 spare turns a second. | read |
-| `logged` items of a removed relay that can dial no builder | They wait until it can. Relays no longer take bequests. | read |
+| Each builder began its bequests at a fixed place in its list. | Deleted. Every other bequest goes by age. | the one above |
+| An heir counted 4 KiB for each orphan, and forgot a giver's oldest bequest. Tiny rivals that an honest giver passed on pushed out the twin's. | The number has its own bound, shared by origin. | `TestTinyOrphansPushOutNoOtherOriginsOrphan` |
+| A proposal took the 16 oldest proofs, which had rivals that never left. | What a quorum holds comes first, and is merged under one proof. | `TestRivalsThatEveryHeirHoldsKeepNoOtherOrphanOut` |
+| Each block shared its scarce room afresh, so a segment above one share never fitted. | Origins share it over many blocks. | `TestALargeRivalGetsItsTurnAmongSmallOnes` |
 
-An item that reaches the builders too late expires, like any late item. Nobody is told anything false.
+**A wrong guess.** The first test passed on the old code. One of its two holders happened to begin its bequests near the segment. It now plays both twins' turns.
 
-**Hostile relays can keep it late until it expires** (calculated by two reviewers; no test shows it). It takes a twin that dies before it salvages, with a segment that under a quorum of the builders hold.
-A hostile tenth share a proposal's 2,048 places with it, so their rivals of five items keep out any larger segment. Their rivals also fill the bequests, and each builder begins its bequests at a fixed place in its list, so the list's head may never be sent.
-The item may have been told as `replicated`. Its `expired` is true, and the fault model's row on time allows it, but a builder that vouched has then failed to get it included.
-Beginning every other bequest at the head, and keeping room in each proposal for the rival that has waited longest, would each help. Neither is a whole cure, and neither is built.
+**Bequests added to an overload.** With a hostile builder giving every other twice the rating, blocks had 245% of it (`TestEndlessBequestsAddNothingToAnOverload`). A limit while the builder's level held did nothing, since that level lifts in a steady overload.
+A fixed 5% in busy blocks gave 133%. They now get what recent blocks have left of 115%.
 
-**Test.** `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` is expected to fail. Three twins have 10,000 items each, and each twin's are at one builder. After three blocks 12,000 are left, in virtual time, and all are included within eight more.
-
-**Why the pace is there.** Hostile relays can give each builder another version of every segment. With no bound, 40 builders would each send 39 others all of those.
-
-**Left to try.** A pace that rises while few origins have orphans, since one relay's twins need far less than a hostile tenth can make. A quota at the door for former keys.
+**What no design can mend.** Before it knows them for equivocators, a builder can't tell 400 hostile relays from 400 honest twins. If each spends a saved bundle at once, in 27 versions that hostile builders vouch for too, ten million items are owed.
+No chain of this rating includes those in 120 s. Only waiting for a quorum before every `replicated` would prevent that. A segment smaller than theirs still passes them.

@@ -78,6 +78,7 @@ func (l lack) choose(by Head, lacked, last, claimed Loss) Loss {
 func (l *Ledger) Skip(head Head, notices ...*Notice) {
 	l.changing.Lock()
 	defer l.changing.Unlock()
+	l.dates.note(l.tip, head)
 	l.tip, l.gaps, l.blanks = head, lack{head.Loss()}, lack{head.Loss()}
 	l.recalled, l.live, l.drafted = nil, inclusions{}, nil
 	for _, n := range notices {

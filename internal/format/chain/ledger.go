@@ -40,6 +40,7 @@ type Ledger struct {
 	gaps, blanks lack       // since it last skipped a batch
 	recalled     []recalled // the batches between its blank and its gap
 	live         inclusions
+	dates        dates
 	drafted      *Census // the last draft's, which is most often the next batch's
 }
 
@@ -171,12 +172,13 @@ func (l *Ledger) measure(seats *roster.Roster, limits Limits, at item.Time, a pr
 	if fit := l.tip.fit(a.Cutoff); fit != a.Cutoff {
 		return 0, 0, fmt.Errorf("%w: date %d is just before the first of a far run, %d", ErrUnfit, a.Cutoff, fit)
 	}
+	dateOf := func(height uint64) item.Time { return cmp.Or(l.dates.of(height), a.Cutoff) }
 	for s := range a.Set.Segments() {
 		if !Fits(s, a.Cutoff) {
 			return 0, 0, fmt.Errorf("%w: segment %v has no bodies, or outlives the horizon of %v", ErrUnfit, s.Name(), Horizon)
 		}
-		if seats != nil && seats.Lapsed(s, l.tip.Height+1) {
-			return 0, 0, fmt.Errorf("%w: segment %v is signed by a key that left the roster over a trusting period before", ErrUnfit, s.Name())
+		if seats != nil && seats.Lapsed(s, dateOf) {
+			return 0, 0, fmt.Errorf("%w: segment %v is signed by a key that did not have the seat", ErrUnfit, s.Name())
 		}
 		if segments, items = segments+1, items+s.Len(); seats != nil && seats.Void(s) {
 			segments++
@@ -222,6 +224,7 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return !head.needs(Loss{r.height, r.until}) })
 	l.gaps.bound(head)
 	l.blanks.bound(head)
+	l.dates.note(l.tip, head)
 	l.tip, l.drafted = head, nil
 	l.live.add(head, b, head)
 	if census.Root() != head.Census {

@@ -243,22 +243,24 @@ func (r *Roster) Former(s *set.Segment) bool {
 	return r.Latest(r.g.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})).Follows(s.Term())
 }
 
-// Lapsed reports whether a whole segment is too long after its key's term for the batch of a height.
+// heardTicks after a block's date, none of its voters takes a segment by an older roster: 2 for the block's age, 2 for rows that are ahead, and 1 for clocks.
+const heardTicks = 5
+
+// Lapsed reports whether no batch may have a whole, proven segment. That is so if it is void, with one exception.
 //
-// A relay accepts nothing once its trust has expired, so an honest one stops within a trusting period of the block that removed it.
-// After a halt that long, operators renew the trust, and a locked block may be decided only then. So some blocks must have followed too.
-func (r *Roster) Lapsed(s *set.Segment, height uint64) bool {
-	const slack = 2 * item.MaxLifetime // an item's life, and as much for clocks and for blocks that come early
-	period := r.g.TrustingPeriod()
-	if len(r.history) == 0 || period == 0 {
+// The block that ends a term may be decided long after its date, and builders vouch for the relay's segments until they hear of it.
+// The next block shows when a quorum had heard, so a segment that is no later has not lapsed. dateOf gives a height's date.
+func (r *Roster) Lapsed(s *set.Segment, dateOf func(height uint64) item.Time) bool {
+	if !r.Void(s) {
 		return false
 	}
-	for _, h := range r.history[r.g.RelayAt(genesis.Seat{Shard: s.Name().Shard, Origin: s.Name().Origin})] {
-		if a := r.amendments[h.Since-1]; h.Follows(s.Term()) {
-			return s.Expiry() > a.Time.Add(period+slack) && height > a.Height+uint64(slack/r.g.BlockInterval())
+	relay := r.g.RelayAt(genesis.SeatOf(s.Name()))
+	for _, h := range r.history[relay] {
+		if h.Follows(s.Term()) && s.Title() == set.TitleOf(s.Term(), r.Title(relay, s.Term())) {
+			return s.Name().Tick > r.g.Tick().At(dateOf(r.amendments[h.Since-1].Height+1))+heardTicks
 		}
 	}
-	return false
+	return true
 }
 
 // Contested reports whether the seat of a void segment was another key's in its tick, and not vacant.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
 )
 
 // bequeath has a call cost both ends a handshake, its bytes and its round trips. It takes no time on a line, and a hostile heir takes nothing.
@@ -45,6 +46,28 @@ func (p *process) bequeath(offer bequest.Offer) {
 	p.post(heir.actor, (handshakeLegs+1)*trip/2, func() {
 		if to := heir.process; to != nil && to.running() && !heir.plan.HostileAt(heir.node, heir.now) {
 			to.network.start(heir.charge(cost.Handshake, 1), func() { to.do(func() { answer(to) }) })
+		}
+	})
+}
+
+// firstResubmission is above the number of any client's request.
+const firstResubmission = 1 << 63
+
+// resubmit has a call take its round trips. The sender's proving and the bytes cost nothing, and a hostile relay does not answer.
+func (p *process) resubmit(c resubmit.Call) {
+	relay, trip := p.hosts[c.Relay], p.plan.RoundTrip(p.node, c.Relay)
+	request, err := c.Request(p.standIn)
+	e, malformed := resubmit.Parse(p.node, request)
+	if err != nil || malformed != nil || p.plan.Cut(p.node, relay.node, p.now) || p.plan.Cut(relay.node, p.node, p.now) {
+		return
+	}
+	p.post(relay.actor, (handshakeLegs+1)*trip/2, func() {
+		if to := relay.process; to != nil && to.running() && !relay.plan.HostileAt(relay.node, relay.now) {
+			e.Request = firstResubmission + uint64(len(to.resubmitted))
+			to.resubmitted = append(to.resubmitted, func(r *core.Refusal) {
+				to.post(p.host.actor, trip/2, func() { p.do(func() { p.step(c.Outcome(resubmit.Reply(r), nil)) }) })
+			})
+			to.do(func() { to.step(e) })
 		}
 	})
 }

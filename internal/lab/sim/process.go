@@ -64,6 +64,7 @@ type process struct {
 	soonestProof map[genesis.Node]time.Duration // by the steady clock
 	readQuotas   map[genesis.Node]*p2p.ReadQuota
 	requests     map[uint64]*request // that the machine has not answered
+	resubmitted  []func(*core.Refusal)
 	coverage     *record.Coverage
 	announced    int           // Covered effects so far
 	keying       time.Duration // what its keyring has taken in the present task

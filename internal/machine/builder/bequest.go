@@ -21,7 +21,9 @@ func (b *Builder) Orphans(name set.Name) []*set.Segment { return b.orphans.Named
 // tendOrphans is for each tick. With no chain nothing is settled, and no builder takes bequests.
 func (b *Builder) tendOrphans() {
 	if b.noteExpired(b.orphans.Tick(b.will.Available())); b.cfg.Genesis.BlockInterval() > 0 {
-		b.will.Tick(b.estate(), b.mesh.Roster())
+		orphans, lapsed := b.orphans.Estate()
+		b.resubmitter.Tick(lapsed, b.mesh.Roster(), b.mesh.Time())
+		b.will.Tick(b.estate(orphans), b.mesh.Roster())
 		b.replicas.Covered(b.will.Released())
 	}
 }
@@ -32,7 +34,7 @@ func (b *Builder) equivocates(seat genesis.Seat) bool {
 
 // estate is the builder's orphans, and the live segments that other builders may lack. Once its key has left the roster, that is all of them.
 // Until then it is those of equivocators, since others can fill the room that a block has for what no quorum is known to hold.
-func (b *Builder) estate() []bequest.Asset {
+func (b *Builder) estate(orphans []bequest.Asset) []bequest.Asset {
 	var live []*set.Segment
 	pool, removed := b.mesh.Pool(), b.mesh.Removed()
 	for _, r := range pool.Rows() {
@@ -43,7 +45,7 @@ func (b *Builder) estate() []bequest.Asset {
 		}
 	}
 	live = slices.DeleteFunc(live, func(s *set.Segment) bool { return s.Expiry() <= b.mesh.Time() })
-	estate := b.orphans.Estate()
+	estate := orphans
 	for _, e := range b.mesh.Folder().Holding(live) {
 		estate = bequest.Under(estate, e.Inputs[0], e.Segments)
 	}

@@ -34,6 +34,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/orphan"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/replica"
+	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -63,6 +64,9 @@ type Builder struct {
 	replicas *replica.Log
 	orphans  *orphan.Pool
 	will     *bequest.Will
+
+	resubmitter *resubmit.Sender
+	ration      ration
 
 	feeds  []genesis.Node // as of this tick
 	shards []shard
@@ -99,7 +103,7 @@ func New(cfg core.Config) *Builder {
 	b.exchange = &exchange{cfg: cfg, mesh: b.mesh, backfill: b.backfill, relief: b.relief, load: b, partners: map[*peers.Peer]*partner{}}
 	b.exchange.line = line{tick: g.Tick(), uplink: cmp.Or(cfg.Uplink, usualUplink)}
 	b.exporter = export.New(g, cfg.Cores, b.schedule.aligned, role{b})
-	b.orphans, b.will = orphan.New(cfg, b.mesh), bequest.NewWill(cfg, b.mesh.Emit)
+	b.orphans, b.will, b.resubmitter = orphan.New(cfg, b.mesh), bequest.NewWill(cfg, b.mesh.Emit), resubmit.New(cfg, b.mesh.Emit)
 	b.replicas = replica.New(cfg, b.mesh, b.orphans, b.courier.Synced)
 	return b
 }
@@ -139,9 +143,11 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 		b.budget.Included(e.Notice.Head)
 		b.expired.apply(e.Notice.Head)
 		b.finality.Finalized(e)
-		b.orphans.Drop(e.Notice.Settlement.Settles)
+		b.ration.spend(e.Notice, b.orphans.Drop(e.Notice.Settlement.Settles))
 	case bequest.Offered:
 		b.will.Offered(e)
+	case resubmit.Answered:
+		b.resubmitter.Answered(e)
 	default:
 		if !b.replicas.Handle(e) && !b.orphans.Handle(e) {
 			b.mesh.Handle(e)
@@ -274,6 +280,7 @@ func (b role) Tick() {
 	b.index.prune()
 	b.tendReplicas()
 	b.tendOrphans()
+	b.ration.tick(b.cfg.Genesis)
 }
 
 func (b role) Wake() {

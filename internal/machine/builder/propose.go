@@ -80,7 +80,7 @@ func (b *Builder) propose(e core.Propose) {
 		return urgent
 	})
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
-	c := caution{ripe: ripe, available: b.will.Available(), had: b.will.Had(), unavailable: e.Unavailable, ration: b.ration()}
+	c := caution{ripe: ripe, available: b.will.Available(), had: b.will.Had(), unavailable: e.Unavailable, ration: int(b.ration)}
 	for shard := range b.shards {
 		c.equivocators = append(c.equivocators, b.Equivocators(shard))
 	}
@@ -111,20 +111,6 @@ func (b *Builder) propose(e core.Propose) {
 		result.inputs = append(result.inputs, inputsOf(orphans, result.Set)...)
 		return result
 	}})
-}
-
-// ration is how many items of secondhand orphans the next block may have in an overload, or else 0. They have had no credit here, so they get
-// a twentieth of the rating. Now and then a block has room for the largest segment, which adds as much again at most.
-func (b *Builder) ration() int {
-	if math.IsInf(b.budget.Terms().Level, 1) {
-		return 0
-	}
-	g := b.cfg.Genesis
-	items := max(1, int(float64(g.RatedItemsPerS)*g.BlockInterval().Seconds()/20))
-	if b.mesh.Chain().Tip().Height()%uint64(1+g.SegmentCeiling()/items) == 0 {
-		return max(items, g.SegmentCeiling())
-	}
-	return items
 }
 
 // inputsOf returns the proofs of those orphans that a set has.
@@ -216,30 +202,34 @@ type caution struct {
 	had          map[genesis.Seat]int // see bequest.Will.Had
 	ripe         set.Tick
 	unavailable  int
-	ration       int // see Builder.ration
+	ration       int
 }
 
 func (c caution) choose(waiting []pending, limits chain.Limits) []*set.Segment {
-	var usual, late, secondhand, rivals []*set.Segment
+	var usual, late, rivals []*set.Segment
+	secondhand, ration := map[*set.Segment]bool{}, c.ration
 	for _, s := range waiting {
 		switch name := s.Name(); {
-		case s.secondhand && c.ration > 0:
-			if c.available[s.Digest()] {
-				secondhand = append(secondhand, s.Segment)
-			}
 		case (c.equivocators[name.Shard].Has(name.Origin) || s.inherited) && !c.available[s.Digest()] || name.Tick > c.ripe:
 			rivals = append(rivals, s.Segment)
 		case s.late && c.unavailable > 0 || s.secondhand:
 			late = append(late, s.Segment)
 		default:
-			usual = append(usual, s.Segment)
+			usual, ration = append(usual, s.Segment), ration-s.Len()
+		}
+		if s.secondhand {
+			secondhand[s.Segment] = true
 		}
 	}
-	within := func(items int, segments []*set.Segment) []*set.Segment {
-		return shareAfter(c.had, segments, chain.Limits{Items: min(items, limits.Items), Segments: limits.Segments})
-	}
-	doubtful := within(sureItems, slices.Concat(within(rivalItems, rivals), within(c.ration, secondhand), late))
-	limits.Items = max(min(sureItems, limits.Items), limits.Items>>max(0, c.unavailable-excusedProposals))
+	doubtful := append(shareAfter(c.had, rivals, chain.Limits{Items: min(rivalItems, limits.Items), Segments: limits.Segments}), late...)
+	sure := chain.Limits{Items: min(sureItems, limits.Items), Segments: limits.Segments}
+	doubtful = slices.DeleteFunc(shareAfter(c.had, doubtful, sure), func(s *set.Segment) bool {
+		if secondhand[s] {
+			ration -= s.Len()
+		}
+		return secondhand[s] && ration < 0
+	})
+	limits.Items = max(sure.Items, limits.Items>>max(0, c.unavailable-excusedProposals))
 	return share(append(doubtful, usual...), limits)
 }
 
@@ -285,7 +275,7 @@ func share(segments []*set.Segment, limits chain.Limits) []*set.Segment {
 	return shareAfter(nil, segments, limits)
 }
 
-// shareAfter is share among origins that have had so many items already.
+// shareAfter is share among origins that have had so many items already. It returns the segments in the order of their claims.
 func shareAfter(had map[genesis.Seat]int, segments []*set.Segment, limits chain.Limits) []*set.Segment {
 	// An origin's place in the queue is the part of the block that it would then have.
 	places, taken, total := make(map[*set.Segment]float64, len(segments)), map[genesis.Seat]float64{}, 0.0
@@ -294,7 +284,7 @@ func shareAfter(had map[genesis.Seat]int, segments []*set.Segment, limits chain.
 		taken[seat], total = taken[seat]+part, total+part
 		places[s] = taken[seat] + float64(had[seat])/float64(limits.Items)
 	}
-	if total > 1 {
+	if total > 1 || had != nil {
 		slices.SortStableFunc(segments, func(a, b *set.Segment) int { return cmp.Compare(places[a], places[b]) })
 	}
 	items, count, stopped := 0, 0, map[genesis.Seat]bool{}

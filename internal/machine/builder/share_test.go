@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -150,5 +151,24 @@ func lostToRivals(each int) (lost time.Duration) {
 		}
 		lost += patience
 		b.ShowUp(proposed) // as each voter does, by the proposal's digests
+	}
+}
+
+func TestALargeRivalGetsItsTurnAmongSmallOnes(t *testing.T) {
+	const hostile, small, large = 40, 100, 600
+	body := fixture.NewNetwork(1, "free").Body(0)
+	c := caution{equivocators: make([]set.Bitmap, 1), had: map[genesis.Seat]int{}, ripe: math.MaxInt64}
+	var waiting []pending
+	for origin, items := range append(slices.Repeat([]int{small}, hostile), large) {
+		c.equivocators[0].Add(origin)
+		waiting = append(waiting, pending{Segment: fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick, Origin: origin}, 0, bytes.Repeat(body, items)))})
+	}
+	for range 1 + hostile*large/(rivalItems-small) {
+		for _, s := range c.choose(waiting, chain.Limits{Items: sureItems, Segments: sureItems}) {
+			c.had[genesis.SeatOf(s.Name())] += s.Len()
+		}
+	}
+	if c.had[genesis.Seat{Origin: hostile}] == 0 {
+		t.Error("each of the others has had as much, and it is in no block")
 	}
 }

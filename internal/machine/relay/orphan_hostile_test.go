@@ -44,7 +44,7 @@ func crumbs(s *stage.Stage, origins []int, rows, items int, next func() item.Bod
 		}
 	}
 	a := proof.Aggregate{Set: fixture.Must(set.Of(segments...))}
-	a.Proof = fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())
+	a.Proof = fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())[:s.Genesis.ProofSizes().Most]
 	return bequest.Under(nil, a.Input(), segments)
 }
 

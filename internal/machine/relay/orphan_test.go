@@ -381,54 +381,104 @@ func TestEndlessBequestsTakeASmallPartOfABlockAndKeepNoItemOut(t *testing.T) {
 	}
 }
 
-// A thief has the key of relay 0, which has been removed.
-func TestAFormerKeyGivesWhatOneRelayCanHoldAndThenItsEqualShare(t *testing.T) {
+// A thief has the key of relay 0, which has been removed. It dates its segments within that key's term.
+func TestAFormerKeyGivesNoMoreThanOneRelayCanHold(t *testing.T) {
 	t.Parallel()
 	const relays, rating, ticks, each = 4, 8, 160, 64 // the rating is for a tick
 	network := fixture.NewChain(relays, 1, time.Second)
 	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 2*rating, 4<<10
 	s := stage.New(network)
+	name := ripeName(s, 0)
 	lockedRemoval(s, 0)()
 	s.Kill(0)
 	s.Ticks(1)
 	next, given := newItems(s), 0
 	for range ticks {
-		if give(s, 0, forge(s, ripeName(s, 0), each, next)) {
+		if give(s, 0, forge(s, name, each, next)) {
 			given += each
 		}
 	}
 	held := rating * ticksIn(item.MaxLifetime) * 5 / 4
-	if given < held || given > held+s.Genesis.SegmentCeiling()+ticks*rating/relays+each {
+	if given < held || given > held+s.Genesis.SegmentCeiling()+each {
 		t.Errorf("the builder took %d items, and a relay can hold %d", given, held)
 	}
 }
 
-func TestNoBatchHasWhatARemovedKeySignsAfterATrustingPeriod(t *testing.T) {
+// A thief has the key of relay 0, and a hostile builder helps it. After a halt, that builder may claim to have vouched meanwhile.
+func TestNoBatchHasWhatARemovedKeySignsAfterItsTerm(t *testing.T) {
 	t.Parallel()
-	const period = 20 * time.Second
-	network := fixture.NewChain(3, 1, time.Second)
-	network.Genesis.TimeMs, network.Genesis.TrustingPeriodMs, network.Genesis.MaxProofBytes = int64(fixture.Now), period.Milliseconds(), 4<<10
-	s := sagaOf(t, network)
-	s.Kill(0)
-	seats, limits := roster.New(s.Genesis), chain.LimitsOf(s.Genesis)
-	d := fixture.Must(s.ledger.Draft(s.ID, limits, 0, proof.Aggregate{Cutoff: s.Time()}))
-	if err := d.Grant(seats, s.ID, roster.AppendRequests(nil, s.Request(seats, 0, genesis.Member{}, fixture.Key(sagaBuilder)))); err != nil {
-		t.Fatal(err)
-	}
-	n := chaintest.Commits{}.Sign(&d.Block)
-	s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
-	s.Ticks(1)
-	for _, seconds := range []int{20, 240} {
-		s.blocks(seconds)
-		assets := forge(s.Stage, ripeName(s.Stage, 0), 1, func() item.Body { return lasting(s.Stage, 110*time.Second) })
-		_, err := s.ledger.DraftWith(chain.Head{}, n.Amend(seats), s.ID, limits, 0, proof.Aggregate{Set: assets[0].Under.Open, Cutoff: s.Time()})
-		if taken, owed := give(s.Stage, 0, assets), seconds == 20; taken != owed || (err == nil) != owed {
-			t.Errorf("after %d s more, the builder takes a segment: %v; and a block with it gives %v", seconds, taken, err)
+	const accomplice = sagaBuilder + 1
+	for _, halt := range []int{0, 30} {
+		s := sagaOf(t, fixture.NewChain(3, 4, time.Second))
+		s.Kill(0)
+		seats, limits := roster.New(s.Genesis), chain.LimitsOf(s.Genesis)
+		d := fixture.Must(s.ledger.Draft(s.ID, limits, 0, proof.Aggregate{Cutoff: s.Time()}))
+		if err := d.Grant(seats, s.ID, roster.AppendRequests(nil, s.Request(seats, 0, genesis.Member{}, fixture.Key(3), fixture.Key(5), fixture.Key(6)))); err != nil {
+			t.Fatal(err)
+		}
+		s.Ticks(1 + halt)
+		removal := core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block), Census: s.ledger.Apply(d.Head, d.Batch)}
+		for builder := sagaBuilder; builder < len(s.Nodes); builder++ {
+			s.Post(builder, removal)
+		}
+		s.blocks(1)
+		seats = removal.Notice.Amend(seats)
+		from, end := seats.Amendments()[0].From, seats.Amendments()[0].From
+		if halt > 0 {
+			end = s.Genesis.Tick().At(s.ledger.Tip().Date()) + 6
+		}
+		s.blocks(10)
+		next := newItems(s.Stage)
+		for _, tick := range []set.Tick{from - 1, from, end - 1, end} {
+			for giver, until := range map[genesis.Node]set.Tick{0: from, accomplice: end} {
+				assets := forge(s.Stage, set.Name{Tick: tick}, 1, next)
+				d, err := s.ledger.DraftWith(chain.Head{}, seats, s.ID, limits, 0, proof.Aggregate{Set: assets[0].Under.Open, Cutoff: s.Time()})
+				if err == nil {
+					checkName(t, d.Settlement, assets[0].Segment, s.Segment(tick, 0, 9), tick < from)
+				}
+				if taken := give(s.Stage, giver, assets); taken != (tick < until) || (err == nil) != (tick < end) {
+					t.Errorf("after a halt of %d ticks, the builder takes from node %d a segment of %d ticks after the term: %v; and a block with it gives %v", halt, giver, tick-from, taken, err)
+				}
+			}
 		}
 	}
 }
 
-// That is why such a segment can't be an honest relay's.
+// checkName checks whether a settled segment takes its name. The seat's next key may need a void one's.
+func checkName(t *testing.T, s *chain.Settlement, settled, next *set.Segment, takes bool) {
+	t.Helper()
+	if !s.Settles(settled) || s.Has(next) || s.HasRival(next) != takes || s.Rows()[0].Taken().Has(0) != takes {
+		t.Errorf("a segment that should take its name: %v, is settled as %+v", takes, s.Rows())
+	}
+}
+
+// The builder was cut off with relay 0, and the chain had gone on without them.
+func TestWhatABuilderVouchedForTooLateGoesThroughAnotherRelay(t *testing.T) {
+	s := stage.New(fixture.NewChain(3, 1, time.Second))
+	var ledger chain.Ledger
+	seats := roster.New(s.Genesis)
+	var missed []core.Finalized
+	for _, requests := range [][]byte{roster.AppendRequests(nil, s.Request(seats, 0, genesis.Member{}, fixture.Key(3))), nil} {
+		d := fixture.Must(ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
+		if requests != nil && d.Grant(seats, s.ID, requests) != nil {
+			t.Fatal("the removal is not granted")
+		}
+		missed = append(missed, core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block), Census: ledger.Apply(d.Head, d.Batch)})
+		s.Ticks(7)
+	}
+	body := lasting(s, time.Minute)
+	confirm(t, s, 0, body)
+	s.Kill(0)
+	for _, e := range missed {
+		s.Post(3, e)
+	}
+	s.Ticks(8)
+	d, err := ledger.DraftWith(chain.Head{}, missed[0].Notice.Amend(seats), s.ID, chain.LimitsOf(s.Genesis), 0, proposal(t, s, 3))
+	if err != nil || d.Head.Items != 1 {
+		t.Errorf("the next block lacks the item, or is unfit: %v", err)
+	}
+}
+
 func TestARelayThatHearsOfNoBlockForATrustingPeriodAcceptsNothing(t *testing.T) {
 	const period = 20 * time.Second
 	network := fixture.NewChain(3, 1, time.Second)
@@ -461,7 +511,7 @@ func TestBusyTwinsTakeNoMoreBlocksOnceEveryBuilderHasTheirSegments(t *testing.T)
 func TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock(t *testing.T) {
 	t.Parallel()
 	left := includeTwins(t, 500, 0)
-	knownbug.Expect(t, 305, left > 0, "%d items need further blocks", left)
+	knownbug.Expect(t, 405, left > 0, "%d items need further blocks", left)
 }
 
 // includeTwins makes a block for each twin, with a pause of some ticks after the first. It counts the items that those lack.

@@ -227,8 +227,8 @@ func TestNoRelayHandsOnTheSegmentOfAKeyThatHasItsSeat(t *testing.T) {
 
 func TestAFormerKeyGetsNothingCarriedThatIsUnproven(t *testing.T) {
 	s, _ := removedInACut(t)
-	next := newItems(s)
-	proven, forged := forge(s, ripeName(s, 0), 1, next), forge(s, ripeName(s, 0), 1, next)
+	next, inItsTerm := newItems(s), set.Name{Tick: s.Nodes[0].Roster.Amendments()[0].From - 1}
+	proven, forged := forge(s, inItsTerm, 1, next), forge(s, inItsTerm, 1, next)
 	forged[0].Under.Proof = proven[0].Under.Proof
 	for _, heads := range [][]set.Head{forged[0].Under.Heads, proven[0].Under.Heads} {
 		if forged[0].Under.Heads = heads; give(s, 0, forged) {
@@ -329,5 +329,24 @@ func TestARemovedRelayHandsOnWhatItHadOnlyLogged(t *testing.T) {
 				t.Error("its relay runs and has it on its disk, and no member has it")
 			}
 		})
+	}
+}
+
+func TestAFormerKeyGetsNothingCarriedThatIsDeclined(t *testing.T) {
+	s, amended := removedUnawares(t)
+	next := newItems(s)
+	bodies := []item.Body{next(), next(), next()}
+	for _, body := range bodies {
+		accept(t, s, 0, body)
+	}
+	s.Declined = map[item.ID]bool{bodies[1].ID(): true}
+	for relay := range s.Genesis.Relays {
+		s.Relay(relay).Follower().Adopt(chain.TrustIn(amended))
+	}
+	if s.Ticks(24); s.Covered(bodies[1]) || unproposed(t, s, bodies[1]) == 0 {
+		t.Error("an item that the relays' applications decline is carried")
+	}
+	if unproposed(t, s, bodies[0], bodies[2]) > 0 {
+		t.Error("the other items of its segment are not")
 	}
 }

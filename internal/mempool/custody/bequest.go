@@ -8,11 +8,12 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// estate is what a relay whose term is over hands to the builders: its pending segments for which too few of them have vouched.
+// estate is what a relay whose term is over hands on: its pending segments for which too few builders have vouched.
+// The builders take those of its term. It submits the items of the void ones to other relays.
 // No peer takes those from it any more. They wait for no checkpoint, since their items are in the log until then.
-func (c *Custody) estate() (estate []bequest.Asset) {
+func (c *Custody) estate() (good, void []bequest.Asset) {
 	if !c.mesh.TermIsOver() {
-		return nil
+		return nil, nil
 	}
 	for _, a := range slices.Concat([]proof.Aggregate{c.saved.Column, c.mesh.Aggregate()}, c.stranded) {
 		var pending []*set.Segment
@@ -21,9 +22,13 @@ func (c *Custody) estate() (estate []bequest.Asset) {
 				pending = append(pending, s)
 			}
 		}
-		if pending != nil {
-			estate = bequest.Under(estate, a.Input(), pending)
+		for _, asset := range bequest.Under(nil, a.Input(), pending) {
+			if c.mesh.Roster().Void(asset.Segment) {
+				void = append(void, asset)
+			} else {
+				good = append(good, asset)
+			}
 		}
 	}
-	return estate
+	return good, void
 }

@@ -1,7 +1,7 @@
 // Package custody keeps a relay's own proven segments on its disk, for as long as a batch could take their items.
 //
 // A checkpoint puts those segments under one proof, after which the log needs their items no more (checkpoint.go). A start takes back what the disk
-// has (recover.go). Items whose segment the mesh won't carry go into another (salvage.go), or to the builders if the relay may sign no more (bequest.go).
+// has (recover.go). Items whose segment the mesh won't carry go into another (salvage.go), or to other nodes if the relay may sign no more (bequest.go).
 //
 // Invariant: no clock takes an item off the disk. It stays until the chain has ended its story, or the longest
 // lifetime has passed on the steady clock since the relay's time was last started or set, or over several lives since it expired (lapse.go).
@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/outbox"
+	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -45,6 +46,7 @@ type Custody struct {
 	replicated func(*set.Segment) bool
 	notReady   func() string
 	will       *bequest.Will
+	sender     *resubmit.Sender
 
 	stranded []proof.Aggregate // from before the clock was set or a segment was dropped, until a checkpoint has their segments
 	clockSet bool              // since the last fold began
@@ -60,7 +62,7 @@ type Custody struct {
 func New(cfg core.Config, rest Relay, disk core.Recovered) *Custody {
 	return &Custody{
 		cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), mesh: rest.Mesh, outbox: rest.Outbox, status: rest.Status, replicated: rest.Replicated, notReady: rest.NotReady,
-		will: bequest.NewWill(cfg, rest.Mesh.Emit), recovery: recovery{recovering: &disk},
+		will: bequest.NewWill(cfg, rest.Mesh.Emit), sender: resubmit.New(cfg, rest.Mesh.Emit), recovery: recovery{recovering: &disk},
 	}
 }
 
@@ -75,6 +77,8 @@ func (c *Custody) Handle(event core.Event) bool {
 		c.checkpointed(e)
 	case bequest.Offered:
 		c.will.Offered(e)
+	case resubmit.Answered:
+		c.sender.Answered(e)
 	default:
 		return false
 	}
@@ -90,7 +94,9 @@ func (c *Custody) Damage() int { return c.damage }
 // Rescue comes before each tick's fold. It finds another way for the items that the mesh won't carry in their segments.
 func (c *Custody) Rescue() {
 	c.salvageAhead()
-	c.will.Tick(c.estate(), c.mesh.Roster())
+	good, void := c.estate()
+	c.will.Tick(good, c.mesh.Roster())
+	c.sender.Tick(void, c.mesh.Roster(), c.mesh.Time())
 }
 
 // Dropped is for one of the relay's segments that has ceased to be live.

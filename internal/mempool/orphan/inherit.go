@@ -14,8 +14,8 @@ import (
 
 // No builder can tell a removed relay that was cut off from a thief that has its key, so what the first is owed, the second gets too.
 //
-// Invariant: a key that has left the roster gives a builder at most what one relay can hold, once. After that,
-// all builders together take from it no more than a relay's equal share of the rating, and after a trusting period nothing.
+// Invariant: a relay's key that has left the roster gives a builder only segments of ticks in which it had the seat, whose items expire
+// within 121 s of the last such tick. No such key, nor a former builder's, gives a builder more than one relay can hold.
 const (
 	// inheritedBytes bounds what all givers have at one builder.
 	inheritedBytes = 128 << 20
@@ -27,7 +27,7 @@ const (
 
 type giver struct {
 	lists int     // in this tick
-	given float64 // items since its key left the roster, less its share of the time
+	given float64 // items since its key left the roster
 	ahead int     // bytes by which it has passed twice the pace of a builder that has its seat
 }
 
@@ -42,7 +42,7 @@ func (p *Pool) tickGivers() {
 	g := p.cfg.Genesis
 	for key, from := range p.givers {
 		from.ahead = max(0, from.ahead-2*bequest.Pace(g))
-		if from.lists, from.given = 0, max(0, from.given-g.RatedPerTick()/float64(len(g.Relays)*len(g.Builders))); *from == (giver{}) {
+		if from.lists = 0; *from == (giver{}) {
 			delete(p.givers, key)
 		}
 	}
@@ -102,7 +102,7 @@ func (p *Pool) inherit(e bequest.Received) {
 		return
 	}
 	segments = slices.DeleteFunc(segments, func(s *set.Segment) bool {
-		if !p.lacks(e.From, s, settled) || s.Expiry() <= p.mesh.Time() || p.lapsed(s) || p.spent(from) || p.cfg.Genesis.IsRelay(e.From.Seat) && !seats.Former(s) {
+		if !p.lacks(e.From, s, settled) || s.Expiry() <= p.mesh.Time() || p.lapsed(s) || p.spent(from) || p.cfg.Genesis.IsRelay(e.From.Seat) && (!seats.Former(s) || seats.Void(s)) {
 			return true
 		}
 		if former {

@@ -1,7 +1,7 @@
 // Package orphan has a builder hold, and propose, the proven segments that the mesh will not bring to every builder.
 //
 // Such an orphan is void, or has a name that another segment has, or comes from a node that has left the roster.
-// A batch may have any proven segment, since the ledger includes each item once. So its items need no new segment, and no credit.
+// A batch may have any proven segment that has not lapsed, since the ledger includes each item once. So its items need no new segment, and no credit.
 //
 // Invariant: the builder's own orphans stay until they are settled or expire, and it offers them to every other builder
 // meanwhile (package bequest). What others have given it takes bounded room (inherit.go), since they offer it again.
@@ -81,8 +81,17 @@ func (ss settlements) settle(s *set.Segment) bool {
 	return slices.ContainsFunc(ss.notices, func(n *chain.Notice) bool { return n.Head.Time >= since && n.Settlement.Settles(s) })
 }
 
-func (p *Pool) lapsed(s *set.Segment) bool {
-	return p.mesh.Roster().Lapsed(s, p.mesh.Chain().Tip().Height()+1)
+func (p *Pool) lapsed(s *set.Segment) bool { return p.mesh.Roster().Lapsed(s, p.dateOf) }
+
+// dateOf is never later than what the voters' ledgers have for a height, so that no orphan fails a proposal.
+func (p *Pool) dateOf(height uint64) item.Time {
+	if height > p.mesh.Chain().Tip().Height() {
+		return p.mesh.Time()
+	}
+	if n := p.mesh.Chain().Kept(height); n != nil {
+		return n.Head.Date()
+	}
+	return 0
 }
 
 func (p *Pool) find(s *set.Segment) *Orphan {
@@ -243,15 +252,20 @@ func (p *Pool) Handle(event core.Event) bool {
 }
 
 // Estate is what the builder offers to the others. A secondhand orphan is only listed, since its giver sends it to them.
-func (p *Pool) Estate() (estate []bequest.Asset) {
+// Its own orphans that have lapsed are returned apart: their items need another relay (package resubmit).
+func (p *Pool) Estate() (estate, lapsed []bequest.Asset) {
 	for _, o := range p.orphans {
 		a := o.Asset
 		if a.Inherited = !o.Own(); o.Secondhand {
 			a.Under = nil
 		}
-		estate = append(estate, a)
+		if !p.lapsed(o.Segment) {
+			estate = append(estate, a)
+		} else if o.Own() {
+			lapsed = append(lapsed, a)
+		}
 	}
-	return estate
+	return estate, lapsed
 }
 
 // Proposable returns orphans under up to so many proofs, oldest first, whose names differ. Those that a quorum holds have the first

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// bequestService is how segments reach a builder outside the mesh. It is offered to any builder's key, and to a relay's once that
+// bequestService is how segments reach a builder outside the mesh, and a void segment's items a relay. It is offered to any builder's key, and to a relay's once that
 // has left the roster. The caller writes a length and so many bytes, and reads an answer of that form, until either end hangs up.
 const bequestService = "bequest"
 
@@ -38,7 +38,7 @@ func (cfg Config) giverSeat(key item.Hash) (genesis.Node, bool) {
 	return cfg.formerSeat(key)
 }
 
-// Bequeath calls a builder, and has give make its requests. Each fails if the builder was not reached.
+// Bequeath calls a node, and has give make its requests. Each fails if the node was not reached.
 func (h *Host) Bequeath(heir genesis.Node, give func(call func(request []byte) ([]byte, error))) {
 	ctx, cancel := context.WithTimeout(h.ctx, 2*handshakeTimeout)
 	defer cancel()

@@ -10,13 +10,11 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// The seat's next key may need that name, so the block must name a void segment by its digest.
-func TestNoBuilderVotesToGiveANameToWhatARemovedKeySignedAfterwards(t *testing.T) {
+// Honest pools drop such a segment, so only a hostile proposer brings one to a vote.
+func TestNoBuilderVotesForWhatARemovedKeySignedAfterwards(t *testing.T) {
 	c := newCouncil(t, 1)
 	only := c.seats[0]
 	vetted := make(chan struct{})
@@ -31,16 +29,8 @@ func TestNoBuilderVotesToGiveANameToWhatARemovedKeySignedAfterwards(t *testing.T
 				ledger.Apply(app.Tip().Head, new(batch.Batch))
 				block := c.draft(&ledger, c.prove(segment))
 				err := app.Vet(t.Context(), chain.Proposal{Block: *block, Arrived: block.Head.Time})
-				if errors.Is(err, validator.ErrNotDerived) != (tick == removed) {
+				if errors.Is(err, chain.ErrUnfit) != (tick == removed) {
 					t.Errorf("a segment of %d ticks before the removal: %v", removed-tick, err)
-				}
-				honest := fixture.Must(ledger.DraftWith(chain.Head{}, only.roster.Current(), c.ID, chain.LimitsOf(c.Genesis), 0, c.prove(segment)))
-				if err := app.Vet(t.Context(), chain.Proposal{Block: honest.Block, Arrived: honest.Head.Time}); err != nil {
-					t.Errorf("an honest block with a segment of %d ticks before the removal: %v", removed-tick, err)
-				}
-				s, next := honest.Settlement, c.Segment(tick, 0, 9)
-				if takes := tick != removed; !s.Settles(segment) || s.Has(next) || s.HasRival(next) != takes || s.Rows()[0].Taken().Has(0) != takes {
-					t.Errorf("a segment of %d ticks before the removal is settled as %+v", removed-tick, s.Rows())
 				}
 			}
 		})

@@ -1,0 +1,21 @@
+# Bug 405: many orphans are late (open)
+
+**Found** while [orphans](../orphans.md) replaced heirs. It was part of [bug 305](bug-305-orphans-travel-slowly.md).
+
+**How it shows.** An orphan that every builder has is in the next block. One that only a few builders have must first reach the others, and promise 3 gives that six ticks. These take longer:
+
+| case | bound | source |
+| --- | --- | --- |
+| A twin's or a removed relay's segments that few builders have | Each builder that has them sends 2 MiB a tick, and at most 1 MiB to one heir in 4 ticks. With 40 builders that is about 300 items a second from each holder. Holders begin at different places, so their rates add up. | calculated |
+| A twin's segment that comes just after hostile relays have begun to make rivals | It waits for what its holders vouched for before they fell behind: about 5 ticks of those relays' credit, once in 120 s. At a tenth of the rating that is 2.6 MB, or 4 ticks from 14 holders and 50 from one. Relays that all spend saved bundles at once make it far more. A small segment passes them. | calculated |
+| More than 2,048 such items | A proposer takes the rest only once a quorum has answered that it holds them. That takes up to 5 ticks more. | calculated |
+| `logged` items of very many relays that are removed at once | A former key is a stranger at a builder's door, which has 8 spare turns a second. | read |
+| `logged` items of a removed relay that can dial no builder | They wait until it can. | read |
+
+An item that reaches the builders too late expires, like any late item. Nobody is told anything false.
+
+**Test.** `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` is expected to fail. Three twins have 10,000 items each, and each twin's are at one builder. After three blocks 12,000 are left, in virtual time, and all are included within eight more.
+
+**Why the pace is there.** Hostile relays can give each builder another version of every segment. With no bound, 40 builders would each send 39 others all of those.
+
+**Left to try.** A pace that rises while few origins have orphans, since one relay's twins need far less than a hostile tenth can make. A quota at the door for former keys.
