@@ -195,12 +195,16 @@ type Status struct {
 	LatePulls uint64       `json:"late_pulls"`
 	Damage    int          `json:"disk_damage"`         // places where the disk lacks what it had synced
 	Lost      int          `json:"items_lost"`          // items whose story is StateLost
+	Included  uint64       `json:"items_included"`      // of a relay's items, since its start
+	Expired   uint64       `json:"items_expired"`       // likewise
 	Twins     []int        `json:"twins,omitempty"`     // places in the roster whose key two processes have lately used at once
 	Bans      []Ban        `json:"bans,omitempty"`      // of peers, by this node
 	BannedBy  []Ban        `json:"banned_by,omitempty"` // of this node, as peers have told it
 	Links     []Link       `json:"links"`
 
 	Chain *Chain `json:"chain,omitempty"` // nil if the network has none
+	Disk  *Disk  `json:"disk,omitempty"`
+	Slow  string `json:"slow,omitempty"` // how its own disk or line holds it back
 }
 
 // Chain is what may be wrong with a node's part in the chain.
@@ -231,4 +235,17 @@ type Link struct {
 	Use       string `json:"use"`   // "input" if the node takes this relay's proofs, "standby" if it could, or else "builder"
 	ProofsIn  uint64 `json:"proofs_in"`
 	ProofsOut uint64 `json:"proofs_out"`
+
+	// The round trips are the kernel's, recent and least, and 0 but on Linux. A link is slow if they are 100 ms apart, or its queue is over 1 MiB.
+	RoundTripMs      float64 `json:"round_trip_ms"`
+	LeastRoundTripMs float64 `json:"least_round_trip_ms"`
+	QueueBytes       int     `json:"queue_bytes"`
+	Slow             bool    `json:"slow,omitempty"`
+}
+
+// Disk is how a node's disk is doing. The sizes are 0 if they are unknown.
+type Disk struct {
+	SyncMs    float64 `json:"sync_ms"` // of the last few syncs, or of one that is taking longer
+	FreeBytes uint64  `json:"free_bytes"`
+	SizeBytes uint64  `json:"size_bytes"`
 }

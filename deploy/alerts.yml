@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: The node neither accepts nor seals.
 
+      - alert: TidewaterLoopStuck
+        expr: tidewater_loop_busy_seconds > 10
+        labels: {severity: page}
+        annotations:
+          summary: The node's process answers, but does no work.
+
       - alert: TidewaterDiskFailing
         expr: increase(tidewater_disk_errors_total[5m]) > 0
         labels: {severity: page}
@@ -88,6 +94,52 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The relay has no healthy link to a builder, so its items depend on other relays.
+
+      - alert: TidewaterDiskNearlyFull
+        expr: tidewater_disk_free_bytes / tidewater_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Under a tenth of the node's disk is free.
+
+      - alert: TidewaterDiskSlow
+        expr: quantile_over_time(0.5, tidewater_disk_recent_sync_seconds[5m]) > 0.1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: The node's syncs take over 100 ms.
+
+      - alert: TidewaterLineFull
+        expr: >-
+          count by (job, instance) (avg_over_time(tidewater_link_slow[5m]) > 0.3) > 1
+          > count by (job, instance) (tidewater_link_slow) / 2
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Most of the node's links are slow, so its own line is.
+
+      # This names the slow node even if it is not scraped.
+      - alert: TidewaterSlowPeer
+        expr: >-
+          count by (job, peer) (avg_over_time(tidewater_link_slow[5m]) > 0.3) > 1
+          > count by (job, peer) (tidewater_link_slow) / 2
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Most links with {{ $labels.peer }} are slow, so that node is.
+
+      - alert: TidewaterItemsExpire
+        expr: increase(tidewater_items_ended_total{state="expired"}[5m]) > ignoring (state) 0.01 * increase(tidewater_items_ended_total{state="included"}[5m])
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over 1% of the items that the relay accepts expire.
+
+      - alert: TidewaterLogStalled
+        expr: increase(tidewater_log_lines_dropped_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The node's log is not being read, so lines are dropped.
 
       - alert: TidewaterProverBehind
         expr: rate(tidewater_ticks_skipped_total[5m]) / rate(tidewater_ticks_total[5m]) > 0.02

@@ -294,3 +294,74 @@ tests:
           - exp_labels: {severity: ticket, job: tidewater, instance: r, use: builder}
             exp_annotations:
               summary: The relay has no healthy link to a builder, so its items depend on other relays.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_loop_busy_seconds{job="tidewater"}', values: 0.1x10 30+60x19}
+      - {series: 'tidewater_disk_free_bytes{job="tidewater"}', values: 20x10 5x20}
+      - {series: 'tidewater_disk_size_bytes{job="tidewater"}', values: 100x30}
+      - {series: 'tidewater_disk_recent_sync_seconds{job="tidewater"}', values: 0.01x4 3 0.01x4 0.3x20}
+      - {series: 'tidewater_log_lines_dropped_total{job="tidewater"}', values: 0x10 1+1x19}
+      - {series: 'tidewater_items_ended_total{state="included",job="tidewater"}', values: 0+1000x30}
+      - {series: 'tidewater_items_ended_total{state="expired",job="tidewater"}', values: 0+1x10 60+50x19}
+    alert_rule_test:
+      - {alertname: TidewaterLoopStuck, eval_time: 9m}
+      - alertname: TidewaterLoopStuck
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater}
+            exp_annotations:
+              summary: The node's process answers, but does no work.
+      - {alertname: TidewaterDiskNearlyFull, eval_time: 9m}
+      - alertname: TidewaterDiskNearlyFull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: Under a tenth of the node's disk is free.
+      - {alertname: TidewaterDiskSlow, eval_time: 9m}
+      - alertname: TidewaterDiskSlow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: The node's syncs take over 100 ms.
+      - {alertname: TidewaterLogStalled, eval_time: 9m}
+      - alertname: TidewaterLogStalled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: The node's log is not being read, so lines are dropped.
+      - {alertname: TidewaterItemsExpire, eval_time: 9m}
+      - alertname: TidewaterItemsExpire
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: Over 1% of the items that the relay accepts expire.
+
+  # One relay of three gets a slow line. Each of the others then has a slow link too, and no alert.
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_link_slow{instance="host0",peer="relay 1",job="tidewater"}', values: 0x30}
+      - {series: 'tidewater_link_slow{instance="host0",peer="relay 2",job="tidewater"}', values: 0x10 1x20}
+      - {series: 'tidewater_link_slow{instance="host1",peer="relay 0",job="tidewater"}', values: 0x30}
+      - {series: 'tidewater_link_slow{instance="host1",peer="relay 2",job="tidewater"}', values: 0x10 1x20}
+      - {series: 'tidewater_link_slow{instance="host2",peer="relay 0",job="tidewater"}', values: 0x10 1x20}
+      - {series: 'tidewater_link_slow{instance="host2",peer="relay 1",job="tidewater"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterLineFull, eval_time: 9m}
+      - alertname: TidewaterLineFull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater, instance: host2}
+            exp_annotations:
+              summary: Most of the node's links are slow, so its own line is.
+      - {alertname: TidewaterSlowPeer, eval_time: 9m}
+      - alertname: TidewaterSlowPeer
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater, peer: relay 2}
+            exp_annotations:
+              summary: Most links with relay 2 are slow, so that node is.

@@ -18,7 +18,8 @@ import (
 
 type statusCmd struct {
 	Nodes   []string      `arg:"" default:"127.0.0.1:7400" env:"TIDEWATER_API" help:"The nodes' API addresses or base URLs (${default})."`
-	JSON    bool          `help:"Print each node's whole status as a line of JSON."`
+	JSON    bool          `help:"Print each node's whole status as a line of JSON." xor:"form"`
+	Links   bool          `help:"Also show each node's disk, and each link's round trip and queue." xor:"form"`
 	Timeout time.Duration `default:"3s" help:"How long to wait for each node."`
 }
 
@@ -29,11 +30,17 @@ func (c *statusCmd) Run(ctx context.Context, k *kong.Context) error {
 	if !c.JSON {
 		fmt.Fprintln(table, "API\tNODE\tSHARD\tNETWORK\tVERSION\tHEALTHY LINKS\tINPUTS\tSTANDBYS\tPENDING\tHEIGHT\tSKIPPED TICKS\tCLOCK\tSTATE")
 	}
-	ready := 0
+	ready, details := 0, new(strings.Builder)
 	for _, address := range c.Nodes {
 		status, err := c.ask(ctx, address)
 		if status.Ready {
 			ready++
+		}
+		if status.Slow != "" && !c.JSON {
+			fmt.Fprintf(details, "\n%s %d is slow: %s\n", status.Role, status.Index, status.Slow)
+		}
+		if c.Links && err == nil {
+			describePace(details, status)
 		}
 		switch {
 		case !c.JSON:
@@ -46,6 +53,7 @@ func (c *statusCmd) Run(ctx context.Context, k *kong.Context) error {
 			}
 		}
 	}
+	fmt.Fprint(table, details)
 	if err := table.Flush(); err != nil || ready == len(c.Nodes) {
 		return err
 	}
@@ -137,4 +145,22 @@ func relaysUsedAs(use string, s client.Status) string {
 		return fmt.Sprint(len(relays), " feeds")
 	}
 	return strings.Join(relays, ",")
+}
+
+// describePace writes a table. A peer's number is its place in the roster: the relays from 0, and then the builders.
+func describePace(table io.Writer, s client.Status) {
+	fmt.Fprintf(table, "\n%s %d", s.Role, s.Index)
+	if d := s.Disk; d != nil {
+		fmt.Fprintf(table, ": syncs take %.1f ms; %.1f of %.1f GB are free", d.SyncMs, float64(d.FreeBytes)/1e9, float64(d.SizeBytes)/1e9)
+	}
+	if s.Role == "relay" {
+		fmt.Fprintf(table, "; %d of its items were included, and %d expired", s.Included, s.Expired)
+	}
+	fmt.Fprintln(table, "\nPEER\tUSE\tROUND TRIP\tLEAST\tQUEUE\tSTATE")
+	for _, link := range s.Links {
+		if link.Slow {
+			link.State += ", slow"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%.1f ms\t%.1f ms\t%d KB\t%s\n", link.Peer, link.Use, link.RoundTripMs, link.LeastRoundTripMs, link.QueueBytes/1000, link.State)
+	}
 }

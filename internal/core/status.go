@@ -32,12 +32,16 @@ type Status struct {
 	LatePulls uint64         `json:"late_pulls"`
 	Damage    int            `json:"disk_damage"`         // places where the disk lacks what it had synced
 	Lost      int            `json:"items_lost"`          // stories in StateLost
+	Included  uint64         `json:"items_included"`      // of a relay's items, since its start
+	Expired   uint64         `json:"items_expired"`       // likewise
 	Twins     []genesis.Node `json:"twins,omitempty"`     // nodes whose key two processes have lately used at once
 	Bans      []Ban          `json:"bans,omitempty"`      // of peers, by this node
 	BannedBy  []Ban          `json:"banned_by,omitempty"` // of this node, as peers have told it
 	Links     []LinkStatus   `json:"links"`
 
 	Chain *ChainStatus `json:"chain,omitempty"` // filled in by the node, if there is a chain
+	Disk  *DiskStatus  `json:"disk,omitempty"`
+	Slow  string       `json:"slow,omitempty"` // how its own disk or line holds it back
 }
 
 // ChainStatus is what may be wrong with a node's part in the chain.
@@ -68,6 +72,19 @@ type LinkStatus struct {
 	Use       string       `json:"use"`   // "input" or "standby" for a link to a relay, and "builder" for one to a builder
 	ProofsIn  uint64       `json:"proofs_in"`
 	ProofsOut uint64       `json:"proofs_out"`
+
+	// The node fills in the rest.
+	RoundTripMs      float64 `json:"round_trip_ms"`
+	LeastRoundTripMs float64 `json:"least_round_trip_ms"`
+	QueueBytes       int     `json:"queue_bytes"`
+	Slow             bool    `json:"slow,omitempty"`
+}
+
+// DiskStatus is how a node's disk is doing. The sizes are 0 if they are unknown.
+type DiskStatus struct {
+	SyncMs    float64 `json:"sync_ms"` // of the last few syncs, or of one that is taking longer
+	FreeBytes uint64  `json:"free_bytes"`
+	SizeBytes uint64  `json:"size_bytes"`
 }
 
 // StoryRetention is how long after an item's expiry its relay still tells its story.

@@ -83,6 +83,8 @@ func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
 // watchHost reports what may keep a node from its work. None of it waits for the loop.
 func (n *node) watchHost() {
 	with := n.metrics.with
+	n.metrics.registry.MustRegister(n.timedDisk.seconds)
+	with.NewGauge(prometheus.GaugeOpts{Name: "seat_info", Help: "Always 1. It gives the name by which peers call this node.", ConstLabels: prometheus.Labels{"seat": n.opts.Genesis.Describe(n.self)}}).Set(1)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "loop_busy_seconds", Help: "How long the loop has been at its present event. At 10, /livez fails."},
 		func() float64 { return n.pulse.busyFor().Seconds() })
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "log_lines_dropped_total", Help: "Lines that were dropped, since the log was not read in time."},
@@ -148,10 +150,7 @@ func (m *metrics) watchTraffic(t *p2p.Traffic) {
 }
 
 // statusCollector reports one consistent core.Status for each scrape.
-type statusCollector struct {
-	status func(context.Context) (core.Status, error)
-	self   genesis.Node
-}
+type statusCollector struct{ *node }
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
@@ -160,10 +159,11 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
-	s, err := c.status(ctx)
+	s, err := c.Status(ctx)
 	if err != nil {
 		return
 	}
+	c.measure(&s)
 	emit := func(kind prometheus.ValueType, name, help string, labels prometheus.Labels, value float64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name, help, nil, labels), kind, value)
 	}
@@ -181,6 +181,14 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(counter, "late_pulls_total", "Pulls that had to be sent to another peer.", nil, float64(s.LatePulls))
 	emit(gauge, "disk_damage", "Places where the disk was found to lack what it had synced.", nil, float64(s.Damage))
 	emit(gauge, "items_lost", "Items whose story says that they are lost. Those whose stories are lost too can't be counted.", nil, float64(s.Lost))
+	emit(gauge, "disk_recent_sync_seconds", "The mean of the last few syncs, or the age of one that is taking longer.", nil, s.Disk.SyncMs/1000)
+	emit(gauge, "disk_free_bytes", "Space that the node may still use.", nil, float64(s.Disk.FreeBytes))
+	emit(gauge, "disk_size_bytes", "Size of the file system that has the node's folder.", nil, float64(s.Disk.SizeBytes))
+	if s.Role == "relay" {
+		const ended = "The relay's own items whose stories have become final, by their state."
+		emit(counter, "items_ended_total", ended, prometheus.Labels{"state": "included"}, float64(s.Included))
+		emit(counter, "items_ended_total", ended, prometheus.Labels{"state": "expired"}, float64(s.Expired))
+	}
 	emit(gauge, "banned_by_peers", "Peers that have told this node that they keep it out. Its status says why.", nil, float64(len(s.BannedBy)))
 	const twins = "Keys that two processes have used at once in the last five minutes: this node's, or its peers'."
 	own := oneIf(slices.Contains(s.Twins, c.self))
@@ -195,6 +203,10 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	peers := map[string]int{"healthy": 0} // alerts need this series most when it is 0
 	uses := map[string]int{"input": 0, "standby": 0, "builder": 0}
 	for _, link := range s.Links {
+		peer := prometheus.Labels{"peer": c.opts.Genesis.Describe(link.Peer)}
+		emit(gauge, "link_round_trip_seconds", "The link's recent round trip, by the kernel.", peer, link.RoundTripMs/1000)
+		emit(gauge, "link_queue_bytes", "What waits to be sent on the link.", peer, float64(link.QueueBytes))
+		emit(gauge, "link_slow", "1 if the link's round trip is 100 ms above its least, or its queue is over 1 MiB.", peer, oneIf(link.Slow))
 		if peers[link.State]++; link.State == "healthy" {
 			uses[link.Use]++
 		}

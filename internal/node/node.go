@@ -88,6 +88,7 @@ type node struct {
 	metrics   *metrics
 	role      role
 	strangers descriptors
+	timedDisk *timedDisk
 	pulse     pulse
 
 	draining        atomic.Bool
@@ -173,17 +174,20 @@ func (n *node) live(ctx context.Context) (err error) {
 func newNode(opts Options) *node {
 	opts.Seams = opts.withDefaults()
 	opts.Cores = cmp.Or(opts.Cores, runtime.GOMAXPROCS(0))
+	disk := timeSyncs(opts.FS)
+	opts.FS = disk
 	return &node{
-		opts:     opts,
-		farewell: farewell{asked: make(map[genesis.Node]time.Time)},
-		bans:     bans{bannedBy: make(map[genesis.Node]heardBan)},
-		log:      cmp.Or(opts.Log, slog.Default()),
-		started:  time.Now(),
-		posted:   make(chan core.Event, postedEvents),
-		calls:    make(chan func()),
-		stopped:  make(chan struct{}),
-		astray:   make(chan struct{}),
-		links:    make(map[genesis.Node]*p2p.Link),
+		timedDisk: disk,
+		opts:      opts,
+		farewell:  farewell{asked: make(map[genesis.Node]time.Time)},
+		bans:      bans{bannedBy: make(map[genesis.Node]heardBan)},
+		log:       cmp.Or(opts.Log, slog.Default()),
+		started:   time.Now(),
+		posted:    make(chan core.Event, postedEvents),
+		calls:     make(chan func()),
+		stopped:   make(chan struct{}),
+		astray:    make(chan struct{}),
+		links:     make(map[genesis.Node]*p2p.Link),
 	}
 }
 
@@ -214,7 +218,7 @@ func (n *node) prepare(ctx context.Context) (err error) {
 	n.metrics = newMetrics(n.opts.Genesis, n.prover)
 	n.workers = newWorkers(&watchedProver{System: n.prover, log: n.log, failures: n.metrics.proverErrors}, n.opts.Cores, n.post, n.metrics.observeTask)
 	n.watchHost()
-	n.metrics.registry.MustRegister(statusCollector{n.Status, n.self})
+	n.metrics.registry.MustRegister(statusCollector{n})
 	return nil
 }
 
@@ -344,6 +348,7 @@ func (n *node) apiSettings(behind api.Node, registry *prometheus.Registry) api.C
 
 func (n *node) apiConfig() api.Config {
 	cfg := n.apiSettings(n, n.metrics.registry)
+	cfg.Measure = n.measure
 	if n.roster != nil {
 		cfg.Roster = rosterAPI{n.roster, n}
 	}

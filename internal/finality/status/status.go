@@ -83,6 +83,11 @@ func (t *Tracker) Heed(outcome follower.Outcome) {
 	}
 }
 
+// Endings counts the stories that have ended since the relay's start.
+func (t *Tracker) Endings() (included, expired uint64) {
+	return t.stories.endings[witnessed], t.stories.endings[ruledOut]
+}
+
 // LostItems counts the stories in core.StateLost.
 func (t *Tracker) LostItems() int { return t.stories.lost }
 

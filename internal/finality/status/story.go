@@ -16,10 +16,11 @@ import (
 // the item again. So only the chain's verdict says it, and never the clock.
 // And a client hears included, or a height, only as final: see public.
 type stories struct {
-	lost    int       // in StateLost
-	overdue int       // open for longer than StoryRetention after their expiries
-	sweptAt item.Time // the time of the last sweep
-	sweptBy item.Time // what forgetsBy was at the last sweep
+	lost    int                      // in StateLost
+	endings [len(transitions)]uint64 // by event
+	overdue int                      // open for longer than StoryRetention after their expiries
+	sweptAt item.Time                // the time of the last sweep
+	sweptBy item.Time                // what forgetsBy was at the last sweep
 	byID    map[item.ID]*story
 	open    []*story // not ended, and not on the shelf
 	ended   []*story // in the order that they ended

@@ -102,6 +102,7 @@ func (ss *stories) end(id item.ID, height uint64) {
 		ending = ruledOut
 	}
 	if s := ss.byID[id]; ss.apply(s, ending) {
+		ss.endings[ending]++
 		s.Height, s.decidedBy = height, nil
 	}
 }

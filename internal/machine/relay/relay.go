@@ -163,6 +163,7 @@ func (r *Relay) Status() core.Status {
 	s := r.mesh.Status(r.notReady())
 	s.Role, s.Index, s.Shard = "relay", r.cfg.Self, new(r.seat.Shard)
 	s.Allowance, s.Damage, s.Lost = r.ingress.Gate().Allowance(), r.custody.Damage(), r.status.LostItems()
+	s.Included, s.Expired = r.status.Endings()
 	return s
 }
 

@@ -86,6 +86,9 @@ func TestAnItemIsIncludedIfItOutlivesAHaltAndOtherwiseExpires(t *testing.T) {
 			t.Errorf("want %s at height %d, got %+v", want, s.included[id], story)
 		}
 	}
+	if status := s.Relay(0).Status(); status.Included != 1 || status.Expired != 1 {
+		t.Errorf("it counts %d items as included, and %d as expired", status.Included, status.Expired)
+	}
 }
 
 func TestAnItemIsExpiredOnlyByTheChainsVerdict(t *testing.T) {

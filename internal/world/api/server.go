@@ -94,6 +94,8 @@ type Config struct {
 	Limits      Limits
 	// LocalPaths are the node's folder and sockets, whose places no answer may give away.
 	LocalPaths []string
+	// Measure, if set, adds to a status what a probe has no need of.
+	Measure func(*core.Status)
 	// BusyFor, if set, says how long the node's loop has been at one event.
 	BusyFor func() time.Duration
 	// Registry is served at /metrics, and gets the API's own metrics.

@@ -58,6 +58,9 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if s.Measure != nil {
+		s.Measure(&status)
+	}
 	status.NotReady = s.private.Replace(status.NotReady)
 	if status.Chain != nil {
 		status.Chain.NotVoting = s.private.Replace(status.Chain.NotVoting)

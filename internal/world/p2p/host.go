@@ -299,6 +299,7 @@ func (h *Host) adopt(c *conn) bool {
 		h.tasks.Go(c.close)
 		return h.seated(c)
 	}
+	h.unreached.note(time.Now(), c.peer, false)
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
 	link.wrote = h.cfg.Wrote
 	if h.spacings[c.peer] == nil {

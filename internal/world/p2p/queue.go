@@ -91,3 +91,9 @@ func (s *sendQueue) done(size int) {
 	defer s.mu.Unlock()
 	s.unsentBytes -= size
 }
+
+func (s *sendQueue) bytes() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unsentBytes
+}

@@ -7,12 +7,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// roundTrip is the least that the kernel has measured on a TCP connection, and 0 for any other.
-func roundTrip(c net.Conn) (least time.Duration) {
+// roundTrips are what the kernel has measured on a TCP connection, and 0 for any other.
+func roundTrips(c net.Conn) (recent, least time.Duration) {
 	onTCP(c, func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt > 0 {
-			least = time.Duration(info.Min_rtt) * time.Microsecond
+			recent, least = time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Min_rtt)*time.Microsecond
 		}
 	})
-	return least
+	return recent, least
 }

@@ -7,5 +7,5 @@ import (
 	"time"
 )
 
-// roundTrip is known only on Linux, for whose TCP the fillers are timed.
-func roundTrip(net.Conn) time.Duration { return 0 }
+// roundTrips are known only on Linux, for whose TCP the fillers are timed.
+func roundTrips(net.Conn) (recent, least time.Duration) { return 0, 0 }

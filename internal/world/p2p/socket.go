@@ -48,6 +48,7 @@ func onTCP(c net.Conn, tune func(fd int)) {
 // socket is a raw connection that counts its bytes and saves system calls.
 type socket struct {
 	net.Conn
+	raw    net.Conn // for the kernel's measurements
 	source io.Reader
 	ration io.LimitedReader // the source, until the handshake has ended
 	read   int              // bytes, for the one reader
@@ -63,7 +64,8 @@ type socket struct {
 
 func newSocket(raw net.Conn, meter *Meter) *socket {
 	KeepUnsentSmall(raw)
-	s := &socket{Conn: quiet.Conn(raw), roundTrip: roundTrip(raw)}
+	s := &socket{Conn: quiet.Conn(raw), raw: raw}
+	_, s.roundTrip = roundTrips(raw)
 	s.ration = io.LimitedReader{R: s.Conn, N: maxHandshakeBytes}
 	s.source = &s.ration
 	s.meter.Store(meter)

@@ -1,0 +1,27 @@
+package p2p
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+)
+
+// Pace is how quickly a link carries what it is given.
+type Pace struct {
+	// The round trips are the kernel's, recent and ever, or 0 if it doesn't tell. What lies between them is spent in queues.
+	RoundTrip, LeastRoundTrip time.Duration
+	// QueueBytes have yet to be written to the socket.
+	QueueBytes int
+}
+
+// Pace measures the link with a peer. It is zero if there is none.
+func (h *Host) Pace(peer genesis.Node) (p Pace) {
+	h.mu.Lock()
+	link := h.links[peer]
+	h.mu.Unlock()
+	if link != nil {
+		p.RoundTrip, p.LeastRoundTrip = roundTrips(link.conn.socket.raw)
+		p.QueueBytes = link.queue.bytes()
+	}
+	return p
+}
