@@ -25,8 +25,8 @@ class Reply(NamedTuple):
 
 
 class Api:
-    def __init__(self, host, port):
-        self.host, self.port, self._idle = host, port, []
+    def __init__(self, host, port, headers=""):
+        self.host, self.port, self.headers, self._idle = host, port, headers, []
 
     async def call(self, path, body=None, ask_first=False):
         """A GET, or a POST if there is a body, which with `ask_first` waits for 100 Continue. The status is 0 if no whole answer came."""
@@ -87,7 +87,7 @@ class Api:
     async def _ask(self, reader, writer, path, body, ask_first=False):
         method, length = ("GET", "") if body is None else ("POST", f"Content-Length: {len(body)}\r\n")
         expect, body = ("Expect: 100-continue\r\n", None) if ask_first else ("", body)
-        writer.write(f"{method} {path} HTTP/1.1\r\nHost: {self.host}:{self.port}\r\n{length}{expect}\r\n".encode() + (body or b""))
+        writer.write(f"{method} {path} HTTP/1.1\r\nHost: {self.host}:{self.port}\r\n{self.headers}{length}{expect}\r\n".encode() + (body or b""))
         return await _head(reader)
 
 
