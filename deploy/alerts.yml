@@ -112,21 +112,21 @@ groups:
       - alert: TidewaterLineFull
         expr: >-
           count by (job, instance) (avg_over_time(tidewater_link_slow[5m]) > 0.3) > 1
-          > count by (job, instance) (tidewater_link_slow) / 2
+          >= count by (job, instance) (tidewater_link_slow) / 2
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: Most of the node's links are slow, so its own line is.
+          summary: Half of the node's links are slow, so its own line is.
 
       # This names the slow node even if it is not scraped.
       - alert: TidewaterSlowPeer
         expr: >-
           count by (job, peer) (avg_over_time(tidewater_link_slow[5m]) > 0.3) > 1
-          > count by (job, peer) (tidewater_link_slow) / 2
+          >= count by (job, peer) (tidewater_link_slow) / 2
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: Most links with {{ $labels.peer }} are slow, so that node is.
+          summary: Half of the links with {{ $labels.peer }} are slow, so that node is.
 
       - alert: TidewaterItemsExpire
         expr: increase(tidewater_items_ended_total{state="expired"}[5m]) > ignoring (state) 0.01 * increase(tidewater_items_ended_total{state="included"}[5m])

@@ -357,11 +357,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: tidewater, instance: host2}
             exp_annotations:
-              summary: Most of the node's links are slow, so its own line is.
+              summary: Half of the node's links are slow, so its own line is.
       - {alertname: TidewaterSlowPeer, eval_time: 9m}
       - alertname: TidewaterSlowPeer
         eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: ticket, job: tidewater, peer: relay 2}
             exp_annotations:
-              summary: Most links with relay 2 are slow, so that node is.
+              summary: Half of the links with relay 2 are slow, so that node is.

@@ -43,7 +43,7 @@ func judgeSpeed(s *core.Status) string {
 	switch {
 	case s.Disk.SyncMs > slowSyncMs:
 		return fmt.Sprintf("its disk takes %.0f ms for a sync", s.Disk.SyncMs)
-	case slow > 1 && 2*slow > len(s.Links):
+	case slow > 1 && 2*slow >= len(s.Links):
 		return fmt.Sprintf("its line seems full, since %d of its %d links are slow", slow, len(s.Links))
 	}
 	return ""

@@ -14,11 +14,11 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
-func TestANodeBlamesItsLineOnlyIfMostOfItsLinksAreSlow(t *testing.T) {
+func TestANodeBlamesItsLineOnlyIfHalfOfItsLinksAreSlow(t *testing.T) {
 	far, queued, backlogged := core.LinkStatus{RoundTripMs: 340, LeastRoundTripMs: 300}, core.LinkStatus{RoundTripMs: 200, LeastRoundTripMs: 20}, core.LinkStatus{QueueBytes: 2 << 20}
 	for own, cases := range map[bool][][]core.LinkStatus{
-		false: {{far, far, far}, {queued}, {queued, backlogged, far, far}},
-		true:  {{queued, backlogged, far}},
+		false: {{far, far, far}, {queued}, {queued, backlogged, far, far, far}},
+		true:  {{queued, backlogged, far, far}},
 	} {
 		for _, links := range cases {
 			if why := judgeSpeed(&core.Status{Links: links, Disk: new(core.DiskStatus)}); (why != "") != own || links[0].Slow == (links[0].LeastRoundTripMs == 300) {
