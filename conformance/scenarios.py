@@ -192,7 +192,7 @@ SCENARIOS = [
         Step(64, 2, "wipe", [4]),
         # The chain now needs the new builder's votes. They can come too late: see journal/outside-check.md.
         Step(66, 8, "kill", [L1]),
-    ], LITTLE_SHARDS),
+    ], LITTLE_SHARDS._replace(settings=SHARDS.settings | {"no_exit_queue": True})),
     little("clocks", 70, [
         Step(15, 10, "jump-ahead", [0, L0]),
         Step(26, 10, "jump-back", [1, L1]),

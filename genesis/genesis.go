@@ -99,6 +99,9 @@ type Genesis struct {
 	TimeMs int64 `json:"time_ms,omitempty"`
 	// TrustingPeriodMs is how long what is known of the builders stays good, this file's included; 0 for ever.
 	TrustingPeriodMs int64 `json:"trusting_period_ms,omitempty"`
+	// NoExitQueue lets a builder's seat change hands in the next block, in place of 256 s later. It is off because `replicated` then
+	// always waits for a quorum of the builders, and so stops in a halt. Turn it on for a test network. See journal/former-builders.md.
+	NoExitQueue bool `json:"no_exit_queue,omitempty"`
 	// SetupSecret is all that the stand-in proof's soundness rests on.
 	SetupSecret item.Hash `json:"setup_secret"`
 	Relays      []Member  `json:"relays"`
@@ -244,6 +247,9 @@ func (g *Genesis) Network() item.Network {
 	}
 	if g.SegmentItems != 0 {
 		fmt.Fprintf(h, "segment_items %d\n", g.SegmentItems)
+	}
+	if g.NoExitQueue {
+		fmt.Fprint(h, "no_exit_queue\n")
 	}
 	for n := range g.Nodes() {
 		m := g.Member(n)

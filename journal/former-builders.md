@@ -1,37 +1,56 @@
 # Former builders and `replicated`
 
 **Problem.** The fault model lets former builders do anything, short of a quorum that lies and isolates a node. But over a third of a relay's last known builders could leave, isolate it, and vouch for items that they did not keep.
-The relay then said `replicated` of an item that only it had, for up to the trusting period of 14 days. [A review](reviews/review-of-replicas.md) found that by reading, and
-`TestFormerBuildersShortOfAQuorumMakeNothingReplicatedOnceTheRosterIsStale` confirmed it.
+The relay then said `replicated` of an item that only it had. One former builder beside 13 hostile ones of 40 was enough. A 404, `final` and `Tally.Attest` rested on the same third. [A review](reviews/review-of-replicas.md) found that by reading.
 
-**No design keeps both promises whole.** A relay that reaches over a third of the builders, honest and up, owes `replicated`. Take two worlds, in each of which a relay hears half of its builders and no new batch.
+**Something must wait.** A relay that reaches over a third of the builders, honest and up, owes `replicated`. Take two worlds, in each of which a relay hears half of its builders and no new batch.
 
 1. The other half are down. The relay owes `replicated`.
 2. The half that it hears were removed a moment ago, and send just what they would have sent in the first world. The relay must not say `replicated`.
 
-The relay gets the same bytes at the same times, so it gives the same answer. Only the removal could differ, by waiting for every relay to hear of it. One dead relay would then keep a hostile builder in its seat.
+The relay gets the same bytes at the same times, so it gives the same answer. Either that answer waits for a quorum, or the removal waits.
+
+## The first attempt
 
 | option | wrong answers are possible | what it refuses | verdict |
 | --- | --- | --- | --- |
 | As it was | for 14 days after a removal | nothing | Too long to ask a removed builder to be honest. |
 | Always a quorum's vouchers | never | everything in a halt, and on each side of an even cut | The healthy answer would also wait for the 27th builder of 40, not the 14th. Not built. |
 | A third, while a quorum has spoken within a few ticks | for those ticks | the same | A removal can be final that soon, so it closes no more in principle. Every pledge would need a nonce. Not built. |
-| A third while the newest batch is at most 130 s old, and otherwise a quorum | for 130 s | only after 130 s of a halt or cut, with under a quorum in reach | Chosen. |
+| A third while the newest batch is at most 130 s old, and otherwise a quorum | for 130 s | only after 130 s of a halt or cut, with under a quorum in reach | Built first, and replaced: see below. |
 
-**Why 130 s.** It is the horizon: the longest life of an item, and a little more. A builder that leaves answers for its earlier vouchers until their items end, so it is relied on for that long already.
-And after so long a halt, every item from before it has expired.
+It took for granted that a removal can wait only for every relay, and so missed the lease. It left a window of 130 s, and an endless one for a relay that restarted with a slow clock.
 
-**Why it holds after that.** Former builders short of a quorum can make no batch, so the relay's newest one is from no later than their leaving. Its age is taken by [a quorum's time](bugs/bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md),
-so a slow clock does not prolong it. One of a quorum is honest, and hands the item on.
+## The exit queue
 
-**Two more answers rested on that third.** A relay took a denial, and so gave a 404 or ended a story, and took a batch as final, on the word of over a third of the builders that it knew.
-Both now follow the same rule. `TestNorDoTheyMakeARelayDenyAnItem` and `TestAnOldBatchIsFinalAtARelayOnlyOnAQuorumsWord` fail without it.
+| option | wrong answers are possible | cost | verdict |
+| --- | --- | --- | --- |
+| Unseat at once, and call the builder former only 130 s later | as before | none | It only renames the window. |
+| A lease by the relay's clock, and a queue as long | if both of its clocks stand still, as in a frozen virtual machine | a relay that starts in a halt has no lease | The fault model allows any relay's clock to be wrong. |
+| A queue that ends early, once every relay has pledged the announcement | at one of two processes with one key, when the other pledges; and on an old disk that has forgotten its pledge | at 4,000 relays one is always dead, so it would seldom end early | The fault model allows both. Leases for each life don't help, since a restart looks like a clone. |
+| **A queue, and a lease by the item's own expiry** | never | a change of builders takes 256 s | Chosen. |
 
-**Cost.** No byte and no wait in a healthy network: one comparison for each segment that has enough vouchers.
+The first three were refuted on paper, and not built.
 
-**What is left.** Both promises are narrowed. For 130 s a former builder must count as a present one, and a relay whose machine was suspended with both clocks stopped adds that time.
-A relay that no quorum has answered since its start goes by its own clock, and so adds that clock's error. A first version had it need a quorum of vouchers. Four tests then failed, rightly: a relay that starts with half of the builders up owes `replicated`, and the two worlds above look alike to it too.
-After 130 s, a relay that reaches between a third and two thirds of the builders says `unconfirmed`, and learns of no more final batches. The audit does not excuse that.
+**The rule.** A batch of date T shows which seats are in the queue. No other changes hands before T + 250 s. So if a segment expires by then, over a third of those others include an honest builder that has its seat for as long as the item lives.
+The relay compares two numbers that are both signed, and reads no clock. A frozen, restored or doubled relay has an older T, which only makes it ask for a quorum sooner. An item that has expired in truth is owed no copy.
 
-**A reviewer's objection, unanswered.** The two promises do conflict, but only one of them need give way. Always asking for a quorum would cost time and no right answer, so the 130 s are a choice, and a miss of the fault model as it was set.
-One former builder beside 13 hostile ones is enough. `Tally.Attest` also still trusts a third of a stale roster.
+**Why 250 s.** An item of the longest life still gets `replicated` from a third after 130 s of a halt, as before. A shorter item gets it for longer.
+
+**Added builders matter too.** Two of seven may be hostile, and both may be among the four that a relay knows. So filling a seat goes through the queue, and a queued vacant seat counts towards the total.
+
+**`final`, 404 and `Attest` always take a quorum.** Those answers have no expiry to lease by. None is on the way to `replicated`, and the chain needs a quorum anyway. A builder that takes others' word for `final` needs a quorum too, or with under four builders all the others.
+A builder that gathers denials can't check their tags, so it now waits a tick beyond the first quorum, unless all have answered.
+
+Two things that I changed at first had to go back, since fault tests failed:
+
+- **A quorum for "an honest builder has dealt this batch".** `final` then stalled with one silent builder and one whose relays took no piece. A lie there can cost pieces, on which the fault model is conditional, but no answer: the builder has counted the pledges itself.
+- **A quorum's denials before `replicated` at a relay that has just started.** It then confirmed nothing in a halt. Now a third's denials end the client's wait, and the story stays `undecided`, which is true whoever lies.
+  That alone left 10% unconfirmed in `seed-7773-late-refusals` (simulated). I blamed the lab's genesis, which has no `time_ms`, and dating it changed nothing. Each item waited for a search of its own, and each search for a builder that was cut off. Now one search serves for later items too.
+
+**Cost.** No byte and no wait for `replicated` in a healthy network. A stolen builder's key votes for 256 s more, as one of the hostile third. A relay that reaches under a quorum says 503 in place of 404, and learns of no more final batches.
+`no_exit_queue` in genesis takes the other sound choice: changes at once, and always a quorum. The tests of the handover itself use it.
+
+**Tests.** `TestNoBuildersSeatChangesHandsWithinTheExitDelay` and, on whole nodes, `TestABuilderKeepsItsSeatForTheExitDelay` are the chain's half. `internal/machine/relay/former_test.go` and `TestABatchIsFinalAtARelayOnlyOnAQuorumsWord` are the relay's.
+
+**What is left** is the fault model's edge: liars, former and present, that together are a quorum of a roster which the node trusts. They can sign batches too.

@@ -33,7 +33,7 @@ func (s *site) startAll() {
 
 func TestTheGuideReplacesTheOnlyBuilderAndLosesNoBatch(t *testing.T) {
 	const builder genesis.Node = 2
-	s := newSite(t, "--relays", "2")
+	s := newSite(t, "--no-exit-queue", "--relays", "2")
 	s.startAll()
 	s.write("new.json", s.must("keygen", "builder", "--key", "new.key", "--address", fmt.Sprint("127.0.0.1:", s.port+guidePorts-1)))
 	s.must("roster", "submit", s.request(s.api(builder), []string{"replace", "builder0", "new.json"}, "new", "builder0"), "--api", s.api(builder))
@@ -53,7 +53,7 @@ func TestTheGuideReplacesTheOnlyBuilderAndLosesNoBatch(t *testing.T) {
 
 func TestSubmitDoesNotWaitForTheWordOfABuilderThatGoes(t *testing.T) {
 	const goes, stays genesis.Node = 1, 2
-	s := newSite(t, "--relays", "1", "--builders", "2")
+	s := newSite(t, "--no-exit-queue", "--relays", "1", "--builders", "2")
 	s.startAll()
 	file := s.request(s.api(stays), []string{"leave", "builder0"}, "builder0")
 	s.wantExit(s.command("roster", "submit", file, "--api", s.api(goes)), 1, "submit to another, such as builder1")
@@ -63,7 +63,7 @@ func TestSubmitDoesNotWaitForTheWordOfABuilderThatGoes(t *testing.T) {
 // The block after the amendment needs the mover's vote, and until that block the others dial its old address.
 func TestABuilderThatCrashesAsItMovesIsStillReached(t *testing.T) {
 	const mover genesis.Node = 2 // of two builders, the one that is dialled
-	s := newSite(t, "--relays", "1", "--builders", "2", "--block-interval", "2s")
+	s := newSite(t, "--no-exit-queue", "--relays", "1", "--builders", "2", "--block-interval", "2s")
 	s.startAll()
 	moved := fmt.Sprint("127.0.0.1:", s.port+guidePorts-1)
 	file := s.request(s.api(1), []string{"move", "builder1", moved}, "builder1")

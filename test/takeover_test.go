@@ -37,7 +37,7 @@ type founder struct {
 
 // foundAndGrow returns when the others have gone on without the founder.
 func foundAndGrow(t *testing.T) *founder {
-	s := newSite(t, "--relays", "2", "--builders", "1", "--spare-builders", "3")
+	s := newSite(t, "--no-exit-queue", "--relays", "2", "--builders", "1", "--spare-builders", "3")
 	f := &founder{site: s, seat: 2, key: fixture.Must(genesis.LoadKey(filepath.Join(s.dir, "builder0.key")))}
 	join := []string{"roster", "join", "--api", s.api(f.seat)}
 	for n := range s.genesis.Nodes() {

@@ -44,6 +44,8 @@ type genesisCmd struct {
 	Fold     time.Duration `help:"The longest that a relay plans its fold to take; 0s for the default. 170ms suits a prover three or four times slower than rated."`
 
 	TrustingPeriod time.Duration `default:"336h" help:"How long a node may be away, or the genesis file serve a new one, before it needs a checkpoint. Builders who leave are trusted for so long not to mislead those who haven't heard of it."`
+	// NoExitQueue is off by default. genesis.Genesis says why, and when to set it.
+	NoExitQueue bool `help:"Let builders join, leave and change keys at once, and not after 256 s. Relays then say replicated only on a quorum's word, and so not in a halt."`
 
 	SpareRelays   uint16 `placeholder:"N" help:"Seats for relays that join later. The number of seats never changes."`
 	SpareBuilders uint16 `placeholder:"N" help:"Likewise, for builders."`
@@ -92,7 +94,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		Name: c.Name, Seed: mathrand.Uint64(),
 		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
 		ProofSystem: c.ProofSystem, MaxProofBytes: cmp.Or(c.MaxProofBytes, profile.ProofBytes), MinProofBytes: c.MinProofBytes,
-		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn, Engine: c.Engine,
+		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn, Engine: c.Engine, NoExitQueue: c.NoExitQueue,
 	}
 	if c.BlockInterval > 0 && c.Engine == "" {
 		g.TimeMs, g.TrustingPeriodMs = time.Now().UnixMilli(), c.TrustingPeriod.Milliseconds()

@@ -140,6 +140,9 @@ func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
 			fmt.Fprintf(table, "%s\t%s\t%v\t%s\n", seatName(g, n), h.Address, h.MemberKey, since)
 		}
 	}
+	for _, n := range r.Queued() {
+		fmt.Fprintf(table, "The seat of %s is in the exit queue, and may change hands from %s.\n", seatName(g, n), utc(r.ExitAt(n)))
+	}
 	fmt.Fprintf(table, "Network %v, after %d amendments. Spare seats: %d for relays, %d for builders.\n", g.Network(), r.Number(), spare[true], spare[false])
 	if err := table.Flush(); err != nil || current {
 		return err
@@ -164,7 +167,7 @@ func (c *rosterHistoryCmd) Run(ctx context.Context, k *kong.Context) error {
 type rosterSubmitCmd struct {
 	Request string `arg:"" type:"existingfile" help:"The request's file."`
 	rosterSource
-	Timeout time.Duration `default:"5m" help:"How long to wait."`
+	Timeout time.Duration `default:"10m" help:"How long to wait."`
 	// BatchesLost lets a hostile or dead builder be removed while some batches are gone for good. It is off since the leaver may have the only copies.
 	// Give it only once no builder can supply them. There is no gain to measure. See journal/bugs/bug-138-history-leaves-with-a-builder.md.
 	BatchesLost bool `help:"Vacate a builder's seat though the builder at --api lacks batches. Any that only the leaver has go with it."`
@@ -193,7 +196,11 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err := c.checkWitness(ctx, builder, r, q); err != nil {
 		return err
 	}
-	for {
+	for told := false; ; {
+		if until := r.QueuedUntil(q.Changes); until != 0 && !told {
+			told = true
+			fmt.Fprintf(k.Stderr, "It is in the exit queue until %s. The builders stay as they are until then: keep them running, and their keys safe.\n", utc(until))
+		}
 		done, err := c.press(ctx, builder, r, q, file)
 		if done {
 			_, err := fmt.Fprintf(k.Stdout, "Granted by amendment %d, in block %d, and now in force.\n", r.Granting(q).Number, r.Granting(q).Height)

@@ -46,7 +46,7 @@ async def wiped_builder_needed(n):
     await n.at(72)
 
 
-@play(lifetime=(10, 20), round_trip=(150, 200), interval="1s", rate=10, asking=0.4, settle=False, cores=1)
+@play(lifetime=(10, 20), round_trip=(150, 200), interval="1s", rate=10, asking=0.4, settle=False, cores=1, genesis=["--no-exit-queue"])
 async def new_builder_needed(n):
     """A builder's seat goes to a new key when the chain is 100 s old. Another dies 5 s after the new one is ready."""
     await n.at(100)

@@ -113,7 +113,7 @@ async def a_relay_leaves(n):
     await sleep(8)
 
 
-@play(relays=3, builders=1, rate=10, lifetime=(20, 30), asking=0.5, cores=1)
+@play(relays=3, builders=1, rate=10, lifetime=(20, 30), asking=0.5, cores=1, genesis=["--no-exit-queue"])
 async def the_only_builder_is_replaced(n):
     """Its seat goes to a new key, by the guide, and later every node restarts."""
     builder = n.builders[0]
@@ -285,7 +285,7 @@ async def replace_most(n):
     await sleep(5)
 
 
-@play(prepare=another_history, interval="1s", round_trip=(2, 20), rate=5, cores=1, asking=0.3, lifetime=(10, 20), settle=False)
+@play(prepare=another_history, interval="1s", round_trip=(2, 20), rate=5, cores=1, asking=0.3, lifetime=(10, 20), settle=False, genesis=["--no-exit-queue"])
 async def former_builders(n):
     """Three builders of four are replaced, one at a time. They then show a wallet another history, which they signed while they were members."""
     await replace_most(n)
@@ -294,7 +294,7 @@ async def former_builders(n):
         n.expect(53, code != 0, f"verify of former builders' history {said}")
 
 
-@play(prepare=another_history, interval="1s", round_trip=(2, 20), rate=5, cores=1.3, asking=0.3, lifetime=(10, 20), settle=False)
+@play(prepare=another_history, interval="1s", round_trip=(2, 20), rate=5, cores=1.3, asking=0.3, lifetime=(10, 20), settle=False, genesis=["--no-exit-queue"])
 async def former_builders_return(n):
     """The same three start again, with their old keys and that history. A relay with an empty disk and a true checkpoint asks them first."""
     await replace_most(n)
@@ -358,7 +358,7 @@ async def a_quorum_is_removed(n):
     n.expect(46, not await members(n), "the roster after that request")
 
 
-@play(**FEW | dict(builders=2, hostile=[4], cores=0.6))
+@play(**FEW | dict(builders=2, hostile=[4], cores=0.6), genesis=["--no-exit-queue"])
 async def a_former_builder_runs_on(n):
     """One builder of two leaves, and nobody stops it. It is asked for batches that have since become final, before and after a restart."""
     former = n.hostile[0]
@@ -376,7 +376,7 @@ async def a_former_builder_runs_on(n):
         await n.bounce([former], 0.2, n.stop)
 
 
-@play(**FEW | dict(builders=1, cores=0.6))
+@play(**FEW | dict(builders=1, cores=0.6), genesis=["--no-exit-queue"])
 async def a_new_key_loses_its_disk(n):
     """The only builder changes its key, by the guide, and loses its disk 20 s later."""
     builder = n.builders[0]
@@ -391,7 +391,7 @@ async def a_new_key_loses_its_disk(n):
     await sleep(30)
 
 
-@play(**FEW)
+@play(**FEW, genesis=["--no-exit-queue"])
 async def every_builder_is_replaced(n):
     """One request gives every builder's seat to a new key. If the builder that is asked can't tell what came of it, the operator asks a relay."""
     await n.at(6)

@@ -32,6 +32,8 @@ class Domain(NamedTuple):
             lines.append(f"time_ms {genesis['time_ms']} trusting_period_ms {genesis.get('trusting_period_ms', 0)}")
         if genesis.get("segment_items"):
             lines.append(f"segment_items {genesis['segment_items']}")
+        if genesis.get("no_exit_queue"):
+            lines.append("no_exit_queue")
         data = "".join(f"{line}\n" for line in lines).encode()
         for node in genesis["relays"] + genesis["builders"]:
             data += bytes.fromhex(node.get("member_key") or "00" * 32)

@@ -10,6 +10,7 @@ FIXED = struct.Struct(">QqqIIqQqQq32s32s32s32s32s")
 EXTENDED = 1 << 31  # added to the builder once the roster has changed, and to the items if the batch has an order
 LEAPT = 1 << 30  # added to the items if the head has a leap, which begins with the batch's date
 NO_GRANTS = b"\xff"  # of an amendment that changes no seat
+ANNOUNCED = 2  # a flag of a grant: its seat only joins the exit queue
 IN_FORCE_AFTER = 12  # ticks, for a relay's entry
 
 
@@ -53,5 +54,6 @@ def _grants(reader):
     while not reader.done():
         node, member_key = reader.uint(), reader.raw(32)
         _dial_key = reader.raw(32 if any(member_key) else 0)
-        _address, _validator_key, _by_builders = reader.raw(reader.uint()), reader.raw(reader.uint()), reader.flag()
-        yield node, member_key
+        _address, _validator_key, flags = reader.raw(reader.uint()), reader.raw(reader.uint()), reader.uint()
+        if not flags & ANNOUNCED:
+            yield node, member_key

@@ -49,8 +49,8 @@ type Chain interface {
 
 	// BearsOutClock reports whether a quorum of the builders have shown a relay's time to be right.
 	BearsOutClock() bool
-	// Stale reports whether a relay's roster may have been out of date for over chain.Horizon.
-	Stale() bool
+	// RosterAsOf is a date of the chain's at which Roster had every amendment, or 0.
+	RosterAsOf() item.Time
 }
 
 // Gossip is finality's traffic, which the mempool's links carry and its tick paces.

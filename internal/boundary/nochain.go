@@ -27,7 +27,7 @@ func (noChain) Deferring() []*chain.Notice          { return nil }
 func (noChain) Witnessed() *chain.Notice            { return nil }
 func (noChain) Firm(*chain.Notice) bool             { return false }
 func (noChain) BearsOutClock() bool                 { return false }
-func (noChain) Stale() bool                         { return false }
+func (noChain) RosterAsOf() item.Time               { return 0 }
 
 func (noChain) Missed(uint64)                        {}
 func (noChain) BeforeBeats()                         {}

@@ -75,7 +75,7 @@ func (c side) Deferring() []*chain.Notice            { return c.Follower.Deferri
 func (c side) Witnessed() *chain.Notice              { return c.Tally.Witnessed() }
 func (c side) Firm(n *chain.Notice) bool             { return c.Tally.Firm(n) }
 func (c side) BearsOutClock() bool                   { return c.Tally.BearsOutClock() }
-func (c side) Stale() bool                           { return !c.Tally.Recent() }
+func (c side) RosterAsOf() item.Time                 { return c.Follower.RosterAsOf() }
 
 func (c side) Missed(ticks uint64)                { c.Tally.Missed(ticks) }
 func (c side) BeforeBeats()                       { c.Tally.Tick() }

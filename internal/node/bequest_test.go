@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -45,7 +46,7 @@ func TestABuilderProposesAVoidSegmentOnItsDisk(t *testing.T) {
 
 func TestABuilderThatKnowsItsRemovalToBeWitnessedStartsToHandOn(t *testing.T) {
 	const leaver = theBuilder + 3
-	w := networkOf(t, fixture.NewChain(2, 4, 200*time.Millisecond))
+	w := networkOf(t, fixture.NewChain(2, 4, 200*time.Millisecond).With(fixture.NoExitQueue))
 	w.start(0, vfs.Default)
 	w.start(1, vfs.Default)
 	builder, _ := w.start(theBuilder, vfs.Default)

@@ -75,12 +75,12 @@ func (w *network) wantMetric(node *client.Node, line string) {
 
 // newLoneChain has one builder, so that one lost disk is all of them.
 func newLoneChain(t *testing.T) *network {
-	return networkOf(t, fixture.NewChain(2, 1, 200*time.Millisecond))
+	return networkOf(t, fixture.NewChain(2, 1, 200*time.Millisecond).With(fixture.NoExitQueue))
 }
 
 // newChainOfTwo has one relay too, which is then all the witnesses. The other's seat is vacant.
 func newChainOfTwo(t *testing.T) *network {
-	n := fixture.NewChain(2, 1, 200*time.Millisecond)
+	n := fixture.NewChain(2, 1, 200*time.Millisecond).With(fixture.NoExitQueue)
 	n.Genesis.Relays[1] = genesis.Member{}
 	n.ID, n.Prover = n.Genesis.Network(), fixture.Must(proof.NewStandIn(n.Genesis)).Unmetered()
 	return networkOf(t, n)

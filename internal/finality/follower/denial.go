@@ -12,7 +12,7 @@ import (
 
 // No head commits to what is in no batch yet, so that can only be somebody's word.
 //
-// Invariant: a relay takes it from so many builders that one is honest, each under a secret that those two
+// Invariant: a relay takes it from a quorum of the builders, each under a secret that those two
 // share, and for the very search that it began. Its own builder gathers those denials. It can hold them back, and can't make them up.
 
 // canvassTicks is how long a builder waits for others that neither answer nor hang up.
@@ -43,6 +43,7 @@ func (s *seconding) take(c *consultation, tick uint64) bool {
 // canvass is where a builder has got to in gathering the others' denials.
 type canvass struct {
 	began   uint64 // in ticks
+	shortAt uint64 // the last tick in which it had too few
 	polled  map[*peer]bool
 	awaited int
 }
@@ -50,15 +51,10 @@ type canvass struct {
 // TagWith takes the secrets that the node shares with those of the other role.
 func (h *Follower) TagWith(keys boundary.Keys) { h.keys = keys }
 
-func (h *Follower) oneIsHonest() int { return (h.Roster().Builders()-1)/3 + 1 }
+func (h *Follower) overAThird() int { return (h.Roster().Builders()-1)/3 + 1 }
 
-// deniers is how many builders must deny an item. Over a third of a stale roster's may have left, and lie.
-func (h *Follower) deniers() int {
-	if h.jury != nil && !h.jury.Recent() {
-		return chain.Quorum(h.Roster().Builders())
-	}
-	return h.oneIsHonest()
-}
+// deniers is how many builders must deny an item. Any fewer may have left since the relay last heard of the chain, and lie.
+func (h *Follower) deniers() int { return chain.Quorum(h.Roster().Builders()) }
 
 // deny adds this builder's denial to a reply, if it has one. It reports whether the asker needs others too.
 func (d *desk) deny(c *consultation) bool {
@@ -108,12 +104,15 @@ func bitsOf(some []item.ID, asked *wire.Inquiry) (bits uint64) {
 }
 
 // poll gives each builder the oldest searches that it has not had and has room for, and answers those that need wait no more.
-// This builder can't check a tag, so it waits for a quorum, of which enough are honest.
+// This builder can't check a tag, so the quorum that answers first may have liars in it. It gives the rest a whole tick more.
 func (d *desk) poll() {
 	relays, _ := d.follower.find(len(d.follower.genesis.Relays))
 	d.canvassing = slices.DeleteFunc(d.canvassing, func(c *consultation) bool {
 		left := slices.DeleteFunc(slices.Clone(d.follower.peers[relays:]), func(p *peer) bool { return c.polled[p] })
-		if len(c.reply.Denials) >= chain.Quorum(d.follower.Roster().Builders()) || len(left)+c.awaited == 0 || d.follower.ticks-c.began >= canvassTicks || !d.follower.linked(c.from) {
+		if len(c.reply.Denials) < d.follower.deniers() {
+			c.shortAt = d.follower.ticks
+		}
+		if d.follower.ticks > c.shortAt+1 || len(left)+c.awaited == 0 || d.follower.ticks-c.began >= canvassTicks || !d.follower.linked(c.from) {
 			d.reply(c)
 			return true
 		}
@@ -174,9 +173,8 @@ func (h *Follower) fate(asked *wire.Inquiry, valid []wire.Denial) func(item.ID, 
 	}
 }
 
-// absence returns what enough builders deny, or nil if too few have answered.
-func (h *Follower) absence(asked *wire.Inquiry, valid []wire.Denial) *chain.Absence {
-	needed := h.deniers()
+// absence returns what so many builders deny, or nil if too few have answered.
+func absence(asked *wire.Inquiry, valid []wire.Denial, needed int) *chain.Absence {
 	if len(valid) < needed {
 		return nil
 	}

@@ -25,8 +25,6 @@ const (
 
 // Jury says what is witnessed. A witness.Tally is one.
 type Jury interface {
-	// Recent is false once the roster may be long out of date.
-	Recent() bool
 	// Witnessed returns the newest notice that is, or nil.
 	Witnessed() *chain.Notice
 	// Firm reports whether a notice that is kept is.

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -39,6 +40,14 @@ type unread struct {
 
 // Roster is the newest that the node believes.
 func (h *Follower) Roster() *roster.Roster { return h.trust.Roster }
+
+// RosterAsOf is a date of the chain's at which Roster had every amendment: the tip's, or else that of genesis, which may be 0.
+func (h *Follower) RosterAsOf() item.Time {
+	if h.tip != nil && h.tip.Head.Roster <= h.Roster().Number() {
+		return h.tip.Head.Date()
+	}
+	return item.Time(h.genesis.TimeMs)
+}
 
 // pullAmendment asks one peer at a time for the next, if anything shows that there is one.
 func (h *Follower) pullAmendment() {

@@ -56,15 +56,18 @@ func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *
 	}
 	switch {
 	case q.extra:
-	case len(denials) >= a.follower.oneIsHonest():
+	case len(denials) >= a.follower.overAThird():
 		a.way = q.by
 	case a.way == q.by:
 		a.way = nil
 	}
 	denials = slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Through < max(q.tip, a.follower.relied.Height) })
-	if absence := a.follower.absence(q.search, denials); absence != nil {
-		f.Absence, f.Current, f.Fate = *absence, true, a.follower.fate(q.search, denials)
+	if sure := absence(q.search, denials, a.follower.deniers()); sure != nil {
+		f.Absence, f.Current, f.Fate = *sure, true, a.follower.fate(q.search, denials)
+	} else {
+		f.Likely = absence(q.search, denials, a.follower.overAThird())
 	}
+	denied := len(f.Absent) > 0 || f.Likely != nil && len(f.Likely.Absent) > 0
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {
 		asked := slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return slices.Contains(q.search.IDs, b.ID()) })
 		if asked && !a.inLineage(found.Head) {
@@ -73,11 +76,11 @@ func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *
 		}
 		return !asked
 	})
-	if a.noteUse(q, len(f.Absent) > 0); q.extra {
+	if a.noteUse(q, denied); q.extra {
 		return f
 	}
 	a.searchTurn, a.searchAt = a.searchTurn+1, 0
-	if relays, _ := a.follower.find(len(a.follower.genesis.Relays)); (len(f.Absent)+len(f.Included) > 0 || f.Current && len(q.search.IDs) == 0) && relays < len(a.follower.peers) {
+	if relays, _ := a.follower.find(len(a.follower.genesis.Relays)); (denied || len(f.Included) > 0 || f.Current && len(q.search.IDs) == 0) && relays < len(a.follower.peers) {
 		a.searchTurn %= len(a.follower.peers) - relays
 	}
 	return f

@@ -43,7 +43,7 @@ func (h *Follower) noteAnchors() {
 	}
 	named := map[wire.Mark]int{}
 	h.jury.Attest(func(m wire.Mark) bool {
-		if named[m]++; named[m] == h.oneIsHonest() {
+		if named[m]++; named[m] == chain.Quorum(h.Roster().Builders()) {
 			h.anchors[m.Height] = m
 		}
 		return false

@@ -83,8 +83,6 @@ func (*jury) Disputed() *chain.Notice { return nil }
 
 func (*jury) Told(int, wire.Mark) {}
 
-func (*jury) Recent() bool { return true }
-
 func (j *jury) Firm(n *chain.Notice) bool {
 	named := j.builder.Kept(j.named)
 	return n != nil && (n.Height() <= j.witnessed.Height() || named != nil && named.Head == n.Head)

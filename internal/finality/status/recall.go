@@ -111,10 +111,10 @@ func (ss *stories) unrecalled(most int) (ids []item.ID) {
 		switch last := len(unasked) - 1; {
 		case !s.inherited || s.Final || s.State == core.StateLost:
 		case len(ids) < most:
-			if ids = append(ids, s.ID); !s.asked {
+			if ids = append(ids, s.ID); !s.asked || s.unlikely {
 				unasked = append(unasked, len(ids)-1)
 			}
-		case s.asked && last >= 0:
+		case s.asked && !s.unlikely && last >= 0:
 			ids[unasked[last]], unasked = s.ID, unasked[:last]
 		}
 	}
@@ -127,6 +127,7 @@ func (t *Tracker) recalled(f *chain.Findings) {
 	}
 	t.endTraced(f)
 	t.noteSighted(f.Unplaced)
+	t.noteLikely(f.Likely)
 	untold := t.untold(f)
 	for _, id := range f.Absent {
 		s, known := t.stories.byID[id]

@@ -17,9 +17,10 @@ import (
 
 // hindsight is what a relay knows of the chain as it was at its start.
 type hindsight struct {
-	peak      uint64 // no higher batch was final then
-	peakKnown bool
-	released  map[set.Name]bool // its own segments that this life has had, and let go
+	peak        uint64 // no higher batch was final then
+	peakKnown   bool
+	likelyLevel bool              // over a third of the builders, but no quorum, know of no batch above its tip
+	released    map[set.Name]bool // its own segments that this life has had, and let go
 }
 
 func (h *hindsight) notePeak(height uint64) {
@@ -94,9 +95,9 @@ func (ss *stories) predates(id item.ID) bool {
 }
 
 // doubt has a search clear the story of an item that the relay took blind.
-func (ss *stories) doubt(id item.ID) {
+func (ss *stories) doubt(id item.ID, unlikely bool) {
 	if s, ok := ss.byID[id]; ok && s.pending() {
-		s.inherited, s.doubted = true, true
+		s.inherited, s.doubted, s.unlikely = true, true, s.unlikely || unlikely
 	}
 }
 
@@ -111,6 +112,19 @@ func (t *Tracker) noteSighted(unplaced []chain.Found) {
 	}
 }
 
+// noteLikely lets the clients of items that it took blind hear of replicas, while no quorum is in reach. The stories stay undecided.
+func (t *Tracker) noteLikely(a *chain.Absence) {
+	if a == nil {
+		return
+	}
+	t.likelyLevel = a.Through <= t.follower.Tip().Height()
+	for _, id := range a.Absent {
+		if s := t.stories.byID[id]; s != nil {
+			s.unlikely = true
+		}
+	}
+}
+
 func (ss *stories) awaitsPlacing(id item.ID) bool {
 	s := ss.byID[id]
 	return s != nil && s.sighted && s.inherited && s.seemsPending()
@@ -119,7 +133,12 @@ func (ss *stories) awaitsPlacing(id item.ID) bool {
 // receipt is the story in the answer to a submission.
 func (ss *stories) receipt(id item.ID) core.Story {
 	if s := ss.byID[id]; s != nil && s.inherited && s.doubted && s.seemsPending() {
-		return s.undecided()
+		receipt := s.undecided()
+		if s.unlikely {
+			story, _ := ss.retell(id)
+			receipt.Replicated = story.Replicated
+		}
+		return receipt
 	}
 	story, _ := ss.retell(id)
 	return story

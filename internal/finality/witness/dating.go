@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -79,16 +78,6 @@ func (t *Tally) BearsOutClock() bool {
 		}
 	}
 	return count >= t.quorumOfBuilders()
-}
-
-// Recent reports whether the node's newest batch, or else genesis, is at most chain.Horizon old. Until a quorum has told the
-// time it goes by its own clock, or no relay could start in a halt. A genesis with no time counts from the node's start.
-func (t *Tally) Recent() bool {
-	newest := cmp.Or(item.Time(t.g.TimeMs), zero(t.clock))
-	if tip := t.chain.Tip(); tip != nil {
-		newest = tip.Head.Date()
-	}
-	return cmp.Or(t.Latest(t.clock.Steady()), t.clock.Time()).Sub(newest) <= chain.Horizon
 }
 
 func (t *Tally) quorumOfBuilders() int { return chain.Quorum(t.chain.Roster().Builders()) }

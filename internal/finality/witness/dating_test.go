@@ -161,27 +161,14 @@ func TestNoPledgeHasADatingOnceARelaysClockIsBorneOut(t *testing.T) {
 	c.tick(4 * roundTicks)
 }
 
-func TestAClockThatIsSetBackMakesNoOldBatchRecent(t *testing.T) {
-	c := newTimedCourt(0, 0, 0, 0)
-	c.give(&chain.Notice{Head: chain.Head{Height: 1, Time: fixture.Now}}, c.all()...)
-	if c.tick(roundTicks); !c.nodes[0].Recent() {
-		t.Error("a new batch is not recent")
-	}
-	c.setDown(true, c.builders...)
-	c.elapsed, c.nodes[0].off = c.elapsed+chain.Horizon, -chain.Horizon
-	if c.tick(1); c.nodes[0].Recent() {
-		t.Error("an old batch is recent")
-	}
-}
-
 // Half of the builders that the relay knows call a batch witnessed. They may have left since it was replaced.
-func TestAnOldBatchIsFinalAtARelayOnlyOnAQuorumsWord(t *testing.T) {
-	for age, want := range map[time.Duration]uint64{0: 1, chain.Horizon: 0} {
+func TestABatchIsFinalAtARelayOnlyOnAQuorumsWord(t *testing.T) {
+	for _, age := range []time.Duration{0, chain.Horizon} {
 		c := newTimedCourt(0, 0, 0, 0)
 		c.setDown(true, c.builders[2:]...)
 		c.give(&chain.Notice{Head: chain.Head{Height: 1, Time: fixture.Now.Add(-age)}}, c.all()...)
 		c.tick(roundTicks)
-		c.wantWitnessed(t, want, 0)
+		c.wantWitnessed(t, 0, 0)
 		c.setDown(false, c.builders[2])
 		c.tick(roundTicks)
 		c.wantWitnessed(t, 1, 0)

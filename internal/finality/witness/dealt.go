@@ -6,7 +6,7 @@ package witness
 // NoteDealt takes the height up to which a builder's relays can rebuild its batches. One that never says does not wait for that.
 func (t *Tally) NoteDealt(height uint64) { t.dealt = height }
 
-// rebuildable is the height that some honest builder has dealt.
+// rebuildable is the height that some honest builder has dealt. Former builders could overstate that to a builder which is cut off, but the batch is then pledged all the same.
 func (t *Tally) rebuildable() uint64 {
-	return max(t.dealt, t.recalled, t.byOtherBuilders(t.oneIsHonest()))
+	return max(t.dealt, t.recalled, t.byOtherBuilders((t.chain.Roster().Builders()-1)/3+1))
 }

@@ -185,11 +185,7 @@ func (t *Tally) countBuilders() {
 			t.unfedFor = 0
 		}
 	}
-	needed := t.oneIsHonest()
-	if !t.Recent() { // over a third of those that it knows may have left, and lie
-		needed = t.quorumOfBuilders()
-	}
-	t.raise(reachedBy(needed, heights))
+	t.raise(reachedBy(t.oneIsHonest(), heights))
 	t.watchdog.owed, t.watchdog.behindFor = min(t.watchdog.owed, t.byPeers()), t.watchdog.behindFor+1
 	t.watchdog.note(t.witnessed.Height(), t.pledged.Height(), t.ticks)
 	if t.watchdog.owed <= t.witnessed.Height() { // progress alone won't do, since a builder can dole out old pledges

@@ -9,7 +9,7 @@
 // their makers can tag. So a builder that passes pledges on can hold them back, and can't make them up.
 // Where nodes have lost their disks, or are new, neither quorum counts until there is nobody left to wait for: see unsure.go and dating.go.
 //
-// Pledges go the other way too. A relay takes a batch as witnessed when so many builders do that one is honest,
+// Pledges go the other way too. A relay takes a batch as witnessed when a quorum of the builders do,
 // and never on the word of relays. One that has no builder asks through its peers: see Unfed.
 package witness
 
@@ -367,8 +367,14 @@ func (t *Tally) audience() (builders []genesis.Node) {
 	return builders
 }
 
-// oneIsHonest is the fewest builders of which that is so.
-func (t *Tally) oneIsHonest() int { return (t.chain.Roster().Builders()-1)/3 + 1 }
+// oneIsHonest is the fewest other builders of which that is so: a quorum, since any fewer may have left without this node's hearing of it.
+// For a builder that every quorum needs, it is all the others.
+func (t *Tally) oneIsHonest() int {
+	if builders := t.builders(); slices.Contains(builders, t.self) {
+		return min(t.quorumOfBuilders(), max(1, len(builders)-1))
+	}
+	return t.quorumOfBuilders()
+}
 
 // reachedBy returns the greatest height that so many of some are at or above.
 func reachedBy(count int, heights []uint64) uint64 {

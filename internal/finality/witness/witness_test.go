@@ -511,7 +511,7 @@ func TestPledgesForARivalWitnessNothing(t *testing.T) {
 }
 
 func TestItTakesAnHonestBuilderToAttestABatchOfAnotherBranch(t *testing.T) {
-	for attesters, want := range []bool{false, false, true} {
+	for attesters, want := range []bool{false, false, false, true} {
 		c := newCourt(6, 4)
 		c.give(rival(1), slices.Concat(c.relays[1:], c.builders[1:1+attesters])...)
 		c.give(notice(1), 0, c.builders[0])
@@ -747,11 +747,11 @@ func TestARelayWhosePeersKnowMoreSuspectsItsBuildersOrAsksForSome(t *testing.T) 
 	if c.tick(2 * roundTicks); !c.nodes[0].Unfed() {
 		t.Error("it doesn't ask")
 	}
-	for said, builder := range c.builders[:3] {
+	for said, builder := range c.builders[:5] {
 		c.wantWitnessed(t, 0, 0)
 		c.nodes[0].Told(builder, markOf(notice(1)))
-		if c.tick(1); c.nodes[0].Unfed() != (said < 2) {
-			t.Errorf("with the word of %d builders of 7, it asks: %v", said+1, said >= 2)
+		if c.tick(1); c.nodes[0].Unfed() != (said < 4) {
+			t.Errorf("with the word of %d builders of 7, it asks: %v", said+1, said >= 4)
 		}
 	}
 	c.wantWitnessed(t, 1, 0)

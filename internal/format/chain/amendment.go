@@ -46,7 +46,7 @@ func (d *Draft) Grant(r *roster.Roster, network item.Network, requests []byte) e
 		}
 		return nil
 	}
-	grants, err := r.Grant(network, d.Head.Time, parsed)
+	grants, err := r.Grant(network, d.Head.Date(), parsed)
 	if err == nil {
 		d.Head.Roster, d.Head.Grants, d.Requests = r.Number()+1, roster.EncodeGrants(grants), requests
 	}

@@ -48,6 +48,9 @@ type Findings struct {
 	Unplaced []Found // with a commit too, but in batches that the asker can't yet tell to be the chain's
 	Absence          // by their word
 	Current  bool    // enough of them had caught up, so Through was the chain's height, or is above that
+	// Likely, unless it is nil, is what over a third of them deny while no quorum has answered.
+	// That settles nothing, since some may have left, but no client need wait for more.
+	Likely *Absence
 	// Fate, unless it is nil, is like a Verdict's. It is what enough of them say by the tags of lost batches.
 	Fate func(id item.ID, expiry item.Time) (height uint64, known bool)
 }

@@ -140,12 +140,26 @@ func ParseRequests(encoded []byte) (requests []*Request, _ error) {
 // NoGrants stands for them in a head whose amendment changes no seat. No grant is so short.
 const NoGrants = "\xff"
 
+// The bits of a grant's last byte.
+const (
+	byBuildersFlag = 1 << iota
+	announcedFlag
+	flagsEnd
+)
+
 // EncodeGrants returns grants as a head has them. None take no bytes.
 func EncodeGrants(grants []Grant) string {
 	var w codec.Writer
 	for _, g := range grants {
 		writeChange(&w, g.Change)
-		w.Bool(g.ByBuilders)
+		flags := 0
+		if g.ByBuilders {
+			flags |= byBuildersFlag
+		}
+		if g.Announced {
+			flags |= announcedFlag
+		}
+		w.Count(flags)
 	}
 	return string(w.Buffer())
 }
@@ -157,7 +171,8 @@ func ParseGrants(encoded string, seats int) (grants []Grant, _ error) {
 	}
 	r := codec.NewReader([]byte(encoded))
 	for r.More() {
-		g := Grant{readChange(&r), r.Bool()}
+		change, flags := readChange(&r), r.Index("flags", flagsEnd)
+		g := Grant{Change: change, ByBuilders: flags&byBuildersFlag != 0, Announced: flags&announcedFlag != 0}
 		if grants = append(grants, g); g.Node >= seats {
 			r.Failf("node: %d, at most %d", g.Node, seats-1)
 		}

@@ -69,10 +69,13 @@ func (w *Queue) Next(r *Roster, network item.Network, at item.Time) (next []*Req
 				return false
 			}
 			stillByBuilders, err := r.check(network, q.Request, verified)
-			if err == nil && (stillByBuilders || at >= r.OpenFrom(q.Changes)) && together.add(q.Changes) == nil {
+			if err != nil {
+				return true
+			}
+			if _, waits := r.grantsFor(q.Request, stillByBuilders, at); waits == nil && together.add(q.Changes) == nil {
 				next, room = append(next, q.Request), room-q.size
 			}
-			return err != nil
+			return false
 		})
 	}
 	return next

@@ -291,7 +291,7 @@ func (r *Roster) indexed() *index {
 	return i
 }
 
-// Grant returns what the requests in a block of some time come to. It fails if any can't be granted with the rest.
+// Grant returns what the requests in a block of some date come to. It fails if any can't be granted with the rest.
 func (r *Roster) Grant(network item.Network, at item.Time, requests []*Request) (grants []Grant, _ error) {
 	var changes []Change
 	for _, q := range requests {
@@ -299,17 +299,33 @@ func (r *Roster) Grant(network item.Network, at item.Time, requests []*Request) 
 		if err != nil {
 			return nil, err
 		}
-		if !byBuilders && at < r.OpenFrom(q.Changes) {
-			return nil, fmt.Errorf("%w: members' own requests must wait until %d", ErrInvalid, r.OpenFrom(q.Changes))
+		own, err := r.grantsFor(q, byBuilders, at)
+		if err != nil {
+			return nil, err
 		}
-		for _, c := range q.Changes {
-			changes, grants = append(changes, c), append(grants, Grant{c, byBuilders})
-		}
+		changes, grants = append(changes, q.Changes...), append(grants, own...)
 	}
 	if len(requests) < 2 {
 		return grants, nil
 	}
 	return grants, r.draft().add(changes)
+}
+
+// grantsFor returns what a checked request comes to in a block of some date, or fails if it must wait.
+func (r *Roster) grantsFor(q *Request, byBuilders bool, at item.Time) (grants []Grant, _ error) {
+	if !byBuilders && at < r.OpenFrom(q.Changes) {
+		return nil, fmt.Errorf("%w: members' own requests must wait until %d", ErrInvalid, r.OpenFrom(q.Changes))
+	}
+	if grants = r.announcements(q, byBuilders); grants != nil {
+		return grants, nil
+	}
+	if until := r.QueuedUntil(q.Changes); at < until {
+		return nil, fmt.Errorf("%w: it is in the exit queue until %d", ErrInvalid, until)
+	}
+	for _, c := range q.Changes {
+		grants = append(grants, Grant{Change: c, ByBuilders: byBuilders})
+	}
+	return grants, nil
 }
 
 // Granting returns the amendment that made a request's changes, or nil.
@@ -323,7 +339,7 @@ func (r *Roster) Granting(q *Request) *Amendment {
 		}
 		a := r.amendments[h.Since-1]
 		lacks := func(c Change) bool {
-			return !slices.ContainsFunc(a.Grants, func(g Grant) bool { return g.same(c) })
+			return !slices.ContainsFunc(a.Grants, func(g Grant) bool { return !g.Announced && g.same(c) })
 		}
 		if !slices.ContainsFunc(q.Changes, lacks) {
 			return a

@@ -45,10 +45,11 @@ type Amendment struct {
 	Certificate *Certificate
 }
 
-// Grant is a change that was made.
+// Grant is a change that was made, or a seat's entry into the exit queue.
 type Grant struct {
 	Change
 	ByBuilders bool // and not by the seat's own holder
+	Announced  bool // the seat only joins the queue, and Member is empty
 }
 
 // Roster is genesis and its first so many amendments. It is immutable.
@@ -56,8 +57,9 @@ type Roster struct {
 	g          *genesis.Genesis
 	amendments []*Amendment
 	history    map[genesis.Node][]Holder // of the seats that have changed, after genesis
-	rested     item.Time                 // when all the tokens are back
-	index      index                     // made only where requests are checked
+	exits      map[genesis.Node]exit
+	rested     item.Time // when all the tokens are back
+	index      index     // made only where requests are checked
 }
 
 // Holder is a seat's entry, from one amendment until the next that changes it.
@@ -101,8 +103,12 @@ func (r *Roster) With(a *Amendment) *Roster {
 	next := &Roster{g: r.g, amendments: append(slices.Clip(r.amendments), a), history: make(map[genesis.Node][]Holder, len(r.history)+len(a.Grants))}
 	from := r.g.Tick().Start(a.From)
 	next.rested = min(max(r.rested, from).Add(paceInterval), from.Add(paceAmendments*paceInterval))
+	next.exits = r.exitsAfter(a)
 	maps.Copy(next.history, r.history)
 	for _, grant := range a.Grants {
+		if grant.Announced {
+			continue
+		}
 		h := r.Latest(grant.Node)
 		if !grant.Member.Vacant() && grant.Member.MemberKey != h.MemberKey {
 			h.Term++

@@ -21,7 +21,7 @@ const spare = 2
 var (
 	network = func() *fixture.Network {
 		n := fixture.NewChain(3, 4, time.Second)
-		n.Genesis.Relays[spare] = genesis.Member{}
+		n.Genesis.Relays[spare], n.Genesis.NoExitQueue = genesis.Member{}, true
 		n.ID, n.Prover = n.Genesis.Network(), fixture.Must(proof.NewStandIn(n.Genesis)).Unmetered()
 		return n
 	}()

@@ -23,7 +23,7 @@ func (s *Scenario) Genesis(secret [32]byte, address func(genesis.Node) string) (
 	g := &genesis.Genesis{
 		Name: s.Name, Seed: s.Seed, Prover: n.Prover, RatedItemsPerS: n.RatedItemsPerS,
 		Shards: n.Shards, FanIn: n.FanIn, TickMs: n.Tick.Milliseconds(),
-		BlockIntervalMs: n.BlockInterval.Milliseconds(), PoolItems: n.PoolItems, Lockstep: n.Lockstep, FoldMs: n.FoldMs,
+		BlockIntervalMs: n.BlockInterval.Milliseconds(), PoolItems: n.PoolItems, Lockstep: n.Lockstep, FoldMs: n.FoldMs, NoExitQueue: n.NoExitQueue,
 		MinProofBytes: s.ProofSizes().Least, MaxProofBytes: s.ProofSizes().Most,
 		SetupSecret: sha256.Sum256(fmt.Append(secret[:], "setup")),
 	}

@@ -57,7 +57,8 @@ type Network struct {
 	ProverSocket      bool     `toml:"prover_socket"`
 	ProverKilledEvery Duration `toml:"prover_killed_every"` // on average; zero: never
 	Lockstep          bool     `toml:"lockstep"`
-	FoldMs            int64    `toml:"fold_ms"` // zero: the nodes' default
+	FoldMs            int64    `toml:"fold_ms"`       // zero: the nodes' default
+	NoExitQueue       bool     `toml:"no_exit_queue"` // see genesis.Genesis
 	// MostCores sizes a simulated builder's own machine, and the largest of a relay's, for a slow prover. Zero: as usual.
 	MostCores int `toml:"most_cores"`
 }

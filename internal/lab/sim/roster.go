@@ -152,7 +152,7 @@ func (c *consensus) unseated(builder genesis.Node) bool {
 
 // grant does what validators do with the roster.
 func (c *consensus) grant(draft *chain.Draft) error {
-	return draft.Grant(c.roster, c.network, roster.AppendRequests(nil, c.queue.Next(c.roster, c.network, draft.Head.Time)...))
+	return draft.Grant(c.roster, c.network, roster.AppendRequests(nil, c.queue.Next(c.roster, c.network, draft.Head.Date())...))
 }
 
 func (c *consensus) reportErrands() {

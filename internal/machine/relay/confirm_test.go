@@ -107,7 +107,7 @@ func failDisks(s *stage.Stage, but ...int) {
 
 // One of four builders may be a liar, and so may any relay's peers.
 func TestNoSuccessUntilOverAThirdOfTheBuildersHaveSyncedAnItem(t *testing.T) {
-	s := stage.New(fixture.NewChain(3, 4, time.Second))
+	s := stage.New(fixture.NewChain(3, 4, time.Second).With(fixture.Dated))
 	failDisks(s, 1, 2, 3)
 	body := lasting(s, time.Minute)
 	for range 2 { // sending it again changes nothing
@@ -196,7 +196,7 @@ func keptThroughFastClocks(t *testing.T, mendedAfter time.Duration, lives ...tim
 	t.Parallel()
 	const relays, fast, ahead = 3, 2, 200 * time.Second
 	network := fixture.NewChain(relays, 4, time.Second)
-	network.Genesis.MaxProofBytes = 4 << 10
+	network.Genesis.MaxProofBytes, network.Genesis.TimeMs = 4<<10, int64(fixture.Now.Add(ahead))
 	s := stage.New(network)
 	for n := range s.Nodes {
 		s.Kill(n)

@@ -5,37 +5,108 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
+// throughTheQueue returns the rosters after a change to a builder's seat is announced now, and after it is made as soon as it can be.
+func throughTheQueue(s *stage.Stage, seat genesis.Node, next genesis.Member) (rosters [2]*roster.Roster) {
+	var keys []genesis.Key
+	for n := len(s.Genesis.Relays); n < s.Genesis.Nodes(); n++ {
+		keys = append(keys, fixture.Key(n))
+	}
+	r, ledger := roster.New(s.Genesis), new(chain.Ledger)
+	q := s.Request(r, seat, next, keys...)
+	for i := range rosters {
+		d := fixture.Must(ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: max(s.Time(), r.QueuedUntil(q.Changes))}))
+		if err := d.Grant(r, s.ID, roster.AppendRequests(nil, q)); err != nil {
+			panic(err)
+		}
+		ledger.Apply(d.Head, d.Batch)
+		r = chaintest.Commits{}.Sign(&d.Block).Amend(r)
+		rosters[i] = r
+	}
+	return rosters
+}
+
 // To the relays, builders that have left and isolate them look just like these: half of the roster, and no new batch.
-func TestFormerBuildersShortOfAQuorumMakeNothingReplicatedOnceTheRosterIsStale(t *testing.T) {
+func TestAThirdOfTheBuildersMakeReplicatedOnlyWhatExpiresBeforeAnyCanHaveLeft(t *testing.T) {
 	s := newTimed(4, 4)
 	s.seconds(6)
-	isReplicated := func() bool {
-		body := lasting(s.Stage, time.Minute)
+	leaving := []roster.Change{{Node: 4}}
+	gone := throughTheQueue(s.Stage, 4, genesis.Member{})[0].QueuedUntil(leaving) // the relays hear nothing of that
+	isReplicated := func(life time.Duration) bool {
+		body := lasting(s.Stage, life)
 		accept(t, s.Stage, 0, body)
 		s.Ticks(10)
 		return replicated(s.Stage, body)
 	}
 	s.Kill(6)
 	s.Kill(7)
-	if s.Ticks(ticksIn(chain.Horizon - 15*time.Second)); !isReplicated() {
-		t.Error("half of the builders do not suffice in a short halt")
+	if s.Ticks(ticksIn(chain.Horizon - 5*time.Second)); !isReplicated(item.MaxLifetime - time.Second) {
+		t.Error("half of the builders do not suffice in a halt")
 	}
-	if s.Ticks(ticksIn(15 * time.Second)); isReplicated() {
-		t.Errorf("it has heard of no batch for over %v, and believes half of the builders", chain.Horizon)
+	if s.Ticks(ticksIn(15 * time.Second)); gone < s.Time() || isReplicated(gone.Sub(s.Time())) {
+		t.Error("it has gone by half of the builders, for an item that outlives the term of one")
 	}
 	s.Start(6)
-	if s.Ticks(20); !isReplicated() {
+	if s.Ticks(20); !isReplicated(gone.Sub(s.Time()) + time.Second) {
 		t.Error("nor does it believe a quorum")
 	}
 }
 
-func TestNorDoTheyMakeARelayDenyAnItem(t *testing.T) {
+func TestABuilderInTheExitQueueCountsOnlyTowardsAQuorum(t *testing.T) {
+	const relays, leaver = 3, 3
+	for _, c := range []struct {
+		synced []int
+		want   core.Code
+	}{{[]int{leaver, 4}, core.CodeUnconfirmed}, {[]int{4, 5}, ""}} {
+		s := stage.New(fixture.NewChain(relays, 4, time.Second).With(fixture.Dated))
+		s.Relay(0).Follower().Adopt(chain.TrustIn(throughTheQueue(s, leaver, genesis.Member{})[0]))
+		if failDisks(s, c.synced...); told(t, s, 0, lasting(s, time.Minute)) != c.want {
+			t.Errorf("with the vouchers of nodes %v, the answer is not %q", c.synced, c.want)
+		}
+	}
+}
+
+// Two of seven builders may be hostile, and both may be among the four that the relay knows.
+func TestSeatsThatAreAboutToBeFilledRaiseTheThird(t *testing.T) {
+	s := stage.New(fixture.NewChain(4, 7, time.Second).With(fixture.Dated))
+	r := roster.New(s.Genesis)
+	for _, announced := range []bool{false, true} { // the three seats are vacated, and then queued
+		a := &roster.Amendment{Number: r.Number() + 1, Height: uint64(r.Number()) + 1, Time: s.Time(), From: fixture.Tick}
+		for seat := 8; seat < 11; seat++ {
+			a.Grants = append(a.Grants, roster.Grant{Change: roster.Change{Node: seat}, ByBuilders: true, Announced: announced})
+		}
+		r = r.With(a)
+		s.Relay(0).Follower().Adopt(chain.TrustIn(r))
+		failDisks(s, 4, 5)
+		body := lasting(s, time.Minute)
+		accept(t, s, 0, body)
+		if s.Ticks(10); replicated(s, body) == announced {
+			t.Errorf("three more builders are announced: %v; and two vouchers suffice: %v", announced, announced)
+		}
+	}
+}
+
+func TestWithNoExitQueueItAlwaysTakesAQuorum(t *testing.T) {
+	s := stage.New(fixture.NewChain(3, 4, time.Second).With(fixture.Dated).With(fixture.NoExitQueue))
+	body := lasting(s, time.Minute)
+	if failDisks(s, 3, 4); told(t, s, 0, body) != core.CodeUnconfirmed {
+		t.Error("half of the builders suffice, though one could have left")
+	}
+	failDisks(s, 3, 4, 5)
+	confirm(t, s, 0, body)
+}
+
+func TestARelayDeniesAnItemOnlyOnAQuorumsWord(t *testing.T) {
 	s := sagaOf(t, fixture.NewChain(3, 4, time.Second))
 	s.blocks(6)
 	denies := func(id item.ID, builders int) bool {
@@ -52,8 +123,8 @@ func TestNorDoTheyMakeARelayDenyAnItem(t *testing.T) {
 		}
 		return false
 	}
-	if !denies(item.ID{1}, 2) {
-		t.Error("half of the builders do not suffice just after a batch")
+	if denies(item.ID{1}, 2) {
+		t.Error("half of the builders suffice just after a batch, by clocks that may have stood still")
 	}
 	if s.Ticks(ticksIn(chain.Horizon)); denies(item.ID{2}, 2) {
 		t.Errorf("it has heard of no batch for over %v, and believes half of the builders", chain.Horizon)

@@ -213,7 +213,7 @@ func TestABuilderThatLeavesHandsOnWhatItVouchedFor(t *testing.T) {
 	const relays, leaver = 4, 4
 	for name, restarts := range map[string]bool{"while it runs": false, "from its disk": true} {
 		t.Run(name, func(t *testing.T) {
-			s := stage.New(fixture.NewChain(relays, 4, time.Second))
+			s := stage.New(fixture.NewChain(relays, 4, time.Second).With(fixture.NoExitQueue))
 			finalize, body := lockedRemoval(s, leaver), lasting(s, time.Minute)
 			confirm(t, s, 0, body)
 			s.Intercept = func(from int, e core.Effect) core.Effect { // the others refuse its key

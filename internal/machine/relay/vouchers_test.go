@@ -9,8 +9,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
-	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
@@ -180,21 +178,12 @@ func TestVouchersForATwinsSegmentCountForNothing(t *testing.T) {
 
 func TestABuilderThatHasLostItsSeatNoLongerCounts(t *testing.T) {
 	for _, replaced := range []bool{false, true} {
-		j := juryOf(fixture.NewChain(14, 7, time.Second))
+		j := juryOf(fixture.NewChain(14, 7, time.Second).With(fixture.Dated))
 		former := j.others[0]
 		j.onlySync(j.own[0], former)
 		told(t, j.Stage, 0, j.Body(1))
 		if replaced {
-			var keys []genesis.Key
-			for _, n := range slices.Concat(j.own, j.others) {
-				keys = append(keys, fixture.Key(n))
-			}
-			r := roster.New(j.Genesis)
-			d := fixture.Must(new(chain.Ledger).Draft(j.ID, chain.LimitsOf(j.Genesis), 0, proof.Aggregate{Cutoff: j.Time()}))
-			if err := d.Grant(r, j.ID, roster.AppendRequests(nil, j.Request(r, former, genesis.Member{}, keys...))); err != nil {
-				t.Fatal(err)
-			}
-			j.Relay(0).Follower().Adopt(chain.TrustIn(chaintest.Commits{}.Sign(&d.Block).Amend(r)))
+			j.Relay(0).Follower().Adopt(chain.TrustIn(throughTheQueue(j.Stage, former, genesis.Member{})[1]))
 		}
 		j.onlySync(j.own[0], j.own[1], former)
 		if j.Ticks(8); replicated(j.Stage, j.Body(1)) == replaced { // of six builders, as of seven, it takes three

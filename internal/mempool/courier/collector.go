@@ -84,14 +84,25 @@ func NewCollector(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, clients Clien
 // Count counts the builders that have synced one of the relay's live segments.
 func (c *Collector) Count(s *set.Segment) int { return c.tally(s).builders.Len() }
 
-// Enough reports whether those are over a third of all. It is false of nil.
+// Enough reports whether one of those is honest and has a seat, whatever the relay has missed. It is false of nil.
+// Builders that have left may lie and isolate it, so over a third will do only if the exit queue keeps them in their seats until the segment has expired.
 func (c *Collector) Enough(s *set.Segment) bool {
-	return s != nil && c.Count(s) >= vouch.Enough(c.mesh.Roster().Builders())
-}
-
-// seated reports whether those who have vouched for a segment can't all have left long ago. Former builders short of a quorum may lie, and isolate the relay.
-func (c *Collector) seated(s *set.Segment) bool {
-	return !c.mesh.Chain().Stale() || c.Count(s) >= chain.Quorum(c.mesh.Roster().Builders())
+	if s == nil {
+		return false
+	}
+	r, vouched := c.mesh.Roster(), c.tally(s).builders
+	staying, most := vouched.Len(), r.Builders()
+	if staying < vouch.Enough(most) || staying >= chain.Quorum(most) {
+		return staying >= chain.Quorum(most)
+	}
+	for _, n := range r.Queued() {
+		if holder := r.Latest(n); holder.Vacant() {
+			most++
+		} else if vouched.Has(n - len(c.cfg.Genesis.Relays)) {
+			staying--
+		}
+	}
+	return staying >= vouch.Enough(most) && r.Stays(c.mesh.Chain().RosterAsOf(), s.Expiry())
 }
 
 func (c *Collector) tally(s *set.Segment) *tally {
@@ -165,7 +176,7 @@ func (c *Collector) count(from *peers.Peer, builder int, s *set.Segment) {
 
 // tell reports whether a segment has enough vouchers, and tells the clients if that is news.
 func (c *Collector) tell(s *set.Segment) bool {
-	t, enough := c.tally(s), c.Enough(s) && c.seated(s)
+	t, enough := c.tally(s), c.Enough(s)
 	news := enough && !t.told
 	if t.told = enough; news {
 		c.clients.Vouched(s)

@@ -119,7 +119,7 @@ func newCouncil(t *testing.T, builders int, spare ...int) *council {
 	virtual.Time()
 	t.Parallel()
 	c := &council{
-		Network: fixture.NewChain(relays, builders, 200*time.Millisecond), t: t, began: time.Now(),
+		Network: fixture.NewChain(relays, builders, 200*time.Millisecond).With(fixture.NoExitQueue), t: t, began: time.Now(),
 		signed: map[signature]bool{}, made: map[string]bool{}, heads: map[uint64]chain.Head{}, cut: func(int, int) bool { return false },
 	}
 	for _, i := range spare {
