@@ -253,5 +253,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [370](bugs/bug-370-a-flood-passes-for-bundles.md) | one flooder passed for bundles | closed |
 | [371](bugs/bug-371-a-removed-key-started-for-ended-items.md) | a removed key started for items that had ended | closed |
 | [372](bugs/bug-372-a-deal-before-the-hole-shows.md) | a starting builder dealt before it saw its hole | closed |
-| [373](bugs/bug-373-a-hostile-twin-never-voted.md) | a hostile twin never came to vote | in the lab; not traced |
+| [373](bugs/bug-373-a-hostile-twin-never-voted.md) | a hostile twin never came to vote | in the lab; fixed |
 | [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late | open, in whole or part |

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -108,6 +109,8 @@ type Seams struct {
 	// Services and App do the same for a builder's part in the chain: its connections with the others, and its blocks.
 	Services func(backbone.Host) backbone.Host
 	App      func(chain.App) chain.App
+	// StartedBy dates a hostile builder's start, so that it votes though no quorum has told it the time.
+	StartedBy item.Time
 }
 
 func listenTCP(address string) (net.Listener, error) { return net.Listen("tcp", address) }

@@ -29,7 +29,7 @@ type vice string
 
 const (
 	// twins are two honest processes with one key, each of which reaches a part of the network. Between
-	// them they equivocate and forget their locks, with no hostile code: see Bano and others, "Twins".
+	// them they equivocate and forget their locks, with no hostile code in their votes: see Bano and others, "Twins".
 	twins vice = "twins"
 	// Relays soon ban a builder that gives them false notices, and it then has fewer items to propose.
 	proposer    vice = `kind = "propose"` + "\n" + `attack = "wrong-blocks"`

@@ -401,7 +401,7 @@ func (r *run) awaitHostileVotes(ctx context.Context) error {
 	for _, n := range r.nodes() {
 		for s := n.status(ctx); n.hostile && (s.Height == 0 || s.Chain.NotVoting != ""); s = n.status(ctx) {
 			if !wait.For(ctx, poll) || time.Now().After(deadline) {
-				return fmt.Errorf("hostile %s never came to vote", n.name)
+				return fmt.Errorf("hostile %s never came to vote: at height %d, it says %+v", n.name, s.Height, s.Chain)
 			}
 		}
 	}

@@ -89,9 +89,9 @@ func newNetwork(program, dir string, c cast, port int) (*network, error) {
 		n := &node{name: g.Describe(id) + suffix, dir: own, hostile: c.twinned(id), api: client.NewNode(api, nil), command: []string{
 			program, role, "--genesis", own + ".json", "--key", own + ".key", "--dir", own, "--api", api, "--cores", "1",
 		}}
-		if _, turns := plan.Turn(id); turns {
+		if _, turns := plan.Turn(id); turns || c.twinned(id) {
 			n.hostile, n.command = true, []string{program, "lab-node"}
-			n.spec = &labnode.Spec{Scenario: c.scenario(), Genesis: own + ".json", Node: id, Key: keys[id], Dir: own, API: api, Cores: 1, Unshaped: true, Start: item.TimeOf(time.Now())}
+			n.spec = &labnode.Spec{Scenario: c.scenario(), Genesis: own + ".json", Node: id, Key: keys[id], Dir: own, API: api, Cores: 1, Unshaped: true, Twin: c.twinned(id), Start: item.TimeOf(time.Now())}
 		}
 		return n
 	}

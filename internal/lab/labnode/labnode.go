@@ -50,6 +50,8 @@ type Spec struct {
 	Cores    int
 	// Unshaped is for a node whose peers are not lab nodes, and so know nothing of a shaper's greeting.
 	Unshaped bool
+	// Twin is for a builder that shares its key, and may reach no quorum. It goes by its own clock, where an honest one would not vote.
+	Twin bool
 	// ProverAt, a socket, makes the process a node's prover instead.
 	ProverAt string
 	// Start is the Unix time of the run's Time 0. On one machine that is fixed only
@@ -135,6 +137,9 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 	}
 	if spec.Unshaped {
 		opts.Dial, opts.Listen = nil, nil
+	}
+	if spec.Twin {
+		opts.StartedBy = item.TimeOf(time.Now())
 	}
 	opts.Unspaced = func() bool { return s.hostile(s.self) }
 	if turn, turns := plan.Turn(s.self); turns && role == "builder" {
