@@ -17,7 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
 )
 
-// profile takes CPU profiles for as long as there is load. Profiles only explain
+// profile takes CPU profiles for as long as there is load, and heap profiles three quarters through it. Profiles only explain
 // a run, so one that is missing, as a killed node's will be, does not fail it.
 func (s *session) profile(ctx context.Context) {
 	if s.Profiles == "" || !s.clock.SleepUntil(ctx, 0) {
@@ -27,7 +27,7 @@ func (s *session) profile(ctx context.Context) {
 	defer taking.Wait()
 	take := func(name string, write func(io.Writer) error) {
 		taking.Go(func() {
-			if err := writeFile(filepath.Join(s.Profiles, name+".pprof"), write); err != nil {
+			if err := writeFile(filepath.Join(s.Profiles, name), write); err != nil {
 				s.say("there is no profile of %s: %v", name, err)
 			}
 		})
@@ -36,17 +36,23 @@ func (s *session) profile(ctx context.Context) {
 	relays, _ := slices.BinarySearch(s.here.Nodes, s.Plan.Network.Relays)
 	for i, n := range s.here.Nodes {
 		if s.Plan.IsBuilder(n) || s.Index == 0 && (i == 0 || i == relays-1) {
-			take(s.fileName(n), func(w io.Writer) error { return s.profileNode(ctx, n, w) })
+			take(s.fileName(n)+".pprof", func(w io.Writer) error {
+				seconds := max(1, (s.Plan.End()-s.clock.Elapsed()).Round(time.Second)/time.Second)
+				return s.profileNode(ctx, n, fmt.Sprintf("profile?seconds=%d", seconds), w)
+			})
+			take(s.fileName(n)+".heap", func(w io.Writer) error {
+				s.clock.SleepUntil(ctx, s.Plan.End()*3/4)
+				return s.profileNode(ctx, n, "heap", w)
+			})
 		}
 	}
 	if s.Index == 0 {
-		take("lab", func(w io.Writer) error { return s.profileLab(ctx, w) })
+		take("lab.pprof", func(w io.Writer) error { return s.profileLab(ctx, w) })
 	}
 }
 
-func (s *session) profileNode(ctx context.Context, n genesis.Node, w io.Writer) error {
-	seconds := max(1, (s.Plan.End()-s.clock.Elapsed()).Round(time.Second)/time.Second)
-	request, err := http.NewRequestWithContext(ctx, "GET", fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", s.layout.APIAddress(n), seconds), nil)
+func (s *session) profileNode(ctx context.Context, n genesis.Node, profile string, w io.Writer) error {
+	request, err := http.NewRequestWithContext(ctx, "GET", fmt.Sprintf("http://%s/debug/pprof/%s", s.layout.APIAddress(n), profile), nil)
 	if err != nil {
 		return err
 	}
