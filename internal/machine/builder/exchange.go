@@ -91,15 +91,20 @@ func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
 		}
 	}
 	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(x.partner(p).patchedAt, x.partner(q).patchedAt) })
-	var sharing []asker
+	var askers, sharing []asker
 	for _, p := range due {
-		a, to := x.asker(p, export.Set), x.partner(p)
-		if a.cells > smallWant && x.patching < x.patchTime()/2 {
+		if a := x.asker(p, export.Set); a.cells > 0 {
+			askers = append(askers, a)
+		}
+	}
+	for _, a := range askers {
+		to := x.partner(a.peer)
+		if x.patching < x.patchTime()/2 && x.wantsMuch(a, askers) {
 			if inputs := x.patch(export, []asker{a}, a.wanted, savedInputs-to.spent); inputs > 0 {
 				to.spent, to.patchedAt = to.spent+inputs, x.mesh.Steady()
 			}
 		}
-		if a.cells > 0 && !to.proving {
+		if !to.proving {
 			sharing = append(sharing, a)
 		}
 	}
@@ -130,6 +135,28 @@ func (x *exchange) asker(p *peers.Peer, export set.Set) asker {
 	return a
 }
 
+// wantsMuch reports whether a shared patch would not do for one of some askers.
+func (x *exchange) wantsMuch(a asker, askers []asker) bool {
+	return a.cells > smallWant || slices.ContainsFunc(a.wanted, func(cells wire.Cells) bool {
+		return slices.ContainsFunc(x.mesh.Pool().Find(cells.RowID).Pick(cells.Origins), func(s *set.Segment) bool { return burdens(s, askers) })
+	})
+}
+
+// burdens reports whether a segment is larger than a shared patch, and most of some askers don't want it.
+// A hostile relay can give every builder a megabyte that only one other wants.
+func burdens(s *set.Segment, askers []asker) bool {
+	if wire.Weight(s) <= sharedBytes {
+		return false
+	}
+	name, others := s.Name(), 0
+	for _, a := range askers {
+		if !slices.ContainsFunc(a.wanted, func(cells wire.Cells) bool { return cells.RowID == name.Row() && cells.Origins.Has(name.Origin) }) {
+			others++
+		}
+	}
+	return 2*others > len(askers)
+}
+
 // union lists what a shared patch should have. The askers choose in turn, each by rank, so neither a flood nor a backlog crowds out anybody.
 func (x *exchange) union(askers []asker) []wire.Cells {
 	choices := make([][]*set.Segment, len(askers))
@@ -148,7 +175,7 @@ func (x *exchange) union(askers []asker) []wire.Cells {
 			if turn >= len(choice) || weight >= sharedBytes {
 				continue
 			}
-			if name := choice[turn].Name(); !chosen[name.Row()].Has(name.Origin) {
+			if name := choice[turn].Name(); !chosen[name.Row()].Has(name.Origin) && !burdens(choice[turn], askers) {
 				origins := chosen[name.Row()]
 				origins.Add(name.Origin)
 				chosen[name.Row()], weight = origins, weight+wire.Weight(choice[turn])

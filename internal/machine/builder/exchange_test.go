@@ -192,3 +192,42 @@ func TestASharedPatchTakesAFreshSegmentBeforeSmallerOldOnes(t *testing.T) {
 		t.Errorf("the first patch has %d old rows, and not the one that can still be on time", len(patch.Rows()))
 	}
 }
+
+func TestALargeSegmentThatOneBuilderWantsIsSentToNoOther(t *testing.T) {
+	const relays, builders, asked, greedy = 2, 4, 2, 3
+	n := fixture.NewChain(relays, builders, 0)
+	n.Genesis.Shards, n.Genesis.RatedItemsPerS, n.Genesis.SegmentItems = 2, 20_000, 2500
+	s, nonces := stage.New(n), make([]int, 1500)
+	for i := range nonces {
+		nonces[i] = i
+	}
+	row := set.DefaultCadence.At(s.Time())
+	large, small := n.Segment(row-1, 0, nonces...), n.Segment(row-3, 0, len(nonces))
+	both := n.Aggregate(small, large)
+	for builder := relays; builder < relays+builders; builder++ {
+		from := relays + (builder+1)%builders
+		s.Post(builder, core.Received{Peer: from, Message: &wire.Export{Cutoff: both.Cutoff, Set: both.Set}})
+		s.Post(builder, core.Received{Peer: from, Message: &wire.Proof{Proof: both.Proof}})
+	}
+	s.Ticks(1)
+	wants := map[int]*set.Segment{greedy: large, greedy + 1: small, greedy + 2: small}
+	for asker, wanted := range wants {
+		cells := wire.Cells{RowID: wanted.Name().Row()}
+		cells.Origins.Add(0)
+		s.Post(asked, core.Received{Peer: asker, Message: &wire.Want{Rows: []wire.Cells{cells}}})
+	}
+	s.Ticks(3)
+	for _, e := range stage.Effects[core.Send](s.Nodes[asked]) {
+		if patch, ok := e.Message.(*wire.Export); ok {
+			if e.Peer != greedy && patch.Set.Segment(large.Name()) != nil {
+				t.Errorf("node %d was sent %d KB that it had not asked for", e.Peer, wire.Weight(large)>>10)
+			}
+			if wanted := wants[e.Peer]; wanted != nil && patch.Set.Segment(wanted.Name()) != nil {
+				delete(wants, e.Peer)
+			}
+		}
+	}
+	if len(wants) > 0 {
+		t.Errorf("%d builders were not sent what they wanted", len(wants))
+	}
+}
