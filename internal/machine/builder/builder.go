@@ -94,7 +94,7 @@ func New(cfg core.Config) *Builder {
 	b.courier = courier.New(cfg, b.mesh, keys)
 	b.index.pool = b.mesh.Pool()
 	b.finality.Follower.Consult(func(id item.ID) bool { story, _ := b.Story(id); return story.State == core.StateCovered })
-	b.backfill = backfill.New(g, cfg.Self, b.mesh.Pool(), func(id set.RowID) set.Bitmap { return b.ledgers[id.Shard].Waiting(id.Tick) })
+	b.backfill = backfill.New(g, cfg.Self, b.mesh.Pool(), func(shard int) backfill.Credit { return b.ledgers[shard] })
 	b.schedule = newSchedule(cfg)
 	if _, closes := overlay.Aligned(g, cfg.Self); b.schedule.aligned {
 		b.mesh.StartAt(closes % g.Tick().Length())

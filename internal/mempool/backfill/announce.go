@@ -24,6 +24,7 @@ type announcer struct {
 // Tick tells some builders of what has become live, youngest first, as far as their links have room.
 func (b *Backfill) Tick(builders []*peers.Peer) {
 	b.ticks++
+	clear(b.unpaid)
 	b.latest, b.bytes, b.history = nil, wire.MessageBytes, nil
 	budget := wire.SetBudget(b.g)
 	room, most := budget/3, budget*2/3

@@ -197,7 +197,7 @@ func (b *Backfill) dueFresh(m *member) []wire.Cells {
 			delete(m.fresh, id)
 			m.old.add(id, news)
 		case b.Older(id, DueAge):
-			due.put(id, b.carried(id, news))
+			due.put(id, b.carried(id, news).Minus(b.unpaid[id]))
 		}
 	}
 	return due.sorted()
@@ -206,13 +206,26 @@ func (b *Backfill) dueFresh(m *member) []wire.Cells {
 func (b *Backfill) dueOld(m *member) []wire.Cells {
 	due := cells{}
 	for id, origins := range m.old {
-		if carried := b.carried(id, origins); carried != nil {
+		if carried := b.carried(id, origins).Minus(b.unpaid[id]); carried != nil {
 			due[id] = carried
 		} else if b.news(id, origins) == nil {
 			delete(m.old, id)
 		}
 	}
 	return due.sorted()
+}
+
+// order leaves out of some cells those that their origins' credit would not pay for, with what has been asked already.
+func (b *Backfill) order(id set.RowID, origins set.Bitmap) set.Bitmap {
+	var unpaid set.Bitmap
+	credit := b.credit(id.Shard)
+	for origin := range origins.And(credit.Rationed()).All() {
+		if !credit.Order(id.Tick, origin) {
+			unpaid.Add(origin)
+		}
+	}
+	b.unpaid.add(id, unpaid)
+	return origins.Minus(unpaid)
 }
 
 // choose asks a builder for as many of some cells as it can deliver at once, youngest first.
@@ -234,7 +247,7 @@ func (b *Backfill) choose(m *member, due []wire.Cells, a ask, room *int) (want [
 		for _, earlier := range m.asks {
 			origins = origins.Minus(earlier.rows[row.RowID])
 		}
-		if origins = origins.First(most); origins == nil {
+		if origins = b.order(row.RowID, origins.First(most)); origins == nil {
 			continue
 		}
 		if *room -= wire.RowBytes(origins); *room < 0 || len(want) == wire.MaxRows/2 {

@@ -35,7 +35,7 @@ type Backfill struct {
 	g       *genesis.Genesis
 	self    genesis.Node
 	pool    *pool.Pool
-	waiting func(set.RowID) set.Bitmap
+	credit  func(shard int) Credit
 	members map[*peers.Peer]*member
 
 	now   time.Duration
@@ -45,6 +45,14 @@ type Backfill struct {
 	announcer
 	reserved cells // asked of a builder that keeps others from being asked
 	tried    cells // reserved once, in vain
+	unpaid   cells // for which their origins have no credit in this tick
+}
+
+// Credit says which segments of a shard the builder would carry, as a credit.Ledger does.
+type Credit interface {
+	Waiting(set.Tick) set.Bitmap
+	Rationed() set.Bitmap
+	Order(row set.Tick, origin int) bool
 }
 
 // member is another builder.
@@ -68,9 +76,9 @@ type link struct {
 	oldAt      time.Duration // when it may next be asked for old cells
 }
 
-// New returns the backfill of a builder with no links. Waiting says which origins are beyond their credit for now.
-func New(g *genesis.Genesis, self genesis.Node, p *pool.Pool, waiting func(set.RowID) set.Bitmap) *Backfill {
-	return &Backfill{g: g, self: self, pool: p, waiting: waiting, members: map[*peers.Peer]*member{}, ticks: 1, announcer: announcer{announced: cells{}}, reserved: cells{}, tried: cells{}}
+// New returns the backfill of a builder with no links.
+func New(g *genesis.Genesis, self genesis.Node, p *pool.Pool, credit func(shard int) Credit) *Backfill {
+	return &Backfill{g: g, self: self, pool: p, credit: credit, unpaid: cells{}, members: map[*peers.Peer]*member{}, ticks: 1, announcer: announcer{announced: cells{}}, reserved: cells{}, tried: cells{}}
 }
 
 // Advance moves the backfill to the present.
@@ -128,7 +136,7 @@ func (b *Backfill) news(id set.RowID, origins set.Bitmap) set.Bitmap {
 
 // carried returns those of the news that would not be thrown away if they came now.
 func (b *Backfill) carried(id set.RowID, origins set.Bitmap) set.Bitmap {
-	return b.news(id, origins).Minus(b.waiting(id))
+	return b.news(id, origins).Minus(b.credit(id.Shard).Waiting(id.Tick))
 }
 
 // cells has no empty rows. Its bitmaps are replaced, and never changed.

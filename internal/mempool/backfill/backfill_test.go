@@ -28,16 +28,32 @@ var network = fixture.NewChain(relays, builders, time.Second)
 // builder is one end of some links between builders.
 type builder struct {
 	*backfill.Backfill
-	waiting set.Bitmap
-	pool    *pool.Pool
-	table   *peers.Table
-	now     time.Duration
-	sent    []core.Send
+	credit
+	pool  *pool.Pool
+	table *peers.Table
+	now   time.Duration
+	sent  []core.Send
+}
+
+// credit pays for so many orders.
+type credit struct {
+	waiting, rationed set.Bitmap
+	orders            int
+}
+
+func (c *credit) Waiting(set.Tick) set.Bitmap { return c.waiting }
+
+func (c *credit) Rationed() set.Bitmap { return c.rationed }
+
+func (c *credit) Order(set.Tick, int) bool {
+	paid := c.orders > 0
+	c.orders = max(0, c.orders-1)
+	return paid
 }
 
 func newBuilder(index int) *builder {
 	g, b := network.Genesis, &builder{pool: pool.New(network.Genesis)}
-	b.Backfill = backfill.New(g, relays+index, b.pool, func(set.RowID) set.Bitmap { return b.waiting })
+	b.Backfill = backfill.New(g, relays+index, b.pool, func(int) backfill.Credit { return b })
 	b.table = peers.NewTable(g, overlay.NewLayout(g), relays+index, func(e core.Effect) { b.sent = append(b.sent, e.(core.Send)) }, b.Unlinked)
 	b.wake()
 	return b
@@ -437,5 +453,16 @@ func TestWithOneShardARowIsAnnouncedAsSoonAsItIsClosed(t *testing.T) {
 	}
 	if sent := take[*wire.Have](b); len(sent) != 1 || len(sent[0].Message.(*wire.Have).Rows) != 1 {
 		t.Error("the first tick after the row was closed did not announce it")
+	}
+}
+
+func TestARationedOriginIsAskedForNoFasterThanItCanPay(t *testing.T) {
+	b, older, younger := newBuilder(0), set.Name{Tick: fixture.Tick - 5, Origin: 3}, set.Name{Tick: fixture.Tick - 4, Origin: 3}
+	b.rationed.Add(older.Origin)
+	b.orders = 1
+	b.hear(b.link(1), have(older, younger))
+	b.hear(b.link(2), have(older, younger))
+	if asked := take[*wire.Want](b); len(asked) != 1 || len(asked[0].Message.(*wire.Want).Rows) != 1 {
+		t.Errorf("with credit for one segment it asked %v", asked)
 	}
 }

@@ -38,6 +38,7 @@ type allowance struct {
 	inrush        float64 // what it has had for nothing, since the node fell behind
 	floods        bool    // its young segments are among those that wait; at a relay, all are
 	backlog
+	oldOrders, youngOrders orders
 }
 
 // weigh is what so many of the origin's items may weigh. Its credit is for items, however large.
@@ -49,7 +50,7 @@ func (a *allowance) weigh(items float64) float64 { return items * (1 + a.bulk) }
 // reserve or as arrears (backlog.go). All fill at bounded rates. A waiting origin's fills too, so every deferred segment gets its turn.
 type queue struct {
 	slack                float64
-	reserve, fullReserve float64
+	reserve, fullReserve float64 // a builder draws on its warehouse's instead
 	inrush               float64 // of all origins, beyond their own parts
 	// earned is how much of the drip one origin may go on taking in a tick. A relay shares the drip among all that wait in its
 	// shard. A builder sees only its own feeds wait, and what it carries of theirs every builder must be sent, so it allows its part.
@@ -62,8 +63,14 @@ type queue struct {
 	turns    []int
 
 	warehouse *warehouse // a builder's, or nil
-	held      float64    // this shard's part of what that holds,
-	claimants int        // and of those that wait for it
+	stock     stock
+}
+
+// A stock is one shard's part of a warehouse.
+type stock struct {
+	held      float64
+	claimants int
+	rationed  set.Bitmap // see Rationed
 }
 
 func (l *Ledger) openQueue(g *genesis.Genesis, builder bool) {
@@ -81,9 +88,12 @@ func (l *Ledger) openQueue(g *genesis.Genesis, builder bool) {
 	}
 	for i := range l.accounts {
 		a := &l.accounts[i]
-		a.balance, a.saved = l.fullBalance(a), l.savings(a)
+		a.balance, a.saved, a.due = l.fullBalance(a), l.savings(a), math.Inf(1)
 	}
 }
+
+// drip is what a node with some slack adds to a reserve in a tick, beside a rating.
+func drip(slack, rating float64) float64 { return (slack - 1) * max(rating, leastDrip/(relaySlack-1)) }
 
 // savings is what an origin may save up, apart from bundles. It is always more than its gate's depth.
 func (l *Ledger) savings(a *account) float64 {
@@ -105,13 +115,14 @@ func (l *Ledger) carry(name set.Name, weight float64, e entry) bool {
 	afforded := weight <= a.balance
 	l.hear(a, name.Tick)
 	carried := l.pay(a, name, weight)
+	l.arrived(a, name, weight, carried)
 	if !carried {
 		l.wait(name.Origin, !l.apart(name.Tick) && !l.inArrears(a, name.Tick))
 	} else if l.warehouse != nil {
-		l.held, l.warehouse.held = l.held+weight, l.warehouse.held+weight
+		l.stock.held, l.warehouse.held = l.stock.held+weight, l.warehouse.held+weight
 	}
 	if a.largest = max(a.largest, weight); carried && !l.flooding.Has(name.Origin) { // so a flood takes no credit from the others
-		l.believe(a, name.Tick, float64(e.used))
+		l.believe(a, name.Tick, float64(min(e.used, 2*e.asked+leastDepth)))
 		l.note(a, afforded, e)
 	}
 	return carried
@@ -122,12 +133,20 @@ func (l *Ledger) old(row set.Tick) bool { return row < l.now-maxLag }
 // apart reports whether a row's segments are paid for as a builder's backlog.
 func (l *Ledger) apart(row set.Tick) bool { return l.warehouse != nil && l.old(row) }
 
-// reserveFor is what is left of the reserve for a row. A builder keeps half of it for young segments.
-func (l *Ledger) reserveFor(row set.Tick) float64 {
+// draw reports whether a reserve has paid for a segment. A builder's are for all of its shards together.
+// No origin has more of the young one than it leaves, so floods leave room for an honest leap.
+func (l *Ledger) draw(a *account, row set.Tick, weight float64) bool {
+	left, kept := &l.reserve, 0.0
 	if l.apart(row) {
-		return l.reserve - l.fullReserve/2
+		left = &l.warehouse.late.left
+	} else if l.warehouse != nil {
+		left, kept = &l.warehouse.young.left, a.hurried
 	}
-	return l.reserve
+	if weight > *left-kept {
+		return false
+	}
+	*left -= weight
+	return true
 }
 
 func (l *Ledger) wait(origin int, floods bool) {
@@ -167,8 +186,8 @@ func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 		return false
 	case weight <= a.balance && (!l.apart(name.Tick) || a.floods):
 		a.balance -= weight
-	case backlog && weight <= l.reserveFor(name.Tick) && l.uncrowded(0.75):
-		if l.reserve -= weight; !old {
+	case backlog && l.uncrowded(0.75) && l.draw(a, name.Tick, weight):
+		if !old {
 			a.hurried += weight
 		}
 	default:
@@ -197,8 +216,9 @@ func (l *Ledger) refill() {
 	l.waiting, l.flooding, l.turns = slices.Clone(l.situation.Deferred), nil, l.turns[:0]
 	if l.warehouse != nil {
 		l.restock()
+		l.reviewOrders()
 	}
-	drip, pace := (l.slack-1)*max(l.equalPart, leastDrip/(relaySlack-1)), l.slack*l.share()
+	drip, pace := drip(l.slack, l.equalPart), l.slack*l.share()
 	hurry := pace
 	if l.reserve = min(l.reserve+drip, l.fullReserve); l.reserve == l.fullReserve && l.uncrowded(0.5) {
 		hurry = max(pace, drip/float64(max(1, l.waiting.Len())))
@@ -218,6 +238,8 @@ func (l *Ledger) refill() {
 		a.hurried = max(0, a.hurried-l.slack*a.weigh(a.rate)-l.earned)
 		deferred := l.situation.Deferred.Has(origin)
 		switch a.floods = deferred && (a.floods || l.warehouse == nil); {
+		case a.floods && l.mayHurry(a) && l.warehouse != nil:
+			l.serve(a, origin, pace+l.warehouse.beg(hurry-pace))
 		case a.floods && l.mayHurry(a):
 			l.serve(a, origin, hurry)
 		case a.floods:
