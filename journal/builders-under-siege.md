@@ -85,3 +85,8 @@ None of these has been tried.
    in all, for 1% of the relays. A will does not slow down when its builder sheds work. It keeps a twin's items from being lost, so it may be made cheaper but not dropped.
 4. **Keep the loop's three lists between steps:** the due cells, the estate and the unvouched runs. Each is rebuilt at a cost that grows with lateness. They are 87 seconds together.
 5. **Find why builders hang up fifty times as often.** Each relay that comes back costs a handshake.
+
+## Questions for real machines
+
+1. What fills a builder's heap under attack? 2. On crowded machines, does a lower priority for folds leave fewer pairs late, and does dropping synced pages make logs cheaper?
+One machine can't say: it has no stolen time, and its free pages are warm. A quarter on 26 machines, in place of 32, makes every one crowded.
