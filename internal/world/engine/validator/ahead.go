@@ -68,7 +68,7 @@ func (v *Validator) fetchRound(ctx context.Context, r round) bool {
 	defer cancel()
 	floor := r.top - r.heights
 	if r.inRuns() {
-		v.fetchRuns(ctx, r.top, floor, min(roundBytes/runBytes, 2*len(v.Backbone.Others())), func(chain.Head) bool { return false })
+		v.fetchRuns(ctx, r.top, floor, min(roundBytes/runBytes, 2*max(1, len(v.Backbone.Others()))), func(chain.Head) bool { return false })
 	}
 	fetch := func(ctx context.Context, height uint64, _ <-chan struct{}, _ chan<- struct{}) (*chain.Notice, error) {
 		if v.Batches.Has(height) {
