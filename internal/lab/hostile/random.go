@@ -18,7 +18,13 @@ var randomAttacks = []*attack{
 	randomly("altered", func(d dice) wire.Message { return d.altered(d.remembered()) }),
 	randomly("misdirected", dice.remembered),
 	// Most kinds of message get it convicted at once, so half are beats, which peers act on first.
-	randomly("invented", func(d dice) wire.Message { return d.invented(anyOf(d, blanks[0], anyOf(d, blanks...))) }),
+	// Peers take turns, a tick each, at getting the other kinds. Or else all would shut it out within seconds.
+	randomly("invented", func(d dice) wire.Message {
+		if int(d.cfg.tick().At(d.now.Wall))%inventedTurns != d.peer%inventedTurns {
+			return d.invented(blanks[0])
+		}
+		return d.invented(anyOf(d, blanks[0], anyOf(d, blanks...)))
+	}),
 	// The others are soon convicted. This one is not, and so goes on for as long as the run.
 	randomly("unprovable", func(d dice) wire.Message {
 		return d.invented(anyOf(d, d.unprovable()...))
@@ -43,6 +49,8 @@ var blanks = []wire.Message{
 const (
 	// A drawn message goes before or after about one honest message in so many.
 	drawnEvery = 4
+	// inventedTurns is how many groups of peers take turns.
+	inventedTurns = 8
 	// rememberedMessages bounds the stock of true messages to draw from.
 	rememberedMessages = 64
 	// maxDrawnLength bounds a drawn list. Size is the business of other kinds.
