@@ -87,10 +87,7 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 		if b.chain, err = openChain(b, cfg.Network); err != nil {
 			return nil, nil, errors.Join(err, owners.Close(), batches.Close())
 		}
-		if b.lookups, err = openLookups(b); err != nil {
-			b.chain.leave()
-			return nil, nil, errors.Join(err, owners.Close(), batches.Close())
-		}
+		b.lookups = openLookups(b)
 	}
 	b.own.recall(n.log, b.builder.Recall)
 	b.writer.Go(func() {

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/tidewater-chain/tidewater/internal/world/index"
-	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
 // lookups is the index of a builder's finalized batches, and the goroutine that keeps it up to date.
@@ -15,12 +14,11 @@ type lookups struct {
 	close func() error
 }
 
-func openLookups(b *builderRole) (*lookups, error) {
-	tables, err := store.OpenBatches(b.opts.FS, filepath.Join(b.opts.Dir, "index"))
-	if err != nil {
-		return nil, err
+func openLookups(b *builderRole) *lookups {
+	if err := b.opts.FS.RemoveAll(filepath.Join(b.opts.Dir, "index")); err != nil { // a table for each batch, up to format 3
+		b.log.Warn("cannot delete an earlier version's index", "err", err)
 	}
-	x := index.New(b.batches, tables, b.chainFile, b.log)
+	x := index.New(b.batches, b.opts.FS, filepath.Join(b.opts.Dir, "lookups"), b.chainFile, b.log)
 	x.Recent, x.Withheld = b.chain.app.Recent, b.unlinked
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -28,6 +26,6 @@ func openLookups(b *builderRole) (*lookups, error) {
 	return &lookups{x, func() error {
 		stop()
 		running.Wait()
-		return tables.Close()
-	}}, nil
+		return x.Close()
+	}}
 }

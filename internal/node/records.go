@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 
@@ -61,11 +60,13 @@ func (r records) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, er
 		if r.b.draining.Load() {
 			return nil, errStopped
 		}
-		found, err := r.b.lookups.Heights(context.Background(), some, since)
+		found, err := r.b.lookups.Locate(context.Background(), some, since)
 		if err != nil {
 			return nil, err
 		}
-		maps.Copy(heights, found)
+		for id, hit := range found {
+			heights[id] = hit.Height
+		}
 	}
 	return heights, nil
 }

@@ -22,8 +22,9 @@ import (
 // newIndexedRig is a builder whose first three segments are in finalized batches, and whose last three are pending.
 func newIndexedRig(t *testing.T, adjust ...func(*Server)) *rig {
 	disk := vfs.NewMem()
-	batches, tables := must(store.OpenBatches(disk, "batches"))(t), must(store.OpenBatches(disk, "tables"))(t)
-	r := newRig(t, append(adjust, func(s *Server) { s.Relay, s.Index = nil, index.New(batches, tables, batches.Get, s.Log) })...)
+	batches := must(store.OpenBatches(disk, "batches"))(t)
+	r := newRig(t, append(adjust, func(s *Server) { s.Relay, s.Index = nil, index.New(batches, disk, "index", batches.Get, s.Log) })...)
+	t.Cleanup(func() { _ = r.server.Index.Close() })
 	for i, s := range r.segments {
 		if i <= 2 {
 			b := batchOf(uint64(11+i), s)
@@ -178,13 +179,14 @@ func TestAListThatBeginsAboveAHoleSaysSo(t *testing.T) {
 // The builder has the batch again by the end of the search, so it says that it lacks none.
 func TestASearchThatHasPassedOverADamagedBatchDeniesNothing(t *testing.T) {
 	disk := vfs.NewMem()
-	batches, tables := must(store.OpenBatches(disk, "batches"))(t), must(store.OpenBatches(disk, "tables"))(t)
+	batches := must(store.OpenBatches(disk, "batches"))(t)
 	r := newRig(t, func(s *Server) {
-		s.Relay, s.Index = nil, index.New(batches, tables, func(height uint64) ([]byte, error) {
+		s.Relay, s.Index = nil, index.New(batches, disk, "index", func(height uint64) ([]byte, error) {
 			batches.Discard(height)
 			return nil, store.ErrNoBatch
 		}, s.Log)
 	})
+	t.Cleanup(func() { _ = r.server.Index.Close() })
 	must(0, batches.Put(11, []byte("damaged")))(t)
 	_, err := r.client.Story(t.Context(), item.ID{1})
 	wantProblem(t, err, 503, core.CodeNotReady)

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"fmt"
 	"maps"
 	"testing"
 
@@ -31,10 +30,15 @@ func TestHeightsAreRightWhateverIsDamaged(t *testing.T) {
 		}
 		fixture.Must(x.Find(t.Context(), Query{}, 1)) // makes every table
 		folder := rapid.SampledFrom([]string{"", "tables", "batches"}).Draw(r, "damaged")
-		if folder != "" {
-			damage(r, disk, fmt.Sprintf("/%s/%020d.batch", folder, rapid.IntRange(1, 3).Draw(r, "height")))
+		x = x.damaged(r, folder)
+		defer x.Close()
+		hits, err := x.Locate(t.Context(), ids, item.Time(since))
+		got := map[item.ID]uint64{}
+		for id, hit := range hits {
+			if hit.Height >= since || hit.Height != included[id] { // it may find older ones too
+				got[id] = hit.Height
+			}
 		}
-		got, err := x.Heights(t.Context(), ids, item.Time(since))
 		if err != nil && folder != "batches" || err == nil && !maps.Equal(got, want) {
 			r.Fatalf("got %v and %v, want %v", got, err, want)
 		}
@@ -53,7 +57,7 @@ func (x *Index) withAbsent(tb testing.TB, batches uint64, items int) (ids []item
 	return ids
 }
 
-func TestASearchOpensEachFileOnceForAllItsAbsentItems(t *testing.T) {
+func TestASearchOpensNoFileForAbsentItems(t *testing.T) {
 	opens := 0
 	x := open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpOpen {
@@ -63,24 +67,7 @@ func TestASearchOpensEachFileOnceForAllItsAbsentItems(t *testing.T) {
 	})), "")
 	ids := x.withAbsent(t, 3, 10)
 	opens = 0
-	if found := fixture.Must(x.Heights(t.Context(), ids, 0)); len(found) != 0 || opens != 6 {
-		t.Fatalf("found %d items in %d opens, want none in 6", len(found), opens)
+	if found := fixture.Must(x.Locate(t.Context(), ids, 0)); len(found) != 0 || opens != 0 {
+		t.Fatalf("found %d items in %d opens, want none", len(found), opens)
 	}
-}
-
-func BenchmarkAbsentItems(b *testing.B) {
-	x := open(vfs.Default, b.TempDir())
-	ids := x.withAbsent(b, 6, 20_000)
-	b.Run("singly", func(b *testing.B) {
-		for b.Loop() {
-			for _, id := range ids {
-				fixture.Must(x.Find(b.Context(), Query{Value: id}, 1))
-			}
-		}
-	})
-	b.Run("together", func(b *testing.B) {
-		for b.Loop() {
-			fixture.Must(x.Heights(b.Context(), ids, 0))
-		}
-	})
 }

@@ -1,83 +1,43 @@
 // Package index finds items in a builder's finalized batches, by ID, sender or recipient.
 //
-// Each batch has a table on disk, made once from its file and deleted with it. So
-// the index holds nothing in memory while the disk has room, asks nothing of the builder's loop, and can
-// be lost: a table that is missing or damaged is made again.
+// It is one Pebble database (database.go has its keys), which is made from the batches' files and asks nothing of the builder's loop.
+//
+// Invariant: an answer speaks for every stored batch as it is now. A batch enters the database in one atomic write, with a mark that
+// ties it to its file. No query passes over a batch without such a mark, and each hit is read from the file and checked.
+// So the database may be old, lost or damaged: what it lacks is made again.
 package index
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// pause is between the passes that look for new batches. A query doesn't wait for one.
-const pause = time.Second
-
-// maxUnwritten tables that the disk has refused are kept in memory. A full disk takes no more batches either, so there are few.
-const maxUnwritten = 4
-
-// Field is what items are found by.
-type Field int
-
-// The fields. Target is a transaction's recipient, or a blob's root.
 const (
-	ID Field = iota
-	Sender
-	Target
-	fields
+	// pause is between the passes that look for new batches. A query doesn't wait for one.
+	pause = time.Second
+	// saveEvery bounds the batches that are indexed again after a crash.
+	saveEvery = 30 * time.Second
 )
 
-func (f Field) of(id item.ID, body item.Body) item.Hash {
-	switch f {
-	case Sender:
-		return body.Sender()
-	case Target:
-		return body.Decode().Target
-	}
-	return id
-}
-
-// A Place is where an item is in the chain. Offset orders the items of one batch.
-type Place struct {
-	Height uint64
-	Offset uint32
-}
-
-// A Hit is an included item.
-type Hit struct {
-	Place
-	Body item.Body
-}
-
-// A Query asks for the items whose Field has a Value, newest first.
-type Query struct {
-	Field Field
-	Value item.Hash
-	// Before, unless it is zero, is the last hit of the previous page.
-	Before Place
-	// Since spares the search the batches that are older.
-	Since item.Time
-}
-
-// Matches reports whether an item's field has the value.
-func (q Query) Matches(body item.Body) bool {
-	if q.Field == ID {
-		return body.ID() == q.Value
-	}
-	return q.Field.of(item.ID{}, body) == q.Value
-}
+var (
+	errBehind  = core.Refuse(core.CodeNotReady, "this builder is indexing its batches; try again, or try another")
+	errDamaged = errors.New("the index is damaged")
+)
 
 // Index is safe for concurrent use.
 type Index struct {
@@ -86,242 +46,220 @@ type Index struct {
 	// Withheld, if set, says why nothing of a stored batch may be shown, or returns nil.
 	Withheld func(height uint64) error
 
-	batches, tables *store.Batches
-	load            func(height uint64) ([]byte, error)
-	log             *slog.Logger
-	building        chan struct{} // one batch at a time is in memory
+	batches *store.Batches
+	disk    vfs.FS
+	dir     string
+	load    func(height uint64) ([]byte, error)
+	log     *slog.Logger
 
-	mu        sync.Mutex
-	unwritten map[uint64][]byte
+	writing *semaphore.Weighted // one batch at a time is in memory
+	mu      sync.RWMutex        // readers keep db open; it changes only under writing too
+	db      *database           // nil until it is needed, and while the disk refuses it
+	view    atomic.Pointer[view]
+	closed  bool
 }
 
-// New returns the index of batches, which keeps its files in tables. It reads a whole
+// A view is the stored batches at one moment, as the database has them. It is immutable.
+type view struct {
+	db      *database
+	changes uint64            // the store's
+	heights map[serial]uint64 // of those that are indexed
+	least   serial            // of those, or else the next
+	missing []gap             // the others, newest first
+}
+
+// A gap is a stored batch that is not indexed. It matters to a query unless a later batch is dated before what that asks for.
+type gap struct {
+	height   uint64
+	earliest item.Time // of the later ones
+}
+
+// New returns the index of batches, which keeps its files in a folder. It reads a whole
 // batch only with load, so that whoever repairs batches gets to hear of a damaged one.
-func New(batches, tables *store.Batches, load func(height uint64) ([]byte, error), log *slog.Logger) *Index {
-	return &Index{batches: batches, tables: tables, load: load, log: log, building: make(chan struct{}, 1), unwritten: map[uint64][]byte{}}
+func New(batches *store.Batches, disk vfs.FS, dir string, load func(height uint64) ([]byte, error), log *slog.Logger) *Index {
+	return &Index{batches: batches, disk: disk, dir: dir, load: load, log: log, writing: semaphore.NewWeighted(1)}
 }
 
-// Run indexes batches as they come, and prunes as they go, until ctx ends.
+// Run indexes batches as they come, and forgets them as they go, until ctx ends.
 func (x *Index) Run(ctx context.Context) {
 	failed := make(map[uint64]bool) // these are left to the queries that need them
-	for wait.For(ctx, pause) {
-		heights, indexed := x.batches.Heights(), x.tables.Heights()
-		if len(heights) > 0 {
-			x.tables.Prune(heights[0])
-		}
-		x.flush()
-		for _, height := range slices.Backward(heights) {
-			if _, done := slices.BinarySearch(indexed, height); done || failed[height] {
-				continue
+	for rest, savedAt := pause, time.Now(); wait.For(ctx, rest); {
+		rest = pause
+		_ = x.write(ctx, func(v *view) error { // a query will report why there is no database
+			i := slices.IndexFunc(v.missing, func(g gap) bool { return !failed[g.height] })
+			if i < 0 || !v.db.hasRoom() {
+				return nil
 			}
-			began := time.Now()
-			if _, err := x.build(ctx, height, false); err != nil && ctx.Err() == nil {
+			began, height := time.Now(), v.missing[i].height
+			if err := x.add(v.db, height); err != nil {
 				x.log.Warn("cannot index a batch", "height", height, "err", err)
 				failed[height] = true
 			}
-			if !wait.For(ctx, 4*time.Since(began)) { // a backlog takes a fifth of a core
-				return
-			}
+			rest = 4 * time.Since(began) // a backlog takes a fifth of a core
+			return nil
+		})
+		if time.Since(savedAt) >= saveEvery {
+			x.Save(ctx)
+			savedAt = time.Now()
 		}
 	}
 }
 
-// build returns the table that it has made, if any, even if the disk has refused that.
-func (x *Index) build(ctx context.Context, height uint64, again bool) ([]byte, error) {
-	select {
-	case x.building <- struct{}{}:
-		defer func() { <-x.building }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if _, done := slices.BinarySearch(x.tables.Heights(), height); done && !again {
-		return nil, nil
-	}
-	if x.Recent != nil && !again { // the second time, it may be the batch's file that is damaged
-		if b := x.Recent(height); b != nil {
-			return x.put(height, tableOf(height, b))
-		}
-	}
-	file, err := x.load(height)
-	if err != nil {
-		return nil, err
-	}
-	b, err := batch.Decode(file)
-	if err != nil {
-		return nil, err
-	}
-	return x.put(height, tableOf(height, b))
+// Save drops the batches that are gone, and begins to write what is only in memory. Run calls it.
+func (x *Index) Save(ctx context.Context) {
+	_ = x.write(ctx, func(v *view) error { // the next one will do
+		v.db.save(v.least)
+		return nil
+	})
 }
 
-func (x *Index) put(height uint64, made []byte) ([]byte, error) {
-	err := x.tables.Put(height, made)
+// Close saves the database and releases it. Run must have returned.
+func (x *Index) Close() error {
+	_ = x.writing.Acquire(context.Background(), 1) // which never ends
+	defer x.writing.Release(1)
+	x.closed = true
+	x.replace(nil)
+	return nil
+}
+
+// replace closes the database, once no query is reading it.
+func (x *Index) replace(db *database) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.unwritten[height] = made; err == nil {
-		delete(x.unwritten, height)
-	} else if len(x.unwritten) > maxUnwritten {
-		delete(x.unwritten, slices.Min(slices.Collect(maps.Keys(x.unwritten))))
+	if x.db != nil {
+		x.db.close()
 	}
-	return made, err
+	x.db = db
+	x.view.Store(nil)
 }
 
-// flush tries the disk again. A table that is of a replaced batch by now is found out like any other.
-func (x *Index) flush() {
-	x.mu.Lock()
-	maps.DeleteFunc(x.unwritten, func(height uint64, _ []byte) bool { return !x.batches.Has(height) })
-	unwritten := maps.Clone(x.unwritten)
-	x.mu.Unlock()
-	for height, made := range unwritten {
-		_, _ = x.put(height, made)
+// write calls change as the only writer, with a view that is up to date.
+func (x *Index) write(ctx context.Context, change func(*view) error) error {
+	if x.writing.Acquire(ctx, 1) != nil {
+		return errBehind
 	}
-}
-
-// Discards changes whenever a batch goes, other than by pruning. Find passes over such a one, which may be back by the time that it returns.
-func (x *Index) Discards() uint64 { return x.batches.Discards() }
-
-// Find returns up to limit hits. It fails rather than pass over a stored batch.
-func (x *Index) Find(ctx context.Context, q Query, limit int) (hits []Hit, err error) {
-	for _, height := range slices.Backward(x.batches.Heights()) {
-		if q.Before.Height != 0 && height > q.Before.Height {
-			continue
-		}
-		found, tooOld, err := x.searchStored(ctx, height, q.Since, func(t table) ([]Hit, error) { return x.read(t, q, limit-len(hits)) })
+	defer x.writing.Release(1)
+	if x.closed {
+		return errBehind
+	}
+	if damaged := x.db != nil && x.db.damaged.Load(); damaged || x.db == nil {
+		x.replace(nil)
+		db, err := openDatabase(x.disk, x.dir, damaged, x.log)
 		if err != nil {
-			return nil, err
+			return fmt.Errorf("%w: %w", errBehind, err)
 		}
-		if hits = append(hits, found...); tooOld || len(hits) == limit {
-			break
-		}
+		x.replace(db)
 	}
-	return hits, nil
+	if x.current() == nil {
+		x.view.Store(x.survey())
+	}
+	return change(x.view.Load())
 }
 
-// Heights returns the newest batch that has each of some items, as Find would, but opens each table once for all of them.
-func (x *Index) Heights(ctx context.Context, ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
-	heights, left := make(map[item.ID]uint64), slices.Clone(ids)
-	seek := func(t table) (hits []Hit, err error) {
-		for _, id := range left {
-			found, err := x.read(t, Query{Field: ID, Value: id}, 1)
-			if err != nil {
-				return nil, err
-			}
-			hits = append(hits, found...)
-		}
-		return hits, nil
-	}
-	for _, height := range slices.Backward(x.batches.Heights()) {
-		if len(left) == 0 {
-			break
-		}
-		found, tooOld, err := x.searchStored(ctx, height, since, seek)
-		if err != nil {
-			return nil, err
-		}
-		if tooOld {
-			break
-		}
-		for _, hit := range found {
-			heights[hit.Body.ID()] = height
-		}
-		left = slices.DeleteFunc(left, func(id item.ID) bool { _, found := heights[id]; return found })
-	}
-	return heights, nil
-}
-
-// A seeker finds hits in one table.
-type seeker func(table) ([]Hit, error)
-
-// searchStored searches one batch, which has no hits if it is no longer stored.
-func (x *Index) searchStored(ctx context.Context, height uint64, since item.Time, seek seeker) (hits []Hit, tooOld bool, err error) {
-	hits, tooOld, err = x.searchOrMend(ctx, height, since, seek)
-	if len(hits) > 0 && err == nil && x.Withheld != nil {
-		err = x.Withheld(height)
-	}
-	switch {
-	case err == nil:
-		return hits, tooOld, nil
-	case x.batches.Has(height):
-		return nil, false, fmt.Errorf("batch %d: %w", height, err)
-	}
-	return nil, false, nil
-}
-
-func (x *Index) searchOrMend(ctx context.Context, height uint64, since item.Time, seek seeker) (hits []Hit, tooOld bool, err error) {
-	x.mu.Lock()
-	made := x.unwritten[height]
-	x.mu.Unlock()
-	if hits, tooOld, err = x.search(height, made, since, seek); err == nil {
-		return hits, tooOld, ctx.Err()
-	}
-	_, indexed := slices.BinarySearch(x.tables.Heights(), height)
-	if errors.Is(err, errDamaged) {
-		x.log.Warn("indexing a batch again", "height", height, "err", err)
-	}
-	if made, err = x.build(ctx, height, indexed || made != nil); made == nil && err != nil {
-		return nil, false, err
-	}
-	return x.search(height, made, since, seek)
-}
-
-// search goes by the disk's table, unless it is given one.
-func (x *Index) search(height uint64, made []byte, since item.Time, seek seeker) (hits []Hit, tooOld bool, err error) {
-	t := table{bytes.NewReader(made), height}
-	if made == nil {
-		file, err := x.tables.Peek(height)
-		if err != nil {
-			return nil, false, err
-		}
-		defer file.Close()
-		t.file = file
-	}
-	at, err := t.time()
-	if err == nil {
-		err = x.sealedAt(height, at)
-	}
-	if err != nil || at < since {
-		return nil, err == nil, err
-	}
-	hits, err = seek(t)
-	return hits, false, err
-}
-
-// sealedAt fails unless a table's time is that of the stored batch, which may have replaced the one that was indexed.
-func (x *Index) sealedAt(height uint64, at item.Time) error {
-	file, err := x.batches.Peek(height)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	var start [batch.TimeWithin]byte
-	if _, err := file.ReadAt(start[:], 0); err != nil || batch.TimeOf(start[:]) != at {
-		return errDamaged
+// current returns nil if the view is out of date.
+func (x *Index) current() *view {
+	if v := x.view.Load(); v != nil && v.changes == x.batches.Changes() && !v.db.damaged.Load() {
+		return v
 	}
 	return nil
 }
 
-// read fetches the items that a table points at, last first, and keeps those that really match.
-func (x *Index) read(t table, q Query, limit int) (hits []Hit, err error) {
-	entries, err := t.entries(q.Field, q.Value)
-	if err != nil || len(entries) == 0 {
-		return nil, err
-	}
-	height := t.height
-	file, err := x.batches.Peek(height)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	for _, e := range slices.Backward(entries) {
-		if len(hits) == limit || height == q.Before.Height && e.offset >= q.Before.Offset {
-			continue
+// survey compares the marks with the store. It reads a file's start once in each life, and again whenever the file is replaced.
+func (x *Index) survey() *view {
+	v := &view{db: x.db, least: x.db.next, changes: x.batches.Changes(), heights: make(map[serial]uint64, len(x.db.marks))}
+	earliest := item.Time(1<<63 - 1)
+	for _, height := range slices.Backward(x.batches.Heights()) {
+		m, placedAt := x.db.marks[height], x.batches.PlacedAt(height)
+		if m != nil && (!m.checked || m.placedAt != placedAt) {
+			id, err := x.identify(height)
+			m.checked, m.placedAt = err == nil && id == m.identity, placedAt
 		}
-		body, err := e.body(file)
-		if err != nil {
-			return nil, err
-		}
-		if q.Matches(body) {
-			hits = append(hits, Hit{Place{height, e.offset}, body})
+		if m != nil && m.checked {
+			v.heights[m.serial], v.least, earliest = height, min(v.least, m.serial), min(earliest, m.Time)
+		} else {
+			v.missing = append(v.missing, gap{height, earliest})
 		}
 	}
-	return hits, nil
+	return v
 }
+
+// add indexes a stored batch.
+func (x *Index) add(db *database, height uint64) error {
+	placedAt := x.batches.PlacedAt(height)
+	id, unread := x.identify(height)
+	var b *batch.Batch
+	if x.Recent != nil && db.marks[height] == nil { // the second time, it may be the batch's file that is damaged
+		b = x.Recent(height)
+	}
+	if b == nil || unread != nil || b.Time != id.Time {
+		file, err := x.load(height)
+		if err != nil {
+			return err
+		}
+		if b, err = batch.Decode(file); err != nil {
+			return err
+		}
+	}
+	if again, err := x.identify(height); unread != nil || err != nil || again != id { // it was replaced meanwhile
+		return errBehind
+	}
+	defer x.view.Store(nil)
+	return db.add(&mark{height: height, identity: id, checked: true, placedAt: placedAt}, b)
+}
+
+// catchUp returns a view that has every stored batch, but for those below one that is dated before a time.
+func (x *Index) catchUp(ctx context.Context, since item.Time) (whole *view, err error) {
+	suffices := func(v *view) bool { return len(v.missing) == 0 || v.missing[0].earliest < since }
+	if v := x.current(); v != nil && suffices(v) {
+		return v, nil
+	}
+	for whole == nil && err == nil {
+		err = x.write(ctx, func(v *view) error {
+			if suffices(v) {
+				whole = v
+			} else if err := x.add(v.db, v.missing[0].height); err != nil && x.batches.Has(v.missing[0].height) {
+				return fmt.Errorf("batch %d: %w", v.missing[0].height, err)
+			}
+			return nil
+		})
+	}
+	return whole, err
+}
+
+// read makes a search, and makes it again after mending what that found damaged.
+func (x *Index) read(ctx context.Context, since item.Time, search func(*reader) error) error {
+	for mended := make(map[error]bool); ; {
+		v, err := x.catchUp(ctx, since)
+		if err != nil {
+			return err
+		}
+		err = x.readView(v, search)
+		astray, misled := errors.AsType[misleads](err)
+		if !misled && !errors.Is(err, errDamaged) || mended[err] {
+			return err
+		}
+		if mended[err] = true; misled {
+			err = x.write(ctx, func(v *view) error { return x.add(v.db, uint64(astray)) })
+			if err != nil && x.batches.Has(uint64(astray)) {
+				return fmt.Errorf("batch %d: %w", uint64(astray), err)
+			}
+		}
+	}
+}
+
+func (x *Index) readView(v *view, search func(*reader) error) error {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if x.db != v.db {
+		return errDamaged
+	}
+	r := &reader{view: v, index: x}
+	defer r.close()
+	if err := search(r); err != nil || serial(v.db.floor.Load()) <= v.least {
+		return err
+	}
+	return errBehind // it was held up until some of its view's entries had been dropped
+}
+
+// Discards changes whenever a batch goes, other than by pruning. Find passes over such a one, which may be back by the time that it returns.
+func (x *Index) Discards() uint64 { return x.batches.Discards() }

@@ -1,10 +1,12 @@
 package index
 
 import (
+	"context"
 	"encoding/binary"
-	"fmt"
+	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,8 +29,31 @@ func account(n int) (h item.Hash) {
 }
 
 func open(disk vfs.FS, dir string) *Index {
-	batches, tables := fixture.Must(store.OpenBatches(disk, dir+"/batches")), fixture.Must(store.OpenBatches(disk, dir+"/tables"))
-	return New(batches, tables, batches.Get, slog.New(slog.DiscardHandler))
+	batches := fixture.Must(store.OpenBatches(disk, dir+"/batches"))
+	return New(batches, disk, dir+"/tables", batches.Get, slog.New(slog.DiscardHandler))
+}
+
+// reopen returns the index of a builder's next life.
+func (x *Index) reopen(meanwhile func()) *Index {
+	fixture.Must(0, errors.Join(x.Close(), x.batches.Close()))
+	meanwhile()
+	return open(x.disk, strings.TrimSuffix(x.dir, "/tables"))
+}
+
+// damaged spoils a file of one folder, while the index is open or between two lives.
+func (x *Index) damaged(r *rapid.T, folder string) *Index {
+	spoil := func() {
+		if folder != "" {
+			names := slices.DeleteFunc(fixture.Must(x.disk.List("/"+folder)), func(name string) bool { return strings.EqualFold(name, "lock") })
+			damage(r, x.disk, "/"+folder+"/"+rapid.SampledFrom(slices.Sorted(slices.Values(names))).Draw(r, "file"))
+		}
+	}
+	if folder != "batches" && rapid.Bool().Draw(r, "restart") { // a batch that goes between two lives is simply not stored
+		return x.reopen(spoil)
+	}
+	fixture.Must(0, x.db.Flush())
+	spoil()
+	return x
 }
 
 // finalize stores a batch of payments among so many accounts, and returns them.
@@ -58,7 +83,7 @@ func (x *Index) finalizeAt(at item.Time, height uint64, items, accounts int) (bo
 func damage(t *rapid.T, disk vfs.FS, name string) {
 	file := fixture.Must(disk.Open(name))
 	data := fixture.Must(io.ReadAll(file))
-	at := rapid.IntRange(0, len(data)-1).Draw(t, "at")
+	at := rapid.IntRange(0, max(0, len(data)-1)).Draw(t, "at")
 	switch _ = disk.Remove(name); rapid.IntRange(0, 2).Draw(t, "damage") {
 	case 0:
 		return
@@ -88,9 +113,8 @@ func TestPagesHaveExactlyTheItemsThatMatchWhateverIsDamaged(t *testing.T) {
 
 		fixture.Must(x.Find(t.Context(), Query{}, 1)) // makes every table
 		folder := rapid.SampledFrom([]string{"", "tables", "batches"}).Draw(r, "damaged")
-		if folder != "" {
-			damage(r, disk, fmt.Sprintf("/%s/%020d.batch", folder, rapid.IntRange(1, 3).Draw(r, "height")))
-		}
+		x = x.damaged(r, folder)
+		defer x.Close()
 		var got []item.Body
 		for limit := rapid.IntRange(1, 5).Draw(r, "limit"); ; {
 			hits, err := x.Find(t.Context(), q, limit)
@@ -112,7 +136,6 @@ func TestPagesHaveExactlyTheItemsThatMatchWhateverIsDamaged(t *testing.T) {
 	})
 }
 
-// BenchmarkRatedBatch indexes 200,000 items, and then looks for an item in that batch and for one in none of 1,000.
 func TestABatchThatTakesAnothersPlaceIsIndexed(t *testing.T) {
 	x := open(vfs.NewMem(), "")
 	x.finalize(1, 3, 3)
@@ -137,6 +160,7 @@ func TestAFullDiskFailsNoQuery(t *testing.T) {
 	fixture.Must(x.Find(t.Context(), Query{}, 1))
 	last := x.finalize(2, 3, 3)
 	full.On()
+	x.db.save(0)
 	loads := 0
 	x.load = func(height uint64) ([]byte, error) {
 		loads++
@@ -150,25 +174,101 @@ func TestAFullDiskFailsNoQuery(t *testing.T) {
 	if loads != 1 {
 		t.Errorf("the batch with no table was read %d times", loads)
 	}
+	x = x.reopen(full.Off)
+	defer x.Close()
+	x.want(t, map[uint64][]item.Body{1: old, 2: last})
 }
 
-func BenchmarkRatedBatch(b *testing.B) {
-	x := open(vfs.Default, b.TempDir())
-	for height := range uint64(999) {
-		x.finalize(height+1, 10, 10)
-	}
-	wanted := x.finalize(1000, 200_000, 50_000)[7].ID()
-	b.Run("build", func(b *testing.B) {
-		for b.Loop() {
-			fixture.Must(x.build(b.Context(), 1000, true))
-		}
-	})
-	fixture.Must(x.Find(b.Context(), Query{}, 1))
-	for name, id := range map[string]item.ID{"hit": wanted, "miss": {}} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				fixture.Must(x.Find(b.Context(), Query{Value: id}, 1))
+// want takes the items of each height. Those of height 0 are in no batch.
+func (x *Index) want(t rapid.TB, all map[uint64][]item.Body) {
+	t.Helper()
+	for height, bodies := range all {
+		hits := fixture.Must(x.Locate(context.Background(), item.IDs(bodies), 0))
+		for _, body := range bodies {
+			if got := hits[body.ID()].Height; got != height {
+				t.Fatalf("an item of batch %d is found at %d", height, got)
 			}
+		}
+	}
+}
+
+// An earlier life's database may lack batches, or have some that were since pruned, replaced, or pruned and fetched again.
+func TestNoPastOfTheIndexChangesAnAnswer(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		files, disk := vfs.NewMem(), vfs.NewCrashableMem()
+		start := func() *Index {
+			batches := fixture.Must(store.OpenBatches(files, "/batches"))
+			return New(batches, disk, "/", batches.Get, slog.New(slog.DiscardHandler))
+		}
+		x, old := start(), disk.CrashClone(vfs.CrashCloneCfg{})
+		defer func() { x.Close() }()
+		stored, ever := map[uint64][]item.Body{}, map[item.ID]item.Body{}
+		restart := func(on *vfs.MemFS) {
+			fixture.Must(0, errors.Join(x.Close(), x.batches.Close()))
+			disk = on
+			x = start()
+		}
+		r.Repeat(map[string]func(*rapid.T){
+			"store": func(r *rapid.T) {
+				height := rapid.Uint64Range(1, 4).Draw(r, "height")
+				stored[height] = x.finalize(height, rapid.IntRange(1, 3).Draw(r, "items"), 2)
+				for _, body := range stored[height] {
+					ever[body.ID()] = body
+				}
+			},
+			"prune": func(r *rapid.T) {
+				oldest := rapid.Uint64Range(1, 5).Draw(r, "oldest")
+				x.batches.Prune(oldest)
+				maps.DeleteFunc(stored, func(height uint64, _ []item.Body) bool { return height < oldest })
+			},
+			"save": func(*rapid.T) {
+				fixture.Must(0, x.write(t.Context(), func(v *view) error {
+					v.db.save(v.least)
+					return v.db.Compact(t.Context(), []byte{0}, []byte{255}, false)
+				}))
+			},
+			"back up": func(*rapid.T) { old = disk.CrashClone(vfs.CrashCloneCfg{}) },
+			"restore": func(*rapid.T) { restart(old.CrashClone(vfs.CrashCloneCfg{})) },
+			"crash":   func(*rapid.T) { restart(disk.CrashClone(vfs.CrashCloneCfg{})) },
+			"ask": func(r *rapid.T) {
+				gone := maps.Clone(ever)
+				for _, bodies := range stored {
+					for _, body := range bodies {
+						delete(gone, body.ID())
+					}
+				}
+				x.want(r, stored)
+				x.want(r, map[uint64][]item.Body{0: slices.Collect(maps.Values(gone))})
+			},
 		})
+	})
+}
+
+func TestARestartReadsNoBatchAgain(t *testing.T) {
+	x := open(vfs.NewMem(), "")
+	all := map[uint64][]item.Body{1: x.finalize(1, 9, 3), 2: x.finalize(2, 9, 3)}
+	x.want(t, all)
+	x = x.reopen(func() {})
+	defer x.Close()
+	x.load = nil
+	x.want(t, all)
+}
+
+func TestPruningFreesTheIndexToo(t *testing.T) {
+	x := open(vfs.NewMem(), "")
+	defer x.Close()
+	for height := uint64(1); height <= 20; height++ {
+		x.finalize(height, 3000, 700)
+		x.batches.Prune(height)
+		if hits := fixture.Must(x.Find(t.Context(), Query{Field: Sender, Value: account(int(height))}, 100)); len(hits) != 5 {
+			t.Fatalf("the sender has 5 items in batch %d, and %d are found", height, len(hits))
+		}
+		x.db.save(x.view.Load().least)
+		fixture.Must(0, x.db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+	}
+	x.db.floor.Store(0) // so that a read shows all that the disk has
+	print := x.db.printOf(Sender, new(account(1)))
+	if entries, page := fixture.Must(x.db.entries(print)), fixture.Must(x.db.EstimateDiskUsage([]byte{keyPage}, []byte{keyBucket})); len(entries) > 2 || page > 200<<10 {
+		t.Errorf("one batch is stored. An account has %d entries, and the pages take %d bytes", len(entries), page)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,9 @@ type Batches struct {
 	mu      sync.RWMutex
 	heights []uint64 // ascending
 
-	discards atomic.Uint64
+	placed map[uint64]uint64 // see PlacedAt
+
+	discards, changes atomic.Uint64
 }
 
 // OpenBatches opens or creates the folder.
@@ -51,7 +54,7 @@ func OpenBatches(disk vfs.FS, path string) (*Batches, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	b := &Batches{dir: dir, lock: lock, placer: p}
+	b := &Batches{dir: dir, lock: lock, placer: p, placed: map[uint64]uint64{}}
 	for _, name := range names {
 		var height uint64
 		if _, err := fmt.Sscanf(name, "%d", &height); err == nil && name == batchName(height) {
@@ -85,6 +88,9 @@ func (b *Batches) stored(height uint64) {
 	if i, found := slices.BinarySearch(heights, height); !found {
 		heights = slices.Insert(heights, i, height)
 	}
+	b.mu.Lock()
+	b.placed[height] = b.changes.Add(1)
+	b.mu.Unlock()
 	b.retain(heights, 0)
 }
 
@@ -103,8 +109,20 @@ func (b *Batches) retain(heights []uint64, oldest uint64) {
 		heights = heights[1:]
 	}
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.heights = heights
-	b.mu.Unlock()
+	b.changes.Add(1)
+	maps.DeleteFunc(b.placed, func(height, _ uint64) bool { return len(heights) == 0 || height < heights[0] })
+}
+
+// Changes rises whenever a height is stored or goes.
+func (b *Batches) Changes() uint64 { return b.changes.Load() }
+
+// PlacedAt is what Changes was when a height was last stored, or 0 if that was before the folder was opened.
+func (b *Batches) PlacedAt(height uint64) uint64 {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.placed[height]
 }
 
 // Get returns what Put stored, or ErrNoBatch, or a *CorruptError.
