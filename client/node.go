@@ -211,7 +211,7 @@ func (n *Node) FinalBatch(ctx context.Context, height uint64) ([]byte, error) {
 	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d", height)))
 }
 
-// Inclusion fetches from a builder evidence that the batch at a height includes an item. Package verify checks it.
+// Inclusion fetches evidence that the batch at a height includes an item. Package verify checks it.
 func (n *Node) Inclusion(ctx context.Context, height uint64, id item.ID) ([]byte, error) {
 	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d/items/%v", height, id)))
 }
@@ -224,16 +224,20 @@ func (n *Node) Heads(ctx context.Context, from uint64, most int) ([]byte, error)
 // Seal asks a builder to seal a batch now, and returns the batch's file.
 // Only the builder's owner may: see [Node.WithToken].
 func (n *Node) Seal(ctx context.Context, seal SealRequest) ([]byte, error) {
-	body, err := json.Marshal(seal)
+	return readAll(n.postJSON(ctx, "/v1/batches", seal))
+}
+
+func (n *Node) postJSON(ctx context.Context, path string, request any) (*http.Response, error) {
+	body, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, n.base+"/v1/batches", bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, n.base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	return readAll(n.do(req))
+	return n.do(req)
 }
 
 // Genesis fetches the node's genesis. A node can serve any that it likes, so compare its Network with an ID that you trust.

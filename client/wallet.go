@@ -243,7 +243,7 @@ func (w *Wallet) attempt(ctx context.Context, relay *Node, b Bundle) (stories []
 // Wait follows an accepted item until it is included, and returns that story.
 // It calls progress, if not nil, whenever the item's state changes.
 //
-// If the relay falls silent or has lost the item, Wait submits it again. It
+// If the relay falls silent or has lost the item, Wait submits it again, and asks the other relays for its fate. It
 // returns ErrExpired only once that is final.
 func (w *Wallet) Wait(ctx context.Context, r Receipt, progress func(Story)) (Story, error) {
 	stories, err := w.follow(ctx, BundleReceipt{r.bundle(), r.Relay, []Story{r.Story}}, progress)
@@ -259,10 +259,10 @@ func (w *Wallet) follow(ctx context.Context, r BundleReceipt, progress func(Stor
 		if stories[i].Final {
 			continue
 		}
-		if err := w.awaitFinal(ctx, r.Bundle, i, &holders, &stories[i], progress); err != nil {
+		if err := w.awaitFinal(ctx, r.Bundle, i, &holders, stories, progress); err != nil {
 			return stories, err
 		}
-		refresh(ctx, holders, stories, func(s Story) bool { return s.Final })
+		w.settle(ctx, r.Bundle, stories)
 	}
 	var err error
 	for _, s := range stories {
@@ -276,7 +276,8 @@ func (w *Wallet) follow(ctx context.Context, r BundleReceipt, progress func(Stor
 }
 
 // awaitFinal follows the story of one item of a bundle. If that is gone it submits the bundle again, and adds to the holders.
-func (w *Wallet) awaitFinal(ctx context.Context, b Bundle, position int, holders *[]*Node, story *Story, progress func(Story)) error {
+func (w *Wallet) awaitFinal(ctx context.Context, b Bundle, position int, holders *[]*Node, stories []Story, progress func(Story)) error {
+	story := &stories[position]
 	for heard := time.Now(); !story.Final; {
 		if lifeLeft(b.Bodies[position]) < -storyRetention {
 			return fmt.Errorf("%w: no relay gave a final answer within %v of its expiry", ErrUndecided, storyRetention)
@@ -292,6 +293,12 @@ func (w *Wallet) awaitFinal(ctx context.Context, b Bundle, position int, holders
 				if !slices.Contains(*holders, again.receipt.Relay) {
 					*holders = append(*holders, again.receipt.Relay)
 				}
+			}
+		}
+		if !news.Final && (gone && !ok || news.State == StateLost || lifeLeft(b.Bodies[position]) < 0) { // any node can tell its fate
+			told := []Story{*story}
+			if w.settle(ctx, Bundle{Bodies: b.Bodies[position:]}, told); told[0].Final {
+				news, ok = told[0], true
 			}
 		}
 		if !ok {

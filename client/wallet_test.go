@@ -38,6 +38,7 @@ var (
 // A script is a relay that gives its answers in turn, and repeats the last.
 type script struct {
 	answers []any
+	fate    State // what it tells of any item, unless that is empty
 	posts   [][]byte
 	id      item.ID // of the last
 }
@@ -45,6 +46,9 @@ type script struct {
 func says(answers ...any) *script { return &script{answers: answers} }
 
 func (s *script) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.URL.Path == "/v1/fates" {
+		return s.tellFates(req)
+	}
 	answer := s.answers[0]
 	s.answers = s.answers[min(1, len(s.answers)-1):]
 	if answer == errDown {
@@ -70,6 +74,18 @@ func (s *script) RoundTrip(req *http.Request) (*http.Response, error) {
 		resp.StatusCode = problem.Status
 	}
 	return resp, err
+}
+
+func (s *script) tellFates(req *http.Request) (*http.Response, error) {
+	var fates Fates
+	if s.fate == "" || json.NewDecoder(req.Body).Decode(&fates) != nil {
+		return nil, errDown
+	}
+	for i := range fates.Items {
+		fates.Items[i].State, fates.Items[i].Final = s.fate, s.fate != StatePruned
+	}
+	body, err := json.Marshal(fates)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body)), Request: req}, err
 }
 
 var network = &genesis.Genesis{Prover: "free", BlockIntervalMs: 2000}
@@ -175,13 +191,16 @@ func TestWait(t *testing.T) {
 		states []State
 		err    error
 	}{
-		"the usual way":        {[]*script{says(accepted, accepted, covered, covered, included)}, []State{StateCovered, StateIncluded}, nil},
-		"the relay dies":       {[]*script{says(accepted, errDown), says(accepted, included)}, []State{StateIncluded}, nil},
-		"the relay is wiped":   {[]*script{says(accepted, unknown), says(accepted, included)}, []State{StateIncluded}, nil},
-		"the relay loses it":   {[]*script{says(accepted, Story{State: StateLost}, refused, Story{State: StateLost}, refused), says(refused, accepted, included)}, []State{StateLost, StateAccepted, StateIncluded}, nil},
-		"expiry is not final":  {[]*script{says(accepted, undecided, included)}, []State{StateUndecided, StateIncluded}, nil},
-		"expiry is final":      {[]*script{says(accepted, Story{State: StateExpired, Final: true})}, []State{StateExpired}, ErrExpired},
-		"nobody ever says how": {[]*script{says(accepted, errDown)}, nil, ErrUndecided},
+		"the usual way":           {[]*script{says(accepted, accepted, covered, covered, included)}, []State{StateCovered, StateIncluded}, nil},
+		"the relay dies":          {[]*script{says(accepted, errDown), says(accepted, included)}, []State{StateIncluded}, nil},
+		"the relay is wiped":      {[]*script{says(accepted, unknown), says(accepted, included)}, []State{StateIncluded}, nil},
+		"the relay loses it":      {[]*script{says(accepted, Story{State: StateLost}, refused, Story{State: StateLost}, refused), says(refused, accepted, included)}, []State{StateLost, StateAccepted, StateIncluded}, nil},
+		"expiry is not final":     {[]*script{says(accepted, undecided, included)}, []State{StateUndecided, StateIncluded}, nil},
+		"expiry is final":         {[]*script{says(accepted, Story{State: StateExpired, Final: true})}, []State{StateExpired}, ErrExpired},
+		"another tells inclusion": {[]*script{says(accepted, errDown), {answers: []any{refused}, fate: StateIncluded}}, []State{StateIncluded}, nil},
+		"another tells expiry":    {[]*script{says(accepted, errDown), {answers: []any{refused}, fate: StateNever}}, []State{StateExpired}, ErrExpired},
+		"another has pruned it":   {[]*script{says(accepted, errDown), {answers: []any{refused}, fate: StatePruned}}, nil, ErrUndecided},
+		"nobody ever says how":    {[]*script{says(accepted, errDown)}, nil, ErrUndecided},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

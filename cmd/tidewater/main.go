@@ -39,6 +39,7 @@ type cli struct {
 
 	// Wallets.
 	Submit submitCmd `cmd:"" group:"Sending items" help:"Sign, prove and submit an item or a bundle, and with --wait follow it until it is included."`
+	Fate   fateCmd   `cmd:"" group:"Sending items" help:"Ask any node what has become of some items."`
 	Prove  proveCmd  `cmd:"" group:"Sending items" help:"Sign and prove items for another program to submit."`
 
 	// The lab.

@@ -138,12 +138,13 @@ const (
 	LanePeer              // checking what peers sent
 	LaneSpare             // bundles, checkpoints and seals
 	LaneItem              // checking what clients sent; at a builder, reading its disk for relays
+	LaneFates             // a builder's looking up of fates for relays
 )
 
 // Widths says how many tasks may run at once, in the lanes that must not hold up the others. Anybody can
 // ask for a client's check, so those get half of the cores. Spare work gets two at least, since one task may be long.
 func Widths(cores int) map[Lane]int {
-	return map[Lane]int{LaneSpare: max(2, cores), LaneItem: max(1, cores/2)}
+	return map[Lane]int{LaneSpare: max(2, cores), LaneItem: max(1, cores/2), LaneFates: 1}
 }
 
 // Submissions, at a relay.
@@ -198,7 +199,7 @@ const (
 	Standings
 )
 
-// A Check is what a task of LaneItem returns. The core that ran a wasted one rests for
+// A Check is what a task of LaneItem or LaneFates returns. The core that ran a wasted one rests for
 // as long again, up to half a second, so that a flood gets half of the lane, even where that is the only core.
 type Check interface{ Wasted() bool }
 

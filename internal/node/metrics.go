@@ -23,7 +23,7 @@ import (
 // shows as missing gauges beside counters that still work.
 const scrapeTimeout = 2 * time.Second
 
-var laneNames = [...]string{core.LaneTick: "tick", core.LanePeer: "peer", core.LaneSpare: "spare", core.LaneItem: "item"}
+var laneNames = [...]string{core.LaneTick: "tick", core.LanePeer: "peer", core.LaneSpare: "spare", core.LaneItem: "item", core.LaneFates: "fates"}
 
 // metrics is what a node counts as it goes. What the machine or the host
 // counts already is read from them at each scrape.

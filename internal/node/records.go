@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 	"math"
-	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -51,22 +51,19 @@ func (r records) Census(height uint64) []byte { return r.b.chain.censuses.get(he
 
 func (r records) KeepCensus(height uint64, c *chain.Census) { r.b.chain.censuses.keep(height, c) }
 
-// idsPerPass keeps a pass over the index short, since a draining builder waits for the one under way.
-const idsPerPass = 64
+// indexWait is how long a search waits for batches to be indexed. That is enough for the newest, and a draining builder waits as long.
+const indexWait = time.Second
 
-func (r records) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
-	heights := make(map[item.ID]uint64)
-	for some := range slices.Chunk(ids, idsPerPass) {
-		if r.b.draining.Load() {
-			return nil, errStopped
-		}
-		found, err := r.b.lookups.Locate(context.Background(), some, since)
-		if err != nil {
-			return nil, err
-		}
-		for id, hit := range found {
-			heights[id] = hit.Height
-		}
+func (r records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place, error) {
+	if r.b.draining.Load() {
+		return nil, errStopped
 	}
-	return heights, nil
+	ctx, cancel := context.WithTimeout(context.Background(), indexWait)
+	defer cancel()
+	hits, err := r.b.lookups.Locate(ctx, ids, since)
+	places := make(map[item.ID]chain.Place, len(hits))
+	for id, hit := range hits {
+		places[id] = chain.Place{Height: hit.Height, Expiry: hit.Body.Expiry()}
+	}
+	return places, err
 }

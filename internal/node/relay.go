@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/machine/relay"
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -53,6 +54,7 @@ type relayRole struct {
 	// These belong to the loop.
 	relay       *relay.Relay
 	submissions requests[core.Answer]
+	fates       requests[[]chain.Fate]
 	onLogged    map[uint64]func() // by request, until its answer
 	probedAt    time.Time
 }
@@ -114,6 +116,8 @@ func (r *relayRole) apply(effect core.Effect) bool {
 	case core.Answer:
 		delete(r.onLogged, e.Request)
 		r.submissions.take(e.Request)(e)
+	case core.ToldFates:
+		r.fates.take(e.Request)(e.Fates)
 	case core.Log:
 		loggedBytes.Add(int64(len(e.Proof)))
 		r.disk.Append(e, func(err error) { r.post(core.Logged{Seq: e.Seq, Err: withoutPath(r.noteWrite(err))}) })
@@ -194,19 +198,28 @@ func (r *relayRole) close() error {
 	return r.disk.Close()
 }
 
-func (r *relayRole) story(ctx context.Context, id item.ID) (core.Story, error) {
-	story, err := r.tell(ctx, id)
+func (r *relayRole) story(ctx context.Context, id item.ID) (story core.Story, err error) {
+	err = r.awaitSearch(ctx, func() (err error) {
+		story, err = r.tell(ctx, id)
+		return err
+	})
+	return story, err
+}
+
+// awaitSearch tries again while the error is core.ErrCatchingUp, for as long as a search may take.
+func (r *relayRole) awaitSearch(ctx context.Context, try func() error) error {
+	err := try()
 	if !errors.Is(err, core.ErrCatchingUp) {
-		return story, err
+		return err
 	}
 	defer r.searchers.Add(-1)
 	if r.searchers.Add(1) > maxSearchers {
-		return story, err
+		return err
 	}
 	for deadline := time.Now().Add(searchWait); errors.Is(err, core.ErrCatchingUp) && time.Now().Before(deadline) && wait.For(ctx, searchPoll); {
-		story, err = r.tell(ctx, id)
+		err = try()
 	}
-	return story, err
+	return err
 }
 
 func (r *relayRole) tell(ctx context.Context, id item.ID) (story core.Story, err error) {

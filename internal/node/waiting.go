@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -54,3 +55,8 @@ func (waiting) ScreenUnseen(context.Context, fair.Source, int) error            
 func (waiting) Submit(context.Context, core.Submitted, func()) (core.Answer, error) {
 	return core.Answer{}, errWaiting
 }
+
+func (waiting) Fates(context.Context, fair.Source, []chain.Question) ([]chain.Fate, error) {
+	return nil, errWaiting
+}
+func (waiting) Evidence(context.Context, item.ID, chain.Fate) ([]byte, error) { return nil, errWaiting }

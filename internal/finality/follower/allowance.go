@@ -42,10 +42,10 @@ func (a allowances) spend(on *peer, bytes int) { a.ahead[on.node] += bytes }
 
 // afford returns an answer, if the peer may have one.
 func (h *Follower) afford(to *peer, answer func() []byte) []byte {
-	if !h.allowances.affords(to) {
+	if !h.desk.allowances.affords(to) {
 		return nil
 	}
 	encoded := answer()
-	h.allowances.spend(to, len(encoded))
+	h.desk.allowances.spend(to, len(encoded))
 	return encoded
 }

@@ -28,12 +28,12 @@ type seconding struct {
 	polledInTick int
 }
 
-// take reports whether the link has room for another search, and if so notes it.
+// take reports whether the line has room for another search, and if so notes it. Clients cause those for fates, which get half as many.
 func (s *seconding) take(c *consultation, tick uint64) bool {
 	if s.polledAt != tick {
 		s.polledAt, s.polledInTick = tick, 0
 	}
-	if max(len(s.seconds), s.polledInTick) >= maxSeconding {
+	if max(len(s.seconds), s.polledInTick) >= maxSeconding || c.asked.ForFates() && s.polledInTick >= maxSeconding/2 {
 		return false
 	}
 	s.seconds, s.polledInTick = append(s.seconds, c), s.polledInTick+1
@@ -56,13 +56,23 @@ func (h *Follower) overAThird() int { return (h.Roster().Builders()-1)/3 + 1 }
 // deniers is how many builders must deny an item. Any fewer may have left since the relay last heard of the chain, and lie.
 func (h *Follower) deniers() int { return chain.Quorum(h.Roster().Builders()) }
 
+// canvassOrReply is for an inquiry that the builder has looked up.
+func (d *desk) canvassOrReply(c *consultation) {
+	if d.deny(c) {
+		c.began, c.polled, d.canvassing = d.follower.ticks, make(map[*peer]bool), append(d.canvassing, c)
+		d.poll()
+	} else {
+		d.reply(c)
+	}
+}
+
 // deny adds this builder's denial to a reply, if it has one. It reports whether the asker needs others too.
 func (d *desk) deny(c *consultation) bool {
 	found := c.lookup
 	if found.Absence == nil {
 		return false
 	}
-	denial := wire.Denial{Builder: d.follower.self, Through: found.Absence.Through, Absent: bitsOf(found.Absence.Absent, c.asked)}
+	denial := wire.Denial{Builder: d.follower.self, Through: found.Absence.Through, Absent: bitsOf(found.Absence.Absent, c.asked), Fates: c.fates}
 	if n := d.follower.asker.witnessed(); n != nil {
 		denial.Witnessed = markOf(n.Head)
 	}
@@ -71,7 +81,7 @@ func (d *desk) deny(c *consultation) bool {
 	if denial.Tag = tag; ok {
 		c.reply.Denials = []wire.Denial{denial}
 	}
-	return d.follower.genesis.IsRelay(c.from.node) && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Heights != nil || len(c.asked.IDs) == 0)
+	return d.follower.genesis.IsRelay(c.from.node) && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Heights != nil || denial.Fates != nil || len(c.asked.IDs) == 0)
 }
 
 // addTraced speaks only as far as the chain is witnessed, since that ends stories. But it always says how far the tags reach.
@@ -111,13 +121,16 @@ func (d *desk) poll() {
 		left := slices.DeleteFunc(slices.Clone(d.follower.peers[relays:]), func(p *peer) bool { return c.polled[p] })
 		if len(c.reply.Denials) < d.follower.deniers() {
 			c.shortAt = d.follower.ticks
+		} else if d.forFates && (d.onlyLaggardsOwe(c) || d.follower.ticks > c.shortAt && c.agreeing() >= d.follower.deniers()) {
+			d.reply(c)
+			return true
 		}
 		if d.follower.ticks > c.shortAt+1 || len(left)+c.awaited == 0 || d.follower.ticks-c.began >= canvassTicks || !d.follower.linked(c.from) {
 			d.reply(c)
 			return true
 		}
 		for _, p := range left {
-			if p.take(c, d.follower.ticks) {
+			if d.line(p).take(c, d.follower.ticks) {
 				c.polled[p], c.awaited = true, c.awaited+1
 				d.follower.send(p, c.asked)
 			}
@@ -126,12 +139,34 @@ func (d *desk) poll() {
 	})
 }
 
+// agreeing counts the denials that have the same fates as this builder's.
+func (c *consultation) agreeing() (count int) {
+	for _, d := range c.reply.Denials {
+		if slices.Equal(d.Fates, c.fates) {
+			count++
+		}
+	}
+	return count
+}
+
+// onlyLaggardsOwe reports whether each builder that has yet to answer a search is already late with an earlier one.
+// A client has 2 s, so one builder that hangs must not add a tick or two to every search.
+func (d *desk) onlyLaggardsOwe(c *consultation) bool {
+	relays, _ := d.follower.find(len(d.follower.genesis.Relays))
+	return !slices.ContainsFunc(d.follower.peers[relays:], func(p *peer) bool {
+		owed := d.line(p).seconds
+		lags := len(owed) > 0 && d.follower.ticks-owed[0].began > HedgeTicks && owed[0] != c
+		return !lags && (!c.polled[p] || slices.Contains(owed, c))
+	})
+}
+
 // seconded takes another builder's answer, which is empty if its link has ended.
 func (d *desk) seconded(from *peer, m *wire.Verdict) {
-	c, by := from.seconds[0], from.node
-	from.seconds = slices.Delete(from.seconds, 0, 1)
+	line := d.line(from)
+	c, by := line.seconds[0], from.node
+	line.seconds = slices.Delete(line.seconds, 0, 1)
 	again := slices.ContainsFunc(c.reply.Denials, func(denial wire.Denial) bool { return denial.Builder == by })
-	if c.awaited--; len(m.Denials) == 1 && m.Denials[0].Builder == by && !again {
+	if c.awaited--; len(m.Denials) == 1 && m.Denials[0].Builder == by && len(m.Denials[0].Fates) <= len(c.asked.IDs)+len(c.asked.Questions) && !again {
 		c.reply.Denials = append(slices.Clip(c.reply.Denials), m.Denials[0])
 	}
 }

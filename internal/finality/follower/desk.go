@@ -4,7 +4,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/item"
 )
 
 // desk is where a node takes its peers' inquiries. A relay passes them on, and a builder answers from its archive or its disk.
@@ -15,12 +14,13 @@ import (
 // Another builder may send many searches, and they take its one place in the order that they came.
 type desk struct {
 	follower   *Follower
+	forFates   bool // it has the links' lines for fates, and a teller in place of the queue
+	allowances allowances
 	inUseUntil uint64 // in ticks: a relay has lately sent an inquiry that was not extra
 
 	// The rest is a builder's.
 	archive    archive
 	records    chain.Records
-	pending    func(item.ID) bool
 	queue      []*consultation
 	busy       bool
 	canvassing []*consultation // oldest first: one for each relay at most
@@ -34,13 +34,13 @@ const passedOnTicks = 2 * canvassTicks
 
 // answer takes up one inquiry a tick from each peer. A relay has no census, and
 // passes the inquiry towards a builder: not every relay has one.
-// A builder asks another for all of its relays, so only the queue at the disk paces those.
+// A builder asks another for all of its relays, so only the queue at the disk paces those. The teller paces searches for fates.
 func (d *desk) answer(from *peer, m *wire.Inquiry) {
 	reply := new(wire.Verdict)
-	if from.answeredAt < d.follower.ticks && d.hasRoomFor(m, from.node) || m.Search && !d.follower.relay && !d.follower.genesis.IsRelay(from.node) {
-		from.answeredAt = d.follower.ticks
-		if next := d.follower.asker.onward(); next != nil && next != from && next.inquiry == nil {
-			next.inquiry = &inquiry{client: from, askedAt: d.follower.ticks}
+	if d.line(from).answeredAt < d.follower.ticks && d.hasRoomFor(m, from.node) || m.Search && !d.follower.relay && (d.forFates || !d.follower.genesis.IsRelay(from.node)) {
+		d.line(from).answeredAt = d.follower.ticks
+		if next := d.follower.asker.onward(); next != nil && next != from && d.line(next).inquiry == nil {
+			d.line(next).inquiry = &inquiry{client: from, askedAt: d.follower.ticks}
 			d.follower.send(next, m)
 			return
 		}
@@ -48,43 +48,58 @@ func (d *desk) answer(from *peer, m *wire.Inquiry) {
 		if (f.Census == nil || f.Notice.Height() < m.Anchor) && d.consult(from, m) {
 			return
 		}
-		if f.Census != nil && d.follower.allowances.affords(from) {
+		if f.Census != nil && d.allowances.affords(from) {
 			reply.Encoded = f.Census.Verdict(f.Notice, m.IDs)
 		}
 	}
-	d.sendVerdict(from, reply)
+	d.sendVerdict(from, *reply)
+}
+
+func (h *Follower) deskFor(fates bool) *desk {
+	if fates {
+		return &h.teller.desk
+	}
+	return &h.desk
+}
+
+func (d *desk) line(p *peer) *line {
+	if d.forFates {
+		return &p.fates
+	}
+	return &p.line
 }
 
 // sendVerdict sends an empty one in its place if the peer has had its share.
-func (d *desk) sendVerdict(to *peer, m *wire.Verdict) {
-	if !d.follower.allowances.affords(to) {
-		m = new(wire.Verdict)
+func (d *desk) sendVerdict(to *peer, m wire.Verdict) {
+	if !d.allowances.affords(to) {
+		m = wire.Verdict{}
 	}
-	d.follower.allowances.spend(to, wire.Size(m))
-	d.follower.send(to, m)
+	m.ForFates = d.forFates
+	d.allowances.spend(to, wire.Size(&m))
+	d.follower.send(to, &m)
 }
 
-// giveUp is for each tick. A link carries one inquiry at a time, so a peer that never answers would block the client's link too.
+// giveUp is for each tick. A line carries one inquiry at a time, so a peer that never answers would block the client's line too.
 func (d *desk) giveUp() {
 	for _, p := range d.follower.peers {
-		if q := p.inquiry; q != nil && q.client != nil && !q.givenUp && d.follower.ticks-q.askedAt > passedOnTicks && d.follower.linked(q.client) {
+		if q := d.line(p).inquiry; q != nil && q.client != nil && !q.givenUp && d.follower.ticks-q.askedAt > passedOnTicks && d.follower.linked(q.client) {
 			q.givenUp = true
-			d.sendVerdict(q.client, new(wire.Verdict))
+			d.sendVerdict(q.client, wire.Verdict{})
 		}
 	}
 }
 
 // passOn ends the inquiry at a peer, and sends the verdict to the relay that it was for, if any.
 func (d *desk) passOn(witness *peer, m *wire.Verdict) {
-	if q := witness.inquiry; q != nil && q.client != nil && !q.givenUp && d.follower.linked(q.client) {
-		d.sendVerdict(q.client, m)
+	if q := d.line(witness).inquiry; q != nil && q.client != nil && !q.givenUp && d.follower.linked(q.client) {
+		d.sendVerdict(q.client, *m)
 	}
-	witness.inquiry = nil
+	d.line(witness).inquiry = nil
 }
 
 // hasRoomFor reports whether the node may take up a peer's inquiry.
 func (d *desk) hasRoomFor(m *wire.Inquiry, from genesis.Node) bool {
-	return !m.Extra || d.follower.ticks >= d.inUseUntil && d.follower.allowances.ahead[from] < d.follower.allowances.most/2
+	return !m.Extra || d.follower.ticks >= d.inUseUntil && d.allowances.ahead[from] < d.allowances.most/2
 }
 
 func (d *desk) noteSent(m *wire.Inquiry) {

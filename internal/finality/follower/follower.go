@@ -72,9 +72,9 @@ type Follower struct {
 	witness
 	rivalry
 
-	asker      Asker
-	desk       desk
-	allowances allowances
+	asker  Asker
+	desk   desk
+	teller teller
 }
 
 type peer struct {
@@ -91,18 +91,27 @@ type peer struct {
 	// served stops a peer from having the same notice twice on one link.
 	served map[uint64]bool
 
-	inquiry     *inquiry        // unanswered
-	answeredAt  uint64          // when its last inquiry was taken up
-	consulting  bool            // that waits for the disk
-	behind      []*wire.Inquiry // a builder's further searches, which wait for that one
+	line
+	behind      []*wire.Inquiry // a builder's further searches, which wait for the one at the disk
 	sparedUntil uint64          // it gets no extra inquiry, since the last was of no use
 
-	seconding
+	fates                 line
+	fatesQueued, fatesHad int    // its searches that wait for the teller, and the lookups that it has had lately
+	fatesFailedAt         uint64 // when it last failed to bring this relay's fates in time
+
 	running
 	amending
 	comparing
 	// uninvited is a relay that the layout does not send here. One that is hostile can have a link with every builder.
 	uninvited bool
+}
+
+// A line is one peer's inquiries, both ways. Each link has one for fates, and one for all the rest.
+type line struct {
+	inquiry    *inquiry // unanswered
+	answeredAt uint64   // when its last inquiry was taken up
+	consulting bool     // that waits for the disk
+	seconding
 }
 
 // Checked is what a Follower's tasks return. The machine passes it to Follower.Checked.
@@ -121,15 +130,18 @@ type Checked struct {
 	trail    []chain.Head
 	denials  []wire.Denial
 
-	consulted *consultation // or of all the above
-	read      *reading      // or this
+	consulted *consultation   // or of all the above
+	surveyed  []*consultation // or this
+	read      *reading        // or this
 }
 
 // New returns a follower that starts its effects with emit. With no chain it never has any.
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
-	h.allowances, h.inherited = newAllowances(cfg.Genesis.IsRelay(cfg.Self)), make(map[uint64]heirloom)
-	h.desk = desk{follower: h, records: cfg.Records}
+	h.inherited = make(map[uint64]heirloom)
+	h.desk = desk{follower: h, records: cfg.Records, allowances: newAllowances(cfg.Genesis.IsRelay(cfg.Self))}
+	h.teller.desk = desk{follower: h, records: cfg.Records, allowances: newAllowances(true), forFates: true}
+	h.teller.pooled = func(item.ID) item.Time { return 0 }
 	h.asker = Asker{follower: h, searches: searches{random: cfg.Random}}
 	h.asker.lineage = lineage{func() *chain.Notice { return nil }, make(map[uint64]item.Hash)}
 	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
@@ -196,11 +208,8 @@ func (h *Follower) Forget(node genesis.Node) {
 		gone := h.peers[i]
 		h.peers = slices.Delete(h.peers, i, i+1)
 		h.asker.passOver(gone.inquiry)
-		h.desk.passOn(gone, new(wire.Verdict))
-		for len(gone.seconds) > 0 {
-			h.desk.seconded(gone, new(wire.Verdict))
-		}
 		h.desk.forget(gone)
+		h.teller.desk.forget(gone)
 	}
 }
 
@@ -208,14 +217,18 @@ func (h *Follower) Forget(node genesis.Node) {
 // Beat, so that a builder's hundred feeds do not all ask it at once.
 func (h *Follower) Tick(now item.Time) {
 	h.ticks, h.now = h.ticks+1, now
-	if h.allowances.refill(); !h.relay {
+	h.teller.desk.allowances.refill()
+	if h.desk.allowances.refill(); !h.relay {
 		h.survey()
 		h.desk.poll()
 		h.desk.dropIdleCache()
+		h.teller.desk.poll()
+		h.teller.tick()
 	} else {
 		h.asker.noteWitnessed()
 		h.noteAnchors()
 		h.desk.giveUp()
+		h.teller.desk.giveUp()
 	}
 	h.weigh()
 	h.runErrands()
@@ -240,7 +253,7 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 	case *wire.Amendment:
 		return h.receiveAmendment(p, m.Certificate)
 	case *wire.Inquiry:
-		h.desk.answer(p, m)
+		h.deskFor(m.ForFates()).answer(p, m)
 	case *wire.Verdict:
 		return h.receiveVerdict(p, m)
 	}
@@ -249,7 +262,7 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 
 func (h *Follower) send(to *peer, m wire.Message) {
 	if asked, ok := m.(*wire.Inquiry); ok {
-		h.desk.noteSent(asked)
+		h.deskFor(asked.ForFates()).noteSent(asked)
 	}
 	h.emit(core.Send{Peer: to.node, Message: m})
 }
@@ -258,8 +271,8 @@ func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)
 	if n := h.held(height); n != nil && (!to.served[height] || h.supplies(to.node)) {
 		part := func() []byte { return n.Part(h.shardFor(to.node)) }
-		if h.isNew(height) && height > h.allowances.newest[to.node] {
-			h.allowances.newest[to.node], reply.Encoded = height, part()
+		if h.isNew(height) && height > h.desk.allowances.newest[to.node] {
+			h.desk.allowances.newest[to.node], reply.Encoded = height, part()
 		} else {
 			reply.Encoded = h.afford(to, part)
 		}
@@ -394,6 +407,7 @@ type Outcome struct {
 	Notice   *chain.Notice // finalized, and new to this node
 	Verdict  *chain.Verdict
 	Findings *chain.Findings
+	Told     *Told
 	// Offence is why Offender's link should end: honest peers pass on only notices that they have checked.
 	Offence  error
 	Offender genesis.Node
@@ -403,6 +417,10 @@ type Outcome struct {
 func (h *Follower) Checked(c Checked) Outcome {
 	if c.consulted != nil {
 		h.desk.consulted(c.consulted)
+		return Outcome{}
+	}
+	if c.surveyed != nil {
+		h.teller.surveyed(c.surveyed)
 		return Outcome{}
 	}
 	if c.read != nil {

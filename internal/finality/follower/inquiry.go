@@ -102,16 +102,17 @@ func (a *Asker) passOver(q *inquiry) {
 }
 
 func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
-	if len(from.seconds) > 0 {
-		h.desk.seconded(from, m)
-		h.desk.poll()
+	desk := h.deskFor(m.ForFates)
+	if len(desk.line(from).seconds) > 0 {
+		desk.seconded(from, m)
+		desk.poll()
 		return nil
 	}
-	q := from.inquiry
+	q := desk.line(from).inquiry
 	if q == nil {
 		return errors.New("a verdict that was not asked for")
 	}
-	h.desk.passOn(from, m)
+	desk.passOn(from, m)
 	if q.client != nil {
 		return nil
 	}
@@ -136,6 +137,9 @@ func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 
 // checked takes the answer to an inquiry of the relay's own.
 func (a *Asker) checked(c Checked) Outcome {
+	if c.inquiry.search != nil && c.inquiry.search.ForFates() {
+		return Outcome{Told: a.told(c.inquiry, c.denials)}
+	}
 	if a.trace(c.trail...); c.inquiry.search != nil {
 		return Outcome{Findings: a.searched(c.inquiry, c.findings, c.denials)}
 	}

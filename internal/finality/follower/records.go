@@ -10,8 +10,8 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
-// Consult gives a builder's follower a way to tell whether the pool has an item.
-func (h *Follower) Consult(pending func(item.ID) bool) { h.desk.pending = pending }
+// Consult gives a builder's follower a way to tell the expiry of an item that is in the pool. For any other, that gives 0.
+func (h *Follower) Consult(pooled func(item.ID) item.Time) { h.teller.pooled = pooled }
 
 type consultation struct {
 	from  *peer
@@ -20,19 +20,23 @@ type consultation struct {
 	reply     wire.Verdict
 	recounted core.Finalized
 	lookup    chain.Lookup
+	fates     []chain.Fate
 	canvass
 }
 
 // Wasted implements core.Check, so that the core rests after the disk has been consulted.
-func (c Checked) Wasted() bool { return c.consulted != nil }
+func (c Checked) Wasted() bool { return c.consulted != nil || c.surveyed != nil }
 
 // consult queues an inquiry, and reports false if it must have an empty answer.
 func (d *desk) consult(from *peer, m *wire.Inquiry) bool {
+	if d.forFates {
+		return d.follower.teller.consult(from, m)
+	}
 	if from.consulting && m.Search && !d.follower.genesis.IsRelay(from.node) && len(from.behind) < maxSeconding {
 		from.behind = append(from.behind, m)
 		return true
 	}
-	if d.records == nil || !d.follower.allowances.affords(from) || from.consulting {
+	if d.records == nil || !d.allowances.affords(from) || from.consulting {
 		return false
 	}
 	from.consulting, d.queue = true, append(d.queue, &consultation{from: from, asked: m})
@@ -51,16 +55,32 @@ func (d *desk) consultNext() {
 	forRelay := d.follower.genesis.IsRelay(c.from.node)
 	archived := d.archive.censusFor(c.asked) // it may have been made for another meanwhile
 	d.busy, d.queue = true, slices.Delete(d.queue, 0, 1)
-	var pending []item.ID // the asker has no story of these, and would answer 404
-	if c.asked.Undated && d.pending != nil {
-		pending = slices.DeleteFunc(slices.Clone(c.asked.IDs), func(id item.ID) bool { return !d.pending(id) })
+	pending := make(map[item.ID]item.Time) // the asker has no story of these, and would answer 404
+	if c.asked.Undated {
+		for _, id := range c.asked.IDs {
+			pending[id] = d.follower.teller.pooled(id)
+		}
 	}
 	d.follower.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
 		if c.read(records, batches, archived, forRelay); c.lookup.Absence != nil {
-			c.lookup.Absence.Absent = slices.DeleteFunc(slices.Clone(c.lookup.Absence.Absent), func(id item.ID) bool { return slices.Contains(pending, id) })
+			c.tellPending(pending)
 		}
 		return Checked{consulted: c}
 	}})
+}
+
+// tellPending takes the items that have expiries in the pool out of those that are denied.
+func (c *consultation) tellPending(pooled map[item.ID]item.Time) {
+	absence := c.lookup.Absence
+	for i, id := range c.asked.IDs {
+		if pooled[id] > c.lookup.After && slices.Contains(absence.Absent, id) {
+			if c.fates == nil {
+				c.fates = make([]chain.Fate, len(c.asked.IDs))
+			}
+			c.fates[i] = chain.Fate{Outcome: chain.Pending, Expiry: pooled[id]}
+		}
+	}
+	absence.Absent = slices.DeleteFunc(slices.Clone(absence.Absent), func(id item.ID) bool { return pooled[id] != 0 })
 }
 
 // read leaves the evidence out of a search for another builder, which has its own.
@@ -100,12 +120,8 @@ func (d *desk) consulted(c *consultation) {
 	} else if len(c.reply.Encoded) > 0 {
 		d.foundAt = d.follower.ticks
 	}
-	if d.busy = false; d.deny(c) {
-		c.began, c.polled, d.canvassing = d.follower.ticks, make(map[*peer]bool), append(d.canvassing, c)
-		d.poll()
-	} else {
-		d.reply(c)
-	}
+	d.busy = false
+	d.canvassOrReply(c)
 	for p := c.from; !p.consulting && len(p.behind) > 0; {
 		m := p.behind[0]
 		p.behind = slices.Delete(p.behind, 0, 1)
@@ -125,10 +141,10 @@ func (d *desk) dropIdleCache() {
 }
 
 func (d *desk) reply(c *consultation) {
-	if c.from.consulting = false; d.follower.linked(c.from) {
-		d.sendVerdict(c.from, new(c.reply)) // a copy, since a late denial may yet be added
+	if d.line(c.from).consulting = false; d.follower.linked(c.from) {
+		d.sendVerdict(c.from, c.reply)
 	}
-	c.reply, c.lookup = wire.Verdict{}, chain.Lookup{} // a builder that never answers keeps the rest
+	c.reply, c.lookup, c.fates = wire.Verdict{}, chain.Lookup{}, nil // a builder that never answers keeps the rest
 }
 
 func (d *desk) putSearchesFirst() {
@@ -137,5 +153,9 @@ func (d *desk) putSearchesFirst() {
 }
 
 func (d *desk) forget(gone *peer) {
+	d.passOn(gone, new(wire.Verdict))
+	for len(d.line(gone).seconds) > 0 {
+		d.seconded(gone, new(wire.Verdict))
+	}
 	d.queue, gone.behind = slices.DeleteFunc(d.queue, func(c *consultation) bool { return c.from == gone }), nil
 }

@@ -21,9 +21,9 @@ type watchedRecords struct {
 	searched bool
 }
 
-func (r *watchedRecords) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
+func (r *watchedRecords) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place, error) {
 	r.searched = true
-	return r.Records.Heights(ids, since)
+	return r.Records.Places(ids, since)
 }
 
 // waitAmong has 30 hostile feeds keep one kind of inquiry each at a builder, and an honest one make the other kind.

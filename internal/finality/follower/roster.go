@@ -78,13 +78,13 @@ func (h *Follower) serveAmendment(to *peer, number uint32) {
 	if number == 1 && to.given > 0 && !to.begunAgain {
 		to.given, to.begunAgain = 0, true
 	}
-	if number <= to.given || number > h.Roster().Number() || !h.allowances.affords(to) {
+	if number <= to.given || number > h.Roster().Number() || !h.desk.allowances.affords(to) {
 		h.send(to, new(wire.Amendment))
 		return
 	}
 	certificate := h.Roster().Amendments()[number-1].Certificate
 	to.given = number
-	h.allowances.spend(to, certificate.Size())
+	h.desk.allowances.spend(to, certificate.Size())
 	if held := certificate.Held(); held != nil {
 		h.send(to, &wire.Amendment{Certificate: held})
 		return

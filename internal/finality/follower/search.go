@@ -15,7 +15,8 @@ type searches struct {
 	searchTurn int    // whom to ask next
 	searchAt   uint64 // in ticks: when the search that is under way is late
 	random     [32]byte
-	way        *peer // by which a search last reached builders, unless one has failed there since
+	sent       uint64 // searches, so that no two have one nonce
+	way        *peer  // by which a search last reached builders, unless one has failed there since
 }
 
 // Search has a builder look for some items, of which none expires before a time, unless a search is under way.
@@ -35,9 +36,10 @@ func (a *Asker) Search(ids []item.ID, earliest item.Time, undated bool) bool {
 }
 
 func (a *Asker) sendSearch(p *peer, m *wire.Inquiry) {
-	nonce := sha256.Sum256(binary.BigEndian.AppendUint64(append(a.random[:], "search"...), a.follower.ticks))
+	a.sent++
+	nonce := sha256.Sum256(binary.BigEndian.AppendUint64(append(a.random[:], "search"...), a.sent))
 	m.Search, m.Asker, m.Nonce = true, a.follower.self, binary.BigEndian.Uint64(nonce[:])
-	p.inquiry = &inquiry{search: m, by: p, tip: a.follower.tip.Height(), askedAt: a.follower.ticks}
+	a.follower.deskFor(m.ForFates()).line(p).inquiry = &inquiry{search: m, by: p, tip: a.follower.tip.Height(), askedAt: a.follower.ticks}
 	a.follower.send(p, m)
 }
 
@@ -66,6 +68,11 @@ func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *
 		f.Absence, f.Current, f.Fate = *sure, true, a.follower.fate(q.search, denials)
 	} else {
 		f.Likely = absence(q.search, denials, a.follower.overAThird())
+	}
+	for i, id := range q.search.IDs {
+		if fate := a.follower.agreed(denials, i); f.Current && fate.Outcome == chain.Pending {
+			f.Pending = append(f.Pending, chain.Question{ID: id, Expiry: fate.Expiry})
+		}
 	}
 	denied := len(f.Absent) > 0 || f.Likely != nil && len(f.Likely.Absent) > 0
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {

@@ -28,8 +28,9 @@ const (
 // That goes for each story that it inherits with no ending, and for any item of which it has no
 // story. Another relay may have accepted such an item, and a client behind a balancer can't tell them apart.
 type recall struct {
-	sought []item.ID           // that clients have asked about, oldest first
-	absent map[item.ID]absence // what builders last said of one of those
+	sought    []item.ID            // that clients have asked about, oldest first
+	absent    map[item.ID]absence  // what builders last said of one of those
+	elsewhere map[item.ID]sighting // or that they have it pending, from another relay
 	// Clients and the disk take turns, since strangers can ask about anything.
 	clientsNext bool
 	searched    []item.ID // in the last search
@@ -43,6 +44,18 @@ type absence struct {
 	at     time.Duration
 	traced bool      // nor has a lost one, by its tags
 	untold item.Time // a lost one may, if the item expires by then
+}
+
+// A sighting is the builders' word that an item is pending.
+type sighting struct {
+	at     time.Duration
+	expiry item.Time
+}
+
+// pendingElsewhere reports whether builders have lately said so.
+func (t *Tracker) pendingElsewhere(id item.ID) bool {
+	word, said := t.elsewhere[id]
+	return said && t.mempool.Steady()-word.at < t.cadence.Of(absentFor)
 }
 
 func (t *Tracker) lately(id item.ID) bool {
@@ -59,6 +72,8 @@ func (t *Tracker) denied(id item.ID) bool {
 // search is called once a tick. It waits for the relay to catch up, which ends most stories for nothing.
 func (t *Tracker) search() {
 	maps.DeleteFunc(t.absent, func(id item.ID, _ absence) bool { return !t.lately(id) })
+	maps.DeleteFunc(t.elsewhere, func(id item.ID, _ sighting) bool { return !t.pendingElsewhere(id) })
+	t.forgetEvidence()
 	if !t.remembers || t.recovering {
 		return
 	}
@@ -78,6 +93,8 @@ func (t *Tracker) search() {
 	for _, id := range ids {
 		if s, known := t.stories.byID[id]; known {
 			earliest = min(earliest, s.Expiry)
+		} else if wanted := t.evidence[id]; wanted != nil {
+			earliest = min(earliest, wanted.expiry)
 		} else {
 			earliest, undated = min(earliest, t.mempool.Time().Add(-core.StoryRetention)), true
 		}
@@ -148,8 +165,12 @@ func (t *Tracker) recalled(f *chain.Findings) {
 			t.absent[id] = absence{at: t.mempool.Steady(), untold: untold}
 		}
 	}
+	for _, pending := range f.Pending {
+		t.elsewhere[pending.ID] = sighting{t.mempool.Steady(), pending.Expiry}
+	}
 	t.noteTraced(f)
 	for _, found := range f.Included {
+		t.keepEvidence(found)
 		for _, body := range found.Bodies {
 			id := body.ID()
 			if t.stories.byID[id] == nil {

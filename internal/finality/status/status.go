@@ -3,7 +3,7 @@
 // The mempool reports an item as accepted, covered, replicated or lost (progress.go). The chain's notices and verdicts say that it
 // is included or has expired (settle.go). Every change of state is a row of one table (transition.go), and tell.go alone decides
 // what a client hears, and whether that is final. A restart may have cost the relay stories, so it has builders search for
-// those (recall.go), before it takes an item for new (standing.go).
+// those (recall.go), before it takes an item for new (standing.go). Builders also tell it the fate of any other item (fates.go).
 package status
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/finality"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
@@ -29,6 +30,8 @@ type Tracker struct {
 	tally    *witness.Tally
 	judge    judge
 	stories  stories
+	fates    fates
+	evidence map[item.ID]*evidence // see Evidence
 
 	startedAt  time.Duration
 	recovering bool // the disk's proofs have yet to be checked
@@ -46,6 +49,7 @@ func New(cfg core.Config, client *finality.Client, written []core.Story) *Tracke
 		stories: newStories(), recovering: true,
 	}
 	t.absent, t.released = make(map[item.ID]absence), make(map[set.Name]bool)
+	t.fates.waiting, t.elsewhere, t.evidence = fair.NewQueue[*call](maxWaiting), make(map[item.ID]sighting), make(map[item.ID]*evidence)
 	if t.judge = (byChain{t}); cfg.Genesis.BlockInterval() == 0 {
 		t.judge = byClock{t}
 	}
@@ -80,6 +84,8 @@ func (t *Tracker) Heed(outcome follower.Outcome) {
 		t.noteDeferred(outcome.Notice)
 	case outcome.Findings != nil:
 		t.recalled(outcome.Findings)
+	case outcome.Told != nil:
+		t.heedFates(outcome.Told)
 	}
 }
 

@@ -24,6 +24,8 @@ func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refu
 	switch s := t.stories.byID[id]; {
 	case s == nil && (!t.remembers || t.recovering): // peers may yet bring it back
 		refusal = core.ErrCatchingUp
+	case s == nil && t.pendingElsewhere(id): // it has no segment, since this relay doesn't carry it
+		return core.Story{ID: id, State: core.StateCovered, Expiry: t.elsewhere[id].expiry}, true, nil
 	case s == nil:
 		refusal = t.judge.confirm(id)
 	case t.cannotEnd(id):

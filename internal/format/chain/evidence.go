@@ -65,12 +65,23 @@ func (in *Included) Evidence(certificate []byte, id item.ID) ([]byte, bool) {
 	if !ok {
 		return nil, false
 	}
+	return opened{position, in.leaves[position/leafIDs], in.tree.path(position / leafIDs)}.evidence(certificate, id), true
+}
+
+// Evidence is Included.Evidence for one of the bodies.
+func (f Found) Evidence(i int) []byte {
+	return f.openings[i].evidence((&Notice{Head: f.Head, Commit: f.commit}).Certificate(), f.Bodies[i].ID())
+}
+
+func (o opened) evidence(certificate []byte, id item.ID) []byte {
 	w := codec.AppendTo([]byte(batch.InclusionMagic))
 	w.Count(len(certificate))
 	w.Bytes(certificate)
 	w.Bytes(id[:])
-	in.writeOpening(&w, position, -1)
-	return w.Buffer(), true
+	w.Count(o.position)
+	w.Bytes(o.leaf)
+	w.Bytes(o.path)
+	return w.Buffer()
 }
 
 func (in *Included) position(id item.ID) (int, bool) {
@@ -93,22 +104,21 @@ func (in *Included) writeOpening(w *codec.Writer, position, before int) (index i
 	return position / leafIDs
 }
 
-// opened is a leaf that has been checked, or the zero value.
+// opened is an item's position, with its leaf and the path from that; or the zero value.
 type opened struct {
-	index int
-	leaf  []byte
+	position   int
+	leaf, path []byte
 }
 
 // readOpening fails the reader unless what comes next shows that a head's batch includes an item.
 func readOpening(r *codec.Reader, head Head, id item.ID, o opened) opened {
 	items, under := int(head.Items), true
 	position := r.Index("position", items)
-	if index, leaves := position/leafIDs, (items+leafIDs-1)/leafIDs; o.leaf == nil || o.index != index {
-		o = opened{index, r.Bytes(hashBytes * min(leafIDs, items-index*leafIDs))}
-		path := r.Bytes(hashBytes * depthFor(leaves))
-		under = r.OK() && Climb(index, o.leaf, path) == head.Included
+	if index, leaves := position/leafIDs, (items+leafIDs-1)/leafIDs; o.leaf == nil || o.position/leafIDs != index {
+		o.leaf, o.path = r.Bytes(hashBytes*min(leafIDs, items-index*leafIDs)), r.Bytes(hashBytes*depthFor(leaves))
+		under = r.OK() && Climb(index, o.leaf, o.path) == head.Included
 	}
-	if r.OK() && (!under || item.ID(o.leaf[position%leafIDs*hashBytes:]) != id) {
+	if o.position = position; r.OK() && (!under || item.ID(o.leaf[position%leafIDs*hashBytes:]) != id) {
 		r.Failf("item %v is not under the head of batch %d", id, head.Height)
 	}
 	return o

@@ -38,8 +38,8 @@ type Records interface {
 	Census(height uint64) []byte
 	// KeepCensus need not succeed.
 	KeepCensus(height uint64, c *Census)
-	// Heights says where some items are included. It may leave out the batches from before a time.
-	Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error)
+	// Places says where some items are included. It may leave out the batches from before a time.
+	Places(ids []item.ID, since item.Time) (map[item.ID]Place, error)
 }
 
 // Findings is what builders found when they searched their batches for some items.
@@ -50,7 +50,8 @@ type Findings struct {
 	Current  bool    // enough of them had caught up, so Through was the chain's height, or is above that
 	// Likely, unless it is nil, is what over a third of them deny while no quorum has answered.
 	// That settles nothing, since some may have left, but no client need wait for more.
-	Likely *Absence
+	Likely  *Absence
+	Pending []Question // in no batch, and in their pools
 	// Fate, unless it is nil, is like a Verdict's. It is what enough of them say by the tags of lost batches.
 	Fate func(id item.ID, expiry item.Time) (height uint64, known bool)
 }
@@ -67,6 +68,9 @@ type Absence struct {
 type Found struct {
 	Head   Head
 	Bodies []item.Body
+
+	commit   []byte
+	openings []opened
 }
 
 // A Lookup is where a builder's batches have some items.
@@ -151,16 +155,11 @@ func datedAfter(r Records, expiry item.Time) item.Time {
 
 // lookUp searches the batches down to the first that is dated before a time.
 func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Lookup) {
-	since, discards := needed.Add(-Horizon), r.Discards()
-	first, last, current := r.Span()
-	heights, err := r.Heights(ids, downTo)
-	if err != nil {
-		return l
+	since, heights := needed.Add(-Horizon), make(map[item.ID]uint64)
+	places, first, last, current := search(r, ids, downTo)
+	for id, place := range places {
+		heights[id] = place.Height
 	}
-	if again, _, _ := r.Span(); again > first { // a batch may have been pruned, or found damaged, before it was searched
-		first = again
-	}
-	current = current && r.Discards() == discards
 	var absent, below []item.ID // the second are in batches below the run, which only the notices can show to be the chain's
 	byHeight := make(map[uint64][]item.ID)
 	show := func(id item.ID) {
@@ -280,7 +279,7 @@ func OpenFindings(encoded []byte, v Verifier) (*Findings, error) {
 	f := new(Findings)
 	for r.OK() && r.More() {
 		head, commit := readCertified(&r)
-		found, count := Found{Head: head}, r.Count("items", maxFound, item.HeaderSize)
+		found, count := Found{Head: head, commit: commit}, r.Count("items", maxFound, item.HeaderSize)
 		if count == 0 || len(f.Included) == MaxInquiry {
 			r.Failf("batch %d is named for no item, or is one too many", head.Height)
 		}
@@ -288,7 +287,7 @@ func OpenFindings(encoded []byte, v Verifier) (*Findings, error) {
 		for range count {
 			if body := r.Body(); r.OK() {
 				last = readOpening(&r, head, body.ID(), last)
-				found.Bodies = append(found.Bodies, body)
+				found.Bodies, found.openings = append(found.Bodies, body), append(found.openings, last)
 			}
 		}
 		if !r.OK() {

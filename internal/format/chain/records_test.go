@@ -166,7 +166,7 @@ type mended struct {
 
 func (m *mended) Discards() uint64 { return m.discards }
 
-func (m *mended) Heights([]item.ID, item.Time) (map[item.ID]uint64, error) {
+func (m *mended) Places([]item.ID, item.Time) (map[item.ID]chain.Place, error) {
 	m.discards++
 	return nil, nil
 }

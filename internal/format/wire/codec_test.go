@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -170,12 +171,29 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message {
 		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Through: 5, Absent: 1 << 63, Never: 1 << 63, After: 7, Until: 9, Heights: []uint64{0, 4}, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: wire.Tag{b[0]}}}}
 	}),
+	rapid.Map(rapid.SliceOfN(rapid.Make[chain.Question](), 1, 100), func(questions []chain.Question) wire.Message {
+		return &wire.Inquiry{Search: true, Asker: 1, Nonce: 5, Questions: questions}
+	}),
+	rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]chain.Fate{{}, {Outcome: chain.Final, Expiry: 7, Height: 3}}), 1, 4), func(fates []chain.Fate) wire.Message {
+		return &wire.Verdict{ForFates: true, Encoded: []byte{1}, Trail: []byte{2}, Denials: []wire.Denial{{Fates: fates}}}
+	}),
 	rapid.Map(rapid.Uint32Range(1, 1<<20), func(n uint32) wire.Message { return &wire.AmendmentPull{Number: n} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Amendment{Certificate: b} }),
 	rapid.Custom(func(t *rapid.T) wire.Message {
 		return &wire.Segments{Segments: segments.Draw(t, "segments")}
 	}),
 )
+
+func TestEachBuilderThatAgreesOnAFateCostsAByte(t *testing.T) {
+	fates := slices.Repeat([]chain.Fate{{Outcome: chain.Final, Expiry: 1 << 41, Height: 1 << 20}}, chain.MaxQuestions)
+	m := &wire.Verdict{ForFates: true, Denials: slices.Repeat([]wire.Denial{{Fates: fates}}, 40)}
+	m.Denials[7].Fates = []chain.Fate{fates[0], {Outcome: chain.Pending, Expiry: 5}}
+	data := wire.Append(nil, m)
+	got, err := wire.NewDecoder(&genesis.Genesis{Relays: rated.Relays, Builders: make([]genesis.Member, 40), RatedItemsPerS: 20_000, BlockIntervalMs: 1000}).Decode(data)
+	if err != nil || !reflect.DeepEqual(got.(*wire.Verdict).Denials, m.Denials) || len(data) > 52*chain.MaxQuestions {
+		t.Errorf("%d bytes come back as something else: %v", len(data), err)
+	}
+}
 
 func TestMessagesSurviveTheWire(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

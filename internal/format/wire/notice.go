@@ -27,6 +27,8 @@ type Inquiry struct {
 	Search bool
 	// Undated is for a search with an item whose expiry the asker doesn't know: see chain.LookUpUndated.
 	Undated bool
+	// Questions, up to chain.MaxQuestions, make it a search for fates. That has no IDs, Expiry or Anchor, and gets no evidence.
+	Questions []chain.Question
 
 	// A search's Denials are tagged for these.
 	Asker genesis.Node
@@ -40,13 +42,18 @@ const (
 	forCensus = iota
 	forSearch
 	forHeads
+	forFates
 )
+
+// ForFates reports whether it is a search for fates.
+func (m *Inquiry) ForFates() bool { return len(m.Questions) > 0 }
 
 // Verdict holds a chain.Verdict, or chain.Findings for a search, or nothing if the sender cannot answer.
 type Verdict struct {
-	Encoded []byte
-	Trail   []byte // a chain.Trail from the anchor towards its lowest head, if that is below
-	Denials []Denial
+	ForFates bool // it answers such a search, which may overtake other inquiries
+	Encoded  []byte
+	Trail    []byte // a chain.Trail from the anchor towards its lowest head, if that is below
+	Denials  []Denial
 }
 
 // A Denial is the word of a builder that has caught up that some of a search's items are in no batch.
@@ -59,6 +66,8 @@ type Denial struct {
 	After, Until item.Time
 	// Heights, unless it is empty, has for each ID the witnessed batch that is lost and has its tag, or 0.
 	Heights []uint64
+	// Fates, unless it is empty, has one for each question or ID. A search for fates gets nothing else, and an undated one only those that are pending.
+	Fates []chain.Fate
 	// Witnessed stands for its pledge, at a relay that no builder brings those to.
 	Witnessed Mark
 	Tag       Tag
@@ -91,6 +100,16 @@ func (*Verdict) Kind() Kind { return KindVerdict }
 func (m *Inquiry) encode(w *codec.Writer) {
 	w.Bool(m.Extra)
 	switch {
+	case m.ForFates():
+		w.Count(forFates)
+		w.Count(m.Asker)
+		w.Uint(m.Nonce)
+		w.Count(len(m.Questions))
+		for _, q := range m.Questions {
+			w.Bytes(q.ID[:])
+			w.Int(int64(q.Expiry))
+		}
+		return
 	case m.Search:
 		w.Count(forSearch)
 		w.Bool(m.Undated)
@@ -112,7 +131,16 @@ func (m *Inquiry) encode(w *codec.Writer) {
 
 func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
 	m := &Inquiry{Extra: r.Bool()}
-	switch r.Index("kind of inquiry", forHeads+1) {
+	switch r.Index("kind of inquiry", forFates+1) {
+	case forFates:
+		m.Search, m.Asker, m.Nonce = true, r.Index("node", d.nodes), r.Uint()
+		for range r.Count("questions", chain.MaxQuestions, len(item.ID{})) {
+			m.Questions = append(m.Questions, chain.Question{ID: r.Hash(), Expiry: item.Time(r.Int())})
+		}
+		if !m.ForFates() {
+			r.Failf("a search for fates has no item")
+		}
+		return m
 	case forSearch:
 		m.Search, m.Undated, m.Asker, m.Nonce = true, r.Bool(), r.Index("node", d.nodes), r.Uint()
 	case forHeads:
@@ -128,9 +156,11 @@ func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
 }
 
 func (m *Verdict) encode(w *codec.Writer) {
+	w.Bool(m.ForFates)
 	writeOpaque(w, m.Encoded)
 	writeOpaque(w, m.Trail)
 	w.Count(len(m.Denials))
+	var first []chain.Fate
 	for _, d := range m.Denials {
 		w.Count(d.Builder)
 		w.Uint(d.Through)
@@ -142,25 +172,60 @@ func (m *Verdict) encode(w *codec.Writer) {
 		for _, height := range d.Heights {
 			w.Uint(height)
 		}
+		writeFates(w, d.Fates, first)
+		first = m.Denials[0].Fates
 		d.Witnessed.encode(w)
 		w.Bytes(d.Tag[:])
 	}
 }
 
 func (d *Decoder) verdict(r *codec.Reader) *Verdict {
-	const minDenialBytes = 8 + len(Denial{}.Tag)
-	m := &Verdict{Encoded: d.opaque(r), Trail: d.opaque(r)}
+	const minDenialBytes = 9 + len(Denial{}.Tag)
+	m := &Verdict{ForFates: r.Bool(), Encoded: d.opaque(r), Trail: d.opaque(r)}
+	var first []chain.Fate
 	for range r.Count("denials", d.builders, minDenialBytes) {
 		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
 		denial.Never, denial.After, denial.Until = r.Uint(), item.Time(r.Uint()), item.Time(r.Uint())
 		for range r.Count("heights", chain.MaxInquiry, 1) {
 			denial.Heights = append(denial.Heights, r.Uint())
 		}
-		denial.Witnessed = readMark(r)
+		denial.Fates, denial.Witnessed = readFates(r, first), readMark(r)
 		r.Fill(denial.Tag[:])
 		m.Denials = append(m.Denials, denial)
+		first = m.Denials[0].Fates
 	}
 	return m
+}
+
+// asFirst stands for a fate that is the same as in a verdict's first denial. Honest builders nearly always agree, so each further one costs a byte an item.
+const asFirst = int(chain.Outcomes)
+
+func writeFates(w *codec.Writer, fates, first []chain.Fate) {
+	w.Count(len(fates))
+	for i, f := range fates {
+		if i < len(first) && f == first[i] {
+			w.Count(asFirst)
+			continue
+		}
+		w.Count(int(f.Outcome))
+		w.Int(int64(f.Expiry))
+		w.Uint(f.Height)
+	}
+}
+
+func readFates(r *codec.Reader, first []chain.Fate) (fates []chain.Fate) {
+	for i := range r.Count("fates", chain.MaxQuestions, 1) {
+		outcome := r.Index("outcome", asFirst+1)
+		if outcome == asFirst && i < len(first) {
+			fates = append(fates, first[i])
+			continue
+		}
+		fates = append(fates, chain.Fate{Outcome: chain.Outcome(outcome), Expiry: item.Time(r.Int()), Height: r.Uint()})
+		if outcome == asFirst || i < len(first) && fates[i] == first[i] {
+			r.Failf("a fate repeats the first denial's in full, or stands for one that it lacks")
+		}
+	}
+	return fates
 }
 
 // writeOpaque writes bytes that only package chain reads: checking them takes

@@ -93,8 +93,8 @@ func New(cfg core.Config) *Builder {
 	b.mesh = mesh.New(cfg, mesh.Duty{Vouching: keys, Finality: b.finality.Join, Ledgers: b.ledgers, Places: overlay.MaxFeeds(g), FoldTime: g.Tick().Of(foldTime)}, role{b})
 	b.courier = courier.New(cfg, b.mesh, keys)
 	b.index.pool = b.mesh.Pool()
-	b.finality.Follower.Consult(func(id item.ID) bool { story, _ := b.Story(id); return story.State == core.StateCovered })
 	b.backfill = backfill.New(g, cfg.Self, b.mesh.Pool(), func(shard int) backfill.Credit { return b.ledgers[shard] })
+	b.finality.Follower.Consult(b.pooled)
 	b.schedule = newSchedule(cfg)
 	if _, closes := overlay.Aligned(g, cfg.Self); b.schedule.aligned {
 		b.mesh.StartAt(closes % g.Tick().Length())
@@ -190,6 +190,14 @@ func (b *Builder) Story(id item.ID) (core.Story, bool) {
 		return core.Story{}, false
 	}
 	return story, ok
+}
+
+// pooled returns the expiry of an item that is covered, or 0.
+func (b *Builder) pooled(id item.ID) item.Time {
+	if story, _ := b.Story(id); story.State == core.StateCovered {
+		return story.Expiry
+	}
+	return 0
 }
 
 func (b *Builder) story(id item.ID) (core.Story, bool) {

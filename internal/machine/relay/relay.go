@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/status"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/courier"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/custody"
@@ -97,6 +98,8 @@ func (r *Relay) handle(event core.Event) {
 	switch e := event.(type) {
 	case follower.Checked:
 		r.followered(e)
+	case core.AskFates:
+		r.status.AskFates(e)
 	case core.Wake:
 		r.mesh.Handle(e)
 		r.outbox.Wake()
@@ -174,6 +177,9 @@ func (r *Relay) Story(id item.ID) (core.Story, bool) { return r.status.Story(id)
 func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	return r.status.Tell(id)
 }
+
+// Evidence returns the file that shows an item to be included, or nil until a builder has supplied it. The fate is the item's, and final.
+func (r *Relay) Evidence(id item.ID, fate chain.Fate) []byte { return r.status.Evidence(id, fate) }
 
 // Public is a Story as a client may hear it.
 func (r *Relay) Public(story core.Story) core.Story { return r.status.Public(story) }

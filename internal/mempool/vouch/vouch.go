@@ -165,12 +165,21 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 	message := []byte{'D'}
 	if search.Undated {
 		message[0] = 'U'
+	} else if search.ForFates() {
+		message[0] = 'F'
+	}
+	fates := []uint64{uint64(len(d.Fates)), uint64(len(search.Questions))}
+	for _, f := range d.Fates {
+		fates = append(fates, uint64(f.Outcome), uint64(f.Expiry), f.Height)
 	}
 	denied := []uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until), uint64(len(d.Heights))}
-	for _, field := range slices.Concat(denied, d.Heights, []uint64{d.Witnessed.Height, uint64(d.Witnessed.Time), uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
+	for _, field := range slices.Concat(denied, d.Heights, fates, []uint64{d.Witnessed.Height, uint64(d.Witnessed.Time), uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
 	message = append(message, d.Witnessed.Hash[:]...)
+	for _, q := range search.Questions {
+		message = binary.BigEndian.AppendUint64(append(message, q.ID[:]...), uint64(q.Expiry))
+	}
 	for _, id := range search.IDs {
 		message = append(message, id[:]...)
 	}

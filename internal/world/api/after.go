@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -28,6 +29,7 @@ func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 	defer cancel()
 	switch story, err := s.Node.Story(ctx, after); {
 	case err != nil:
+	case story.State == core.StateCovered && story.Segment == set.Name{}: // by builders, from another relay
 	case story.State == core.StateAccepted, story.State == core.StateCovered, story.State == core.StateIncluded:
 		return nil
 	case story.State == core.StateExpired:

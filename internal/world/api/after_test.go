@@ -8,6 +8,13 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 )
 
+func TestAnItemThatOnlyBuildersHoldIsNoneToComeAfter(t *testing.T) {
+	r, earlier, later := newRig(t), newBody().ID(), newBody()
+	r.change(func() { r.stories[earlier] = core.Story{ID: earlier, State: core.StateCovered} })
+	_, err := r.client.After(earlier).Submit(t.Context(), later, proofOf(later))
+	wantProblem(t, err, 429, codeOutOfOrder)
+}
+
 func TestASubmissionIsTakenOnlyAfterTheItemThatItNames(t *testing.T) {
 	r := newRig(t)
 	for state, want := range map[core.State]core.Code{
@@ -16,7 +23,7 @@ func TestASubmissionIsTakenOnlyAfterTheItemThatItNames(t *testing.T) {
 	} {
 		earlier, later, before := newBody().ID(), newBody(), r.submits.Load()
 		if state != "" {
-			r.change(func() { r.stories[earlier] = core.Story{ID: earlier, State: state} })
+			r.change(func() { r.stories[earlier] = core.Story{ID: earlier, State: state, Segment: r.segments[0].Name()} })
 		}
 		_, err := r.client.After(earlier).Submit(t.Context(), later, proofOf(later))
 		p, taken := client.AsProblem(err), r.submits.Load() > before

@@ -35,6 +35,10 @@ type Relay interface {
 	Screen(ctx context.Context, from fair.Source, sent item.Time, bodies []item.Body) error
 	// ScreenUnseen fails if Screen would for any new items, so many.
 	ScreenUnseen(ctx context.Context, from fair.Source, items int) error
+	// Fates answers each question, in a network with a chain. It gives chain.Untold where it can't tell for now.
+	Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Fate, error)
+	// Evidence fetches from builders the file that shows an item to be included. The fate is the item's, and final.
+	Evidence(ctx context.Context, id item.ID, fate chain.Fate) ([]byte, error)
 	// Submit fails only if the relay gave no answer. It may keep the submission's slices, and fills in its Request and Objection.
 	// It calls logged, which does not block, as soon as the item is on the relay's disk.
 	Submit(ctx context.Context, s core.Submitted, logged func()) (core.Answer, error)
@@ -55,6 +59,8 @@ type Builder interface {
 	// Settled fails if an item that matches has expired, and so left the pool, though a block that is being decided may have it.
 	// It is given those that match in Pool's segments and were not pending.
 	Settled(ctx context.Context, matches func(item.Body) bool, passed []item.Body) error
+	// Fates is as a relay's.
+	Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Fate, error)
 	Seal(ctx context.Context, choice core.Choice) (*batch.Batch, error)
 	// Witnessed is the height above which a batch is not served yet, nor its items called final.
 	Witnessed() uint64

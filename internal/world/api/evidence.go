@@ -58,6 +58,9 @@ func noBatch(err error, height uint64) error {
 }
 
 func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
+	if s.Builder == nil {
+		return s.fetchInclusion(w, r)
+	}
 	height, err := s.heightOf(r)
 	if err != nil {
 		return err

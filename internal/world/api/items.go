@@ -35,7 +35,7 @@ func (s *Server) getItem(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.search(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
+	return s.searchAt(s.byID, w, r, "application/json", func(ctx context.Context) ([]byte, error) {
 		story, err := s.findItem(ctx, id)
 		if err != nil {
 			return nil, err

@@ -2,7 +2,6 @@ package api
 
 import (
 	"crypto/subtle"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
@@ -68,12 +66,7 @@ func (s *Server) postBatch(w http.ResponseWriter, r *http.Request) error {
 
 func readChoice(body io.Reader) (core.Choice, error) {
 	var req client.SealRequest
-	decoder := json.NewDecoder(text.Reader(body))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&req)
-	if _, more := decoder.Token(); err == nil && !errors.Is(more, io.EOF) {
-		err = errors.New("something follows its JSON")
-	}
+	err := readJSON(body, &req)
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		err = core.Reject(codeBadRequest, "the body is not a seal request: %.200v", err)

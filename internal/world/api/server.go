@@ -112,7 +112,8 @@ type Server struct {
 	metrics metrics
 
 	connections, uploads, streams, downloads, followers *edge.Pool
-	requests, scrapes, lookups, searches                *edge.Turns
+	requests, scrapes, lookups                          *edge.Turns
+	searches, byID                                      *pace // lookups by ID are quick, and wait for no other search
 
 	open         sync.Map // net.Conn to its *connection
 	tls          *tls.Config
@@ -143,9 +144,10 @@ func New(config Config) *Server {
 		requests:    edge.NewTurns(requestTurns*runtime.GOMAXPROCS(0), config.Limits.Connections),
 		scrapes:     edge.NewTurns(1, maxConnections),
 		lookups:     edge.NewTurns(maxLookups, maxWaitingLookups),
-		searches:    edge.NewTurns(1, maxWaitingLookups),
 		accounts:    newAccounts(),
 		private:     withoutFolders(config.LocalPaths),
+		searches:    newPace(0),
+		byID:        newPace(restOwed),
 		stopping:    make(chan struct{}),
 	}
 	s.tls = &tls.Config{GetConfigForClient: s.offer}
@@ -173,6 +175,7 @@ func (s *Server) routes() map[string]handler {
 	return map[string]handler{
 		"POST /v1/items":                      relay(s.postItem),
 		"POST /v1/bundles":                    relay(s.postBundle),
+		"POST /v1/fates":                      s.postFates,
 		"GET /v1/items/{id}":                  s.getStory,
 		"GET /v1/items":                       builder(s.getItems),
 		"GET /v1/items/{id}/stream":           relay(s.getStoryStream),
@@ -183,7 +186,7 @@ func (s *Server) routes() map[string]handler {
 		"GET /v1/stream/bodies":               builder(s.getBodies),
 		"GET /v1/batches":                     builder(s.getBatches),
 		"GET /v1/batches/{height}":            builder(s.getBatch),
-		"GET /v1/batches/{height}/items/{id}": builder(s.getInclusion),
+		"GET /v1/batches/{height}/items/{id}": s.getInclusion,
 		"GET /v1/batches/{height}/heads":      builder(s.getHeads),
 		"GET /v1/batches/{height}/items":      builder(s.getBatchItems),
 		"POST /v1/batches":                    builder(s.owner(s.postBatch)),

@@ -89,9 +89,9 @@ func (r *Records) KeepCensus(height uint64, c *chain.Census) {
 	}
 }
 
-// Heights implements chain.Records.
-func (r *Records) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
-	wanted, heights := make(map[item.ID]bool), make(map[item.ID]uint64)
+// Places implements chain.Records.
+func (r *Records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place, error) {
+	wanted, places := make(map[item.ID]bool), make(map[item.ID]chain.Place)
 	for _, id := range ids {
 		wanted[id] = true
 	}
@@ -99,11 +99,11 @@ func (r *Records) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, e
 		if record.Batch.Time < since {
 			break
 		}
-		for id := range record.Batch.Items() {
+		for id, body := range record.Batch.Items() {
 			if wanted[id] {
-				heights[id] = record.Notice.Height()
+				places[id] = chain.Place{Height: record.Notice.Height(), Expiry: body.Expiry()}
 			}
 		}
 	}
-	return heights, nil
+	return places, nil
 }

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+type fateCmd struct {
+	Items   []string      `arg:"" name:"item" help:"An item's ID, then @ and its expiry in Unix milliseconds. Without the expiry, an item that is not found stays unseen."`
+	API     []string      `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"Any node's API (${default}). Give several to fail over between them."`
+	Wait    bool          `help:"Ask again until no item is pending or unseen."`
+	JSON    bool          `help:"Print each fate as a line of JSON."`
+	Timeout time.Duration `default:"150s" help:"Give up after this long (${default}), which outlasts any item."`
+}
+
+func (fateCmd) Help() string {
+	return `Prints each item's ID and its fate: pending, unseen, included with its batch's height, never, or pruned.
+Only after "never" is it safe to sign another item in its place, and only if the expiry is the item's own.`
+}
+
+func questionOf(text string) (q client.Question, err error) {
+	id, expiry, dated := strings.Cut(text, "@")
+	if err = q.ID.UnmarshalText([]byte(id)); err != nil || !dated {
+		return q, err
+	}
+	ms, err := strconv.ParseInt(expiry, 10, 64)
+	return client.Question{ID: q.ID, Expiry: item.Time(ms)}, err
+}
+
+func (c *fateCmd) Run(ctx context.Context, k *kong.Context) (err error) {
+	questions := make([]client.Question, len(c.Items))
+	for i, text := range c.Items {
+		if questions[i], err = questionOf(text); err != nil {
+			return exitError{fmt.Errorf("%.90q is not ID or ID@EXPIRY: %w", text, err), usageStatus}
+		}
+	}
+	fates, err := c.ask(ctx, questions)
+	for _, f := range fates {
+		switch {
+		case c.JSON:
+			_ = json.NewEncoder(k.Stdout).Encode(f) // as with any other line that is printed
+		case f.Height != 0:
+			fmt.Fprintln(k.Stdout, f.ID, f.State, f.Height)
+		default:
+			fmt.Fprintln(k.Stdout, f.ID, f.State)
+		}
+	}
+	return err
+}
+
+// ask returns the last answer that it had, even if it gives up.
+func (c *fateCmd) ask(ctx context.Context, questions []client.Question) (last []client.Fate, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	var nodes []*client.Node
+	for _, url := range c.API {
+		nodes = append(nodes, client.NewNode(url, nil))
+	}
+	open := func(f client.Fate) bool { return !f.Final && f.State != client.StatePruned }
+	for {
+		fates, err := client.FatesAtAny(ctx, nodes, questions)
+		if p := client.AsProblem(err); !c.Wait || p != nil && !p.Refused() || err == nil && !slices.ContainsFunc(fates, open) {
+			return fates, err
+		}
+		if err == nil {
+			last = fates
+		}
+		if !wait.For(ctx, askPause) {
+			return last, fmt.Errorf("--timeout: gave up after %v: %w", c.Timeout, cmp.Or(err, ctx.Err()))
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+const (
+	// maxWaiting questions are as many as searches can take before the clients give up.
+	maxWaiting = 8 * chain.MaxQuestions
+	// maxShrunk leaves a search 15 questions.
+	maxShrunk = 6
+	// maxRemembered final fates, and up to as many again, take 3 MB.
+	maxRemembered = 1 << 14
+)
+
+// fates is how a relay answers clients about any items, whoever accepted those.
+//
+// Invariant: every call gets one answer. One search is under way at a time, and takes from all the calls that wait, by
+// their sources in turn. So many clients cost the builders no more messages than one.
+type fates struct {
+	calls   []*call
+	waiting *fair.Queue[*call] // those with questions that are in no search yet
+
+	asking  bool
+	askedAt uint64 // in the follower's ticks
+	shrunk  int    // a search is halved so many times, since builders that are asked too much serve the smallest first
+
+	// Builders witness a batch at different moments, so the next to be asked may not know yet what the last have said.
+	remembered, older map[item.ID]chain.Fate
+}
+
+type call struct {
+	core.AskFates
+	came  time.Duration
+	tick  uint64 // the same, in ticks
+	fates []chain.Fate
+
+	place    *fair.Entry[*call] // among those that wait, or nil
+	next     int                // the first question that is not in the last search
+	answered bool
+}
+
+// AskFates takes a client's call.
+func (t *Tracker) AskFates(e core.AskFates) {
+	c := &call{AskFates: e, came: t.mempool.Steady(), tick: t.follower.Ticks(), fates: make([]chain.Fate, len(e.Questions))}
+	for i, q := range e.Questions {
+		c.fates[i] = t.knownFate(q.ID)
+	}
+	if t.settled(c) {
+		return
+	}
+	t.fates.calls = append(t.fates.calls, c)
+	if t.enqueue(c); !t.fates.asking {
+		t.askBuilders()
+	}
+}
+
+// knownFate returns a final fate that needs no search, or the zero value.
+func (t *Tracker) knownFate(id item.ID) chain.Fate {
+	switch s := t.stories.byID[id]; {
+	case s == nil || !s.final():
+	case s.State == core.StateIncluded:
+		return chain.Fate{Outcome: chain.Final, Expiry: s.Expiry, Height: s.Height}
+	case s.State == core.StateExpired:
+		return chain.Fate{Outcome: chain.Never, Expiry: s.Expiry}
+	}
+	if f := t.fates.recall(id); f.Outcome == chain.Final { // a chain.Never rests on some client's word for the expiry
+		return f
+	}
+	return chain.Fate{}
+}
+
+func (f *fates) recall(id item.ID) chain.Fate { return cmp.Or(f.remembered[id], f.older[id]) }
+
+func (f *fates) remember(id item.ID, fate chain.Fate) {
+	if f.remembered == nil || len(f.remembered) == maxRemembered {
+		f.remembered, f.older = make(map[item.ID]chain.Fate), f.remembered
+	}
+	f.remembered[id] = fate
+}
+
+func (c *call) open() (count int) {
+	for _, f := range c.fates {
+		if f.Outcome == chain.Untold {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *Tracker) enqueue(c *call) {
+	var evicted []*call
+	c.place, evicted = t.fates.waiting.Push(c.Source, c.open(), c)
+	for _, c := range evicted {
+		t.answer(c)
+	}
+}
+
+func (t *Tracker) answer(c *call) {
+	if c.answered = true; c.place != nil {
+		c.place.Remove()
+	}
+	t.mempool.Emit(core.ToldFates{Request: c.Request, Fates: slices.Clone(c.fates)})
+}
+
+// settled answers a call if it is complete, or its time is up. It reports whether the call has had its answer.
+func (t *Tracker) settled(c *call) bool {
+	if !c.answered && (c.open() == 0 || t.mempool.Steady()-c.came >= core.FatesWithin) {
+		t.answer(c)
+	}
+	return c.answered
+}
+
+// askBuilders is for each tick, call and answer. A search that is late goes by another way too.
+func (t *Tracker) askBuilders() {
+	f := &t.fates
+	if f.asking && t.follower.Ticks()-f.askedAt >= follower.HedgeTicks {
+		f.asking, f.shrunk = false, min(maxShrunk, f.shrunk+1)
+	}
+	if f.calls = slices.DeleteFunc(f.calls, t.settled); len(f.calls) == 0 || f.asking || !t.follower.Asker().CanAskFates() {
+		return
+	}
+	for _, c := range f.calls {
+		if c.next = 0; c.place == nil && !c.answered {
+			t.enqueue(c)
+		}
+	}
+	if questions := t.nextQuestions(chain.MaxQuestions >> f.shrunk); len(questions) > 0 {
+		t.follower.Asker().AskFates(questions)
+		f.asking, f.askedAt = true, t.follower.Ticks()
+	}
+}
+
+// nextQuestions fills a search, a few questions from each call in turn.
+func (t *Tracker) nextQuestions(room int) (questions []chain.Question) {
+	for len(questions) < room {
+		c, ok := t.fates.waiting.Pop()
+		if !ok {
+			break
+		}
+		c.place = nil
+		for until := min(room, len(questions)+room>>maxShrunk+1); c.next < len(c.fates) && len(questions) < until; c.next++ {
+			if c.fates[c.next].Outcome == chain.Untold {
+				questions = append(questions, c.Questions[c.next])
+			}
+		}
+		if c.next < len(c.fates) {
+			t.enqueue(c)
+		}
+	}
+	return questions
+}
+
+// heedFates takes the answer to any search. A peer may have held that back, so it speaks for no call that came in a later tick.
+func (t *Tracker) heedFates(told *follower.Told) {
+	said := make(map[chain.Question]chain.Fate, len(told.Fates))
+	for i, q := range told.Questions {
+		said[q] = t.withOwn(q, told.Fates[i])
+	}
+	for _, c := range t.fates.calls {
+		for i, q := range c.Questions {
+			if fate, asked := said[q]; asked && c.fates[i].Outcome == chain.Untold && told.AskedAt >= c.tick {
+				c.fates[i] = fate
+			}
+		}
+	}
+	if f := &t.fates; told.AskedAt == f.askedAt {
+		if f.asking = false; told.Fates[0].Outcome != chain.Untold {
+			f.shrunk = max(0, f.shrunk-1)
+		}
+	}
+	t.askBuilders()
+}
+
+// withOwn adds to the builders' word what only this relay knows.
+func (t *Tracker) withOwn(q chain.Question, fate chain.Fate) chain.Fate {
+	s, before := t.stories.byID[q.ID], t.fates.recall(q.ID)
+	carried := s != nil && s.carried && s.pending()
+	switch {
+	case before.Outcome == chain.Final:
+		return before
+	case carried && (fate.Outcome == chain.Unseen || (fate.Outcome == chain.Never || fate.Outcome == chain.Pruned) && fate.Expiry != s.Expiry):
+		return chain.Fate{Outcome: chain.Pending, Expiry: s.Expiry}
+	case fate.Ends():
+		t.fates.remember(q.ID, fate)
+	case before.Outcome == chain.Never && before.Expiry == cmp.Or(fate.Expiry, q.Expiry):
+		return before
+	}
+	return fate
+}

@@ -1,0 +1,152 @@
+package chain
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// MaxQuestions is how many fates can be asked for at once: a whole bundle's.
+const MaxQuestions = item.MaxBundle
+
+// A Question names an item. Its expiry is only the asker's word, and is 0 if the asker doesn't know it.
+type Question struct {
+	ID     item.ID
+	Expiry item.Time
+}
+
+// An Outcome is how far an item has come.
+type Outcome uint8
+
+// The outcomes. Where builders differ, a later one in this list goes before an earlier one.
+const (
+	Untold  Outcome = iota // the builder can't say for now
+	Unseen                 // it is in no pool or batch, and a later batch may include it
+	Pruned                 // a batch that is not kept may include it
+	Never                  // no item with that ID and expiry is in the chain, or ever will be
+	Pending                // it is in the pool, or in a batch that is not witnessed yet
+	Final                  // it is in a witnessed batch
+	Outcomes
+)
+
+// A Fate answers a Question.
+type Fate struct {
+	Outcome Outcome
+	// Expiry is the item's own if the item was found, and otherwise the question's. It is 0 if only the item's tag was found.
+	Expiry item.Time
+	Height uint64 // of a Final one
+}
+
+// Ends reports whether the fate will never change.
+func (f Fate) Ends() bool { return f.Outcome == Final || f.Outcome == Never }
+
+// A Place is the batch that includes an item, and the item's expiry.
+type Place struct {
+	Height uint64
+	Expiry item.Time
+}
+
+// A Survey is some questions, with what a builder's memory said just before its records are read. Items move from the pool to the records, so none is missed.
+//
+// Invariant: a stated expiry never narrows the search. It only decides what it means that an item was not found.
+type Survey struct {
+	Questions []Question
+	Pooled    []item.Time // for each, the expiry of the item in the pool, or 0
+	Witnessed Head        // the zero value if no batch is
+	// Owed is how long after an item's expiry its fate must still be told.
+	Owed time.Duration
+}
+
+// Fates answers each question. A builder that is not current tells only of the items that it finds in witnessed batches.
+func (s Survey) Fates(r Records) (fates []Fate, current bool) {
+	fates, ids := make([]Fate, len(s.Questions)), make([]item.ID, len(s.Questions))
+	for i, q := range s.Questions {
+		ids[i] = q.ID
+	}
+	places, first, last, current := search(r, ids, 0)
+	if head, _ := r.Head(s.Witnessed.Height); head != s.Witnessed || last < head.Height {
+		return fates, false
+	}
+	var missing []int
+	for i, id := range ids {
+		switch place, found := places[id]; {
+		case found && first <= place.Height && place.Height <= s.Witnessed.Height:
+			fates[i] = Fate{Final, place.Expiry, place.Height}
+		case !current:
+		case !found:
+			missing = append(missing, i)
+		case place.Height > s.Witnessed.Height:
+			fates[i] = Fate{Outcome: Pending, Expiry: place.Expiry}
+		default: // below a hole, where only the notices can show a batch to be the chain's
+			fates[i].Expiry, missing = place.Expiry, append(missing, i)
+		}
+	}
+	if len(missing) > 0 {
+		s.judgeMissing(r, first, last, fates, missing)
+	}
+	return fates, current
+}
+
+// judgeMissing fills in the fates of the items that a run of batches lacks.
+func (s Survey) judgeMissing(r Records, first, last uint64, fates []Fate, missing []int) {
+	var reach item.Time // no item of a batch below the run expires later
+	if first > 1 {
+		head, ok := r.Head(first)
+		if !ok {
+			return
+		}
+		reach = head.ExpiriesBelow()
+	}
+	var owed []int // these need the tags of batches that the builder should have, and lacks
+	var ids []item.ID
+	earliest := reach
+	for _, i := range missing {
+		f := &fates[i]
+		switch f.Expiry = cmp.Or(f.Expiry, s.Pooled[i], s.Questions[i].Expiry); {
+		case f.Expiry == 0 || f.Expiry > reach:
+			f.Outcome = s.inNoBatch(i, f.Expiry)
+		case f.Expiry.Add(s.Owed) < s.Witnessed.Cleared():
+			f.Outcome = Pruned
+		default:
+			owed, ids, earliest = append(owed, i), append(ids, s.Questions[i].ID), min(earliest, f.Expiry)
+		}
+	}
+	if len(owed) == 0 {
+		return
+	}
+	filling, traced := r.Filling(), trace(r, first, last, ids, earliest)
+	for _, i := range owed {
+		switch f, height := &fates[i], traced.Tagged[s.Questions[i].ID]; {
+		case height > s.Witnessed.Height:
+			*f = Fate{Outcome: Pending}
+		case height != 0:
+			*f = Fate{Outcome: Final, Height: height}
+		case len(traced.Untagged) > 0 && f.Expiry > traced.After:
+			f.Outcome = s.inNoBatch(i, f.Expiry)
+		case filling:
+			*f = Fate{}
+		default:
+			f.Outcome = Pruned
+		}
+	}
+}
+
+func (s Survey) inNoBatch(i int, expiry item.Time) Outcome {
+	switch {
+	case expiry != 0 && s.Witnessed.Closed(expiry):
+		return Never
+	case s.Pooled[i] != 0:
+		return Pending
+	}
+	return Unseen
+}
+
+// search finds some items, and the run of batches that was there throughout. It is current if the chain has no batch above that run.
+func search(r Records, ids []item.ID, since item.Time) (places map[item.ID]Place, first, last uint64, current bool) {
+	discards := r.Discards()
+	first, last, current = r.Span()
+	places, err := r.Places(ids, since)
+	again, _, _ := r.Span() // a batch may have been pruned, or found damaged, before it was searched
+	return places, max(first, again), last, current && err == nil && r.Discards() == discards
+}

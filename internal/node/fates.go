@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// Fates implements api.Relay.
+func (r *relayRole) Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Fate, error) {
+	return r.fates.ask(ctx, r.node, func(request uint64) core.Event {
+		return core.AskFates{Request: request, Source: from, Questions: questions}
+	})
+}
+
+// Evidence implements api.Relay.
+func (r *relayRole) Evidence(ctx context.Context, id item.ID, fate chain.Fate) (file []byte, err error) {
+	err = r.awaitSearch(ctx, func() error {
+		if err := r.call(ctx, func() { file = r.relay.Evidence(id, fate) }); err != nil || file != nil {
+			return err
+		}
+		return core.ErrCatchingUp
+	})
+	return file, err
+}
+
+// Fates implements api.Builder.
+func (b *builderRole) Fates(ctx context.Context, _ fair.Source, questions []chain.Question) ([]chain.Fate, error) {
+	var survey chain.Survey
+	var unready error
+	if err := b.call(ctx, func() { survey, unready = b.builder.Follower().Survey(questions), b.unready() }); err != nil {
+		return nil, err
+	}
+	fates, _ := survey.Fates(records{b})
+	for _, f := range fates {
+		if f.Outcome == chain.Unseen && unready != nil { // its pool may lack the item
+			return nil, unready
+		}
+	}
+	return fates, nil
+}

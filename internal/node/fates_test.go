@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/client/verify"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+func TestEveryNodeTellsFatesWithEvidenceThatVerifies(t *testing.T) {
+	w := networkOf(t, fixture.NewChain(2, 1, 200*time.Millisecond))
+	var nodes []*client.Node
+	for self := range 3 {
+		node, _ := w.start(self, vfs.NewMem())
+		nodes = append(nodes, node)
+	}
+	w.awaitFile(nodes[theBuilder], 1)
+	paid := w.liveBody(1)
+	questions := append(client.About(paid), client.Question{ID: item.ID{1}, Expiry: item.TimeOf(time.Now())})
+	w.place(nodes[0], paid)
+	height := w.heightOf(nodes[0], paid)
+	for _, node := range nodes {
+		var evidence []byte
+		w.eventually("final fates", func(ctx context.Context) error {
+			fates, err := node.Fates(ctx, questions)
+			if err != nil || !fates[0].Final || !fates[1].Final {
+				return fmt.Errorf("it says %+v, %v", fates, err)
+			}
+			if fates[0].Height != height || fates[1].State != client.StateNever {
+				t.Errorf("one item is in batch %d and the other in none, and %s says %+v", height, node.URL(), fates)
+			}
+			evidence, err = node.Inclusion(ctx, height, paid.ID())
+			return err
+		})
+		if _, err := fixture.Must(verify.New(w.Genesis)).Inclusion(evidence, paid.ID()); err != nil {
+			t.Errorf("from %s: %v", node.URL(), err)
+		}
+	}
+}

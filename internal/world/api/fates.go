@@ -1,0 +1,165 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+const (
+	// maxQuestionsBytes has room for the largest items in hexadecimal, and for indentation.
+	maxQuestionsBytes = chain.MaxQuestions * (2*item.MaxSize + 256)
+	// leastExpiry is in 1973. A time in seconds is less, and would make every item seem long expired.
+	leastExpiry = 1e11
+)
+
+var errNoFates = core.Refuse(core.CodeNotReady, "this node, or too many builders, are out of reach or catching up with the chain; try again, or try another node")
+
+var fateStates = [chain.Outcomes]client.State{
+	chain.Unseen: client.StateUnseen, chain.Pruned: client.StatePruned, chain.Never: client.StateNever, chain.Pending: client.StatePending, chain.Final: client.StateIncluded,
+}
+
+// question is a client.Question, or an item's body in its place.
+type question struct {
+	ID     *item.ID  `json:"id"`
+	Expiry item.Time `json:"expiry_ms"`
+	Body   string    `json:"body"`
+}
+
+func (q question) parse() (chain.Question, error) {
+	switch {
+	case q.Body != "" && q.ID == nil && q.Expiry == 0:
+		encoded, err := text.Hex(q.Body)
+		if err != nil {
+			return chain.Question{}, err
+		}
+		body, err := item.Parse(encoded)
+		if err != nil {
+			return chain.Question{}, err
+		}
+		return chain.Question{ID: body.ID(), Expiry: max(0, body.Expiry())}, nil
+	case q.Body != "" || q.ID == nil:
+		return chain.Question{}, errors.New("give either id and expiry_ms, or body")
+	case q.Expiry != 0 && q.Expiry < leastExpiry:
+		return chain.Question{}, fmt.Errorf("expiry_ms is %d; want the item's expiry in Unix milliseconds", q.Expiry)
+	}
+	return chain.Question{ID: *q.ID, Expiry: q.Expiry}, nil
+}
+
+// readQuestions counts a request among the uploads, as so many proofs as it may be long.
+func (s *Server) readQuestions(w http.ResponseWriter, r *http.Request) ([]chain.Question, error) {
+	c, size := callerOf(r), int(min(uint64(r.ContentLength), maxQuestionsBytes))
+	defer s.uploads.Enter(c.source(), 1+size/proof.Size, s.hangUp(c, "upload")).Leave()
+	var request struct {
+		Items []question `json:"items"`
+	}
+	if err := readJSON(http.MaxBytesReader(w, r.Body, maxQuestionsBytes), &request); err != nil {
+		return nil, core.Reject(codeBadRequest, `want {"items": [{"id": …, "expiry_ms": …}, …]}: %.200v`, err)
+	}
+	if n := len(request.Items); n == 0 || n > chain.MaxQuestions {
+		return nil, core.Reject(codeBadRequest, "items has %d entries; want 1 to %d", n, chain.MaxQuestions)
+	}
+	questions := make([]chain.Question, len(request.Items))
+	for i, q := range request.Items {
+		var err error
+		if questions[i], err = q.parse(); err != nil {
+			return nil, core.Reject(codeBadRequest, "items[%d]: %v", i, err)
+		}
+	}
+	return questions, nil
+}
+
+// readJSON takes exactly one value, with no unknown field. It returns io.EOF for an empty body.
+func readJSON(body io.Reader, value any) error {
+	decoder := json.NewDecoder(text.Reader(body))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(value)
+	if _, more := decoder.Token(); err == nil && !errors.Is(more, io.EOF) {
+		return errors.New("something follows its JSON")
+	}
+	return err
+}
+
+func (s *Server) postFates(w http.ResponseWriter, r *http.Request) error {
+	questions, err := s.readQuestions(w, r)
+	if err != nil {
+		return err
+	}
+	fates, err := s.fates(r, questions)
+	if err != nil {
+		return err
+	}
+	answer := client.Fates{Items: make([]client.Fate, len(fates))}
+	for i, f := range fates {
+		told := &answer.Items[i]
+		*told = client.Fate{ID: questions[i].ID, State: fateStates[f.Outcome], Final: f.Ends(), Expiry: f.Expiry}
+		if f.Outcome == chain.Final {
+			told.Height, told.Evidence = f.Height, fmt.Sprintf("/v1/batches/%d/items/%v", f.Height, told.ID)
+		}
+	}
+	data, err := jsonLine(answer)
+	if err == nil {
+		s.download(w, r, "application/json", payload{data: data})
+	}
+	return err
+}
+
+// fates fails unless it can answer every question.
+func (s *Server) fates(r *http.Request, questions []chain.Question) (fates []chain.Fate, err error) {
+	ctx, cancel := context.WithTimeout(r.Context(), core.FatesWithin)
+	defer cancel()
+	switch {
+	case s.Genesis.BlockInterval() == 0:
+		return nil, errNoChain
+	case s.NoBuilderYet != nil:
+		return nil, s.NoBuilderYet
+	case s.Relay != nil:
+		fates, err = s.Relay.Fates(ctx, callerOf(r).address, questions)
+	default:
+		err = s.paced(s.byID, r.WithContext(ctx), func(ctx context.Context) (err error) {
+			fates, err = s.Builder.Fates(ctx, callerOf(r).address, questions)
+			return err
+		})
+	}
+	if errors.Is(err, context.DeadlineExceeded) || err == nil && slices.Contains(fates, chain.Fate{}) {
+		return nil, errNoFates
+	}
+	return fates, err
+}
+
+// fetchInclusion is getInclusion at a node that has no batches.
+func (s *Server) fetchInclusion(w http.ResponseWriter, r *http.Request) error {
+	height, err := numberOf("height", r.PathValue("height"))
+	if err != nil {
+		return err
+	}
+	id, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	fates, err := s.fates(r, []chain.Question{{ID: id}})
+	switch {
+	case err != nil:
+		return err
+	case fates[0].Outcome == chain.Pending:
+		return core.Refuse(core.CodeNotReady, "item %v is pending; try again", id)
+	case fates[0].Outcome != chain.Final || fates[0].Height != height:
+		return notIn(searchedIn(inBatches), ErrNotFound, "builders keep no final batch %d that includes item %v; /v1/fates has the item's height", height, id)
+	}
+	file, err := s.Relay.Evidence(r.Context(), id, fates[0])
+	if err == nil {
+		s.download(w, r, "application/octet-stream", payload{data: file})
+	}
+	return err
+}

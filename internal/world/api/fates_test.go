@@ -1,0 +1,83 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// Fates takes the outcome from the ID's first byte. Every batch has height 12.
+func (*fake) Fates(_ context.Context, _ fair.Source, questions []chain.Question) (fates []chain.Fate, _ error) {
+	for _, q := range questions {
+		f := chain.Fate{Outcome: min(chain.Outcome(q.ID[0]), chain.Final), Expiry: q.Expiry, Height: 12}
+		if q.ID == (item.ID{}) {
+			f = chain.Fate{}
+		} else {
+			f.Outcome = max(f.Outcome, chain.Unseen)
+		}
+		fates = append(fates, f)
+	}
+	return fates, nil
+}
+
+func (*fake) Evidence(_ context.Context, id item.ID, _ chain.Fate) ([]byte, error) { return id[:], nil }
+
+const anExpiry = 1799073660000
+
+func TestEitherRoleTellsFatesInOrderOrNone(t *testing.T) {
+	for _, role := range []func(*Server){func(s *Server) { s.Relay = nil }, func(s *Server) { s.Builder = nil }} {
+		r := newRig(t, role)
+		states := []client.State{client.StateUnseen, client.StatePruned, client.StateNever, client.StatePending, client.StateIncluded}
+		var questions []client.Question
+		var want []client.Fate
+		for i := range 2500 {
+			f := client.Fate{ID: item.ID{byte(1 + i%5), byte(i)}, State: states[i%5], Final: i%5 == 2 || i%5 == 4, Expiry: anExpiry}
+			if f.State == client.StateIncluded {
+				f.Height, f.Evidence = 12, "/v1/batches/12/items/"+f.ID.String()
+			}
+			questions, want = append(questions, client.Question{ID: f.ID, Expiry: f.Expiry}), append(want, f)
+		}
+		if got := must(r.client.Fates(t.Context(), questions))(t); !slices.Equal(got, want) {
+			t.Errorf("the first fates are %+v, want %+v", got[:5], want[:5])
+		}
+		_, err := r.client.Fates(t.Context(), []client.Question{questions[0], {}})
+		wantProblem(t, err, 503, core.CodeNotReady)
+	}
+}
+
+func TestAQuestionIsAnIDWithItsExpiryOrElseABody(t *testing.T) {
+	r, body := newRig(t), newBody()
+	_, answer := r.send("POST", "/v1/fates", strings.NewReader(fmt.Sprintf(`{"items":[{"body":"%x"}]}`, []byte(body))))
+	var fates client.Fates
+	if must(0, json.Unmarshal(answer, &fates))(t); fates.Items[0].ID != body.ID() || fates.Items[0].Expiry != body.Expiry() {
+		t.Errorf("of a body it says %s", answer)
+	}
+	id := fmt.Sprintf(`"id":"%v"`, body.ID())
+	for _, items := range []string{
+		``, `{}`, `null`, `{"id":"12"}`, `{"body":"01"}`, `{` + id + `,"expiry":1799073660000}`, `{` + id + `,"expiry_ms":1799073660}`, `{` + id + `,"expiry_ms":-1}`,
+		fmt.Sprintf(`{%s,"body":"%x"}`, id, []byte(body)), strings.Repeat(`{`+id+`},`, 1000) + `{` + id + `}`,
+	} {
+		resp, answer := r.send("POST", "/v1/fates", strings.NewReader(`{"items":[`+items+`]}`))
+		wantAnswer(t, resp, answer, 400, codeBadRequest)
+	}
+}
+
+func TestARelayGivesEvidenceOnlyOfTheBatchThatIsAskedFor(t *testing.T) {
+	r, included := newRig(t, func(s *Server) { s.Builder = nil }), item.ID{byte(chain.Final)}
+	if file := must(r.client.Inclusion(t.Context(), 12, included))(t); item.ID(file) != included {
+		t.Errorf("the file is %x", file)
+	}
+	_, err := r.client.Inclusion(t.Context(), 11, included)
+	wantProblem(t, err, 404, codeNotFound)
+	_, err = r.client.Inclusion(t.Context(), 12, item.ID{byte(chain.Pending)})
+	wantProblem(t, err, 503, core.CodeNotReady)
+}
