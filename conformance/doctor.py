@@ -2,7 +2,7 @@
 
 import copy
 
-from checks import admission, bundles, chain, delivery, evidence, nodes, replicas, roster, sealing, stories, subscribers, traffic
+from checks import admission, bundles, chain, delivery, evidence, fates, nodes, replicas, roster, sealing, stories, subscribers, traffic
 from checks.facts import Facts
 from record import NEVER, Decision, Strike
 from spec.codec import PROOF_BYTES, TICK, Reader, uint
@@ -687,6 +687,36 @@ def an_item_of_a_refused_bundle(record, facts):
 @caught_by(bundles.bundles_are_answered)
 def a_story_too_few(record, facts):
     _change(record.bundles, bundle := _bundle(facts), said={"items": bundle.said["items"][:-1]})
+
+
+def _tell_fate(record, facts, stated=0, **fate):
+    """Adds an answer, at the run's end, about an item of the first batch that has any."""
+    item, batch = min(((item, batch) for item, batch in facts.inclusion.items() if item in facts.sent), key=lambda pair: pair[1].height)
+    expiry = facts.sent[item][0].expiry + stated
+    told = {"id": item, "final": True, "expiry_ms": expiry} | fate
+    if "height" in fate:
+        told["height"] += batch.height
+    record.fates.append(record.fates[0]._replace(sent=record.end, answered=record.end, status=200, questions=[[item, expiry]], told=[told]))
+
+
+@caught_by(fates.fates_are_true)
+def never_of_an_included_item(record, facts):
+    _tell_fate(record, facts, state="never")
+
+
+@caught_by(fates.fates_are_true)
+def a_wrong_expiry_hides_an_item(record, facts):
+    _tell_fate(record, facts, stated=-1000, state="never")
+
+
+@caught_by(fates.fates_are_true)
+def a_fate_with_another_height(record, facts):
+    _tell_fate(record, facts, state="included", height=1)
+
+
+@caught_by(fates.fates_are_told)
+def a_final_item_is_unseen(record, facts):
+    _tell_fate(record, facts, state="unseen", final=False)
 
 
 @caught_by(bundles.bundles_are_answered)

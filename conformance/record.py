@@ -96,6 +96,16 @@ class Frame(NamedTuple):
     said: dict    # its JSON, if it has any
 
 
+class Fates(NamedTuple):
+    """A request to POST /v1/fates."""
+    node: int
+    sent: float
+    answered: float
+    status: int
+    questions: list  # [ID, the expiry that was stated]
+    told: list
+
+
 class Announcement(NamedTuple):
     """One segment of a `covered` event."""
     builder: int
@@ -247,6 +257,7 @@ class Record:
     submissions: list[Submission] = field(default_factory=list)
     bundles: list[Bundle] = field(default_factory=list)
     stories: list[Story] = field(default_factory=list)
+    fates: list[Fates] = field(default_factory=list)
     announcements: list[Announcement] = field(default_factory=list)
     frames: list[Frame] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)

@@ -17,6 +17,7 @@ CHECKS = {
     "sealed_once", "sealed_once_across_restarts", "included_once",
     # Nothing false.
     "stories_are_true", "final_is_final", "expired_means_never_included", "refusals_are_explicit", "resending_succeeds", "no_false_alarm",
+    "fates_are_true",
     # Nothing lost.
     "never_denied", "no_success_without_a_sync", "inclusions_are_found_again", "batches_are_kept", "no_batch_is_lost", "losses_are_real",
     "lost_batches_are_accounted_for", "damage_is_reported", "never_crashes",

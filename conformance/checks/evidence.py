@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from . import admission, bundles, delivery, nodes, roster, stories, traffic
+from . import admission, bundles, delivery, fates, nodes, roster, stories, traffic
 from .facts import DAMAGE
 
 ENOUGH = 100
@@ -48,6 +48,7 @@ def counts(facts):
         "segments owed after a restart": sum(lookup.status == 200 for lookup in delivery.owed_lookups(facts)),
         "statuses": len(record.statuses),
         **({"commits": len(record.certificates), "decisions": len(record.decisions)} if record.chained else {}),
+        **(fates.counts(facts) if record.chained else {}),
         **(bundles.counts(facts) if record.scenario == "bundles" else {}),
         **_felt(facts),
     }

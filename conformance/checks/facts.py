@@ -182,6 +182,11 @@ class Facts:
         return {height: min(listing.at for listing in rows) for height, rows in listings.items()}
 
     @cached_property
+    def first_listed(self):
+        """When each height was first called final."""
+        return {height: min(row.listed for row in rows) for height, rows in group(self.record.listings, lambda row: row.height).items()}
+
+    @cached_property
     def covered(self):
         """The times at which each (item, builder) was announced."""
         times = defaultdict(list)

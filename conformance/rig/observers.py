@@ -9,6 +9,7 @@ from record import Announcement, Catalogue, Decision, Download, Listing, Lookup,
 from scenarios import SEED
 from spec.seats import seat
 
+from . import fates
 from .subscriber import subscribe
 
 RETRY_S = 0.05
@@ -29,6 +30,7 @@ class Observers:
         jobs = (self._follow, partial(subscribe, self.record), self._collect_batches, self._sample_coverage, self._seal)
         return [*(job(self.nodes[builder]) for builder in honest(self.record.builders) for job in jobs),
                 *(self._sample_stories(self.nodes[relay]) for relay in honest(self.record.relays)),
+                *(fates.ask_for_ever(self.record, self.nodes[node]) for node in honest(range(len(self.nodes))) if self.record.chained),
                 *(self._watch(self.nodes[node]) for node in honest(range(len(self.nodes))))]
 
     async def look_up_segments(self, node, count):

@@ -1,0 +1,77 @@
+"""What any node says of any item, at POST /v1/fates."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from record import NEVER, Fates
+
+from .facts import SIX_TICKS, Facts
+
+ANSWER_WITHIN = 2000
+ENDS_WITHIN = 25_000  # of its expiry, as for a story
+Fate = dict[str, Any]
+
+
+def fates_are_true(facts: Facts) -> Iterator[str]:
+    """a fate is final only if it is included or never, and then agrees with the chain, whatever expiry the client stated"""
+    endings: dict[tuple[str, int], int] = {}
+    for call in facts.record.fates:
+        if call.status == 200 and [fate["id"] for fate in call.told] != [item for item, _ in call.questions]:
+            yield f"{_describe(facts, call)}: the fates are of other items"
+    for call, item, stated, fate in _told(facts):
+        state, height, batch = fate["state"], fate.get("height", 0), facts.inclusion.get(item)
+        own = facts.sent[item][0].expiry if item in facts.sent else stated
+        if state == "included":
+            unfetched = item in facts.sent and height not in facts.chain and (height <= facts.loss[0] or height > max(facts.chain, default=0))
+            right = (batch.height == height if batch else unfetched) and fate["expiry_ms"] in (own, 0)
+        elif state == "never" and fate["expiry_ms"] == own:
+            right = not batch
+        elif state == "never":  # it is true of the stated expiry, but a batch that had the item must have been searched
+            right = fate["expiry_ms"] == stated and call.sent < _final_at(facts, item)
+        else:
+            right = state == "unseen" or state == "pending" and item in facts.sent or state == "pruned" and facts.loss[0] > 0
+        if fate["final"] and fate["expiry_ms"] in (own, 0):
+            right = right and endings.setdefault((item, own), height) == height
+        if not right or fate["final"] != (state in ("included", "never")):
+            yield f"{_describe(facts, call)}: {fate}, and the chain has it at {batch and batch.height}"
+
+
+def fates_are_told(facts: Facts) -> Iterator[str]:
+    """in a healthy network every node answers within 2 s; none calls an item unseen or pending 6 ticks after it was final"""
+    start, end = facts.healthy
+    taken = {s.id: s.answered for s in facts.taken}
+    for call in facts.record.fates:
+        due = call.sent + ANSWER_WITHIN
+        late = not call.status or facts.lateness(due, call.answered) > 0
+        if call.status not in (0, 200, 503) or start < call.sent and due < end and (late or call.status != 200):
+            yield f"{_describe(facts, call)}: {call.status}, after {call.answered - call.sent:.0f} ms"
+    for call, item, stated, fate in _told(facts):
+        if fate["state"] not in ("unseen", "pending"):
+            continue
+        stale = facts.lateness(_final_at(facts, item) + SIX_TICKS, call.sent) > 0
+        if start < call.sent and call.answered < end and fate["state"] == "unseen":
+            stale |= taken.get(item, NEVER) + SIX_TICKS < call.sent < facts.sent[item][0].expiry if item in facts.sent else stated + ENDS_WITHIN < call.sent
+        if stale:
+            yield f"{_describe(facts, call)}: {fate}"
+
+
+def counts(facts: Facts) -> dict[str, int]:
+    return {"final fates": sum(fate["final"] for *_, fate in _told(facts))}
+
+
+def _told(facts: Facts) -> Iterator[tuple[Fates, str, int, Fate]]:
+    for call in facts.record.fates:
+        for (item, stated), fate in zip(call.questions, call.told):
+            yield call, item, stated, fate
+
+
+def _final_at(facts: Facts, item: str) -> float:
+    batch = facts.inclusion.get(item)
+    return float(facts.first_listed.get(batch.height, NEVER)) if batch else NEVER
+
+
+def _describe(facts: Facts, call: Fates) -> str:
+    return f"{facts.name(call.node)}, asked at {facts.clock(call.sent)}"
+
+
+CHECKS = [fates_are_true, fates_are_told]
