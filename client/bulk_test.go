@@ -69,3 +69,33 @@ func TestAnItemThatGetsNoTurnIsKnownNotToBeSent(t *testing.T) {
 		}
 	})
 }
+
+func TestAWindowRecoversFromAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindow()
+		for range firstWindow {
+			w.enter(t.Context(), 0)
+			w.narrow()
+		}
+		time.Sleep(wariness + time.Second)
+		for range 2 * firstWindow {
+			for w.leave(true); w.enter(t.Context(), 0); {
+			}
+		}
+		if w.size < firstWindow {
+			t.Errorf("it has %d places", w.size)
+		}
+	})
+}
+
+func TestItemsThatPayTooLittleHoldUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, s := walletOf(t, says(&Problem{Status: 429, Type: problemType + "fee_too_low", Code: "fee_too_low", RetryAfterMs: 1000}))
+		var waiting sync.WaitGroup
+		waiting.Go(func() { _, _ = w.Submit(t.Context(), s) })
+		if synctest.Wait(); len(w.window.places) != firstWindow {
+			t.Errorf("between its tries, %d places are free", len(w.window.places))
+		}
+		waiting.Wait()
+	})
+}

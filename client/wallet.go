@@ -134,27 +134,38 @@ func (w *Wallet) Submit(ctx context.Context, s Submission) (Receipt, error) {
 
 // SubmitBundle is [Wallet.Submit] for a bundle from [Wallet.Fold]. If a relay turns it down for one of its items, [Problem.Item] says which.
 func (w *Wallet) SubmitBundle(ctx context.Context, b Bundle) (_ BundleReceipt, err error) {
-	if err := w.window.enter(ctx, b.lifeLeft()-w.minLife); err != nil {
-		return BundleReceipt{}, err
+	placed, undecided := false, false
+	leave := func() {
+		if placed {
+			w.window.leave(err == nil)
+		}
+		placed = false
 	}
-	defer func() { w.window.leave(err == nil) }()
-	undecided := false
+	defer leave()
 	for refused := false; ; refused = !undecided {
+		if !placed {
+			if placed = w.window.enter(ctx, b.lifeLeft()-w.minLife); !placed {
+				err = cmp.Or(err, errNoTurn)
+				break
+			}
+		}
 		r := w.offer(ctx, b, refused)
-		if r.err == nil {
+		if err = r.err; err == nil {
 			return r.receipt, nil
 		}
-		undecided = undecided || r.undecided
+		if undecided = undecided || r.undecided; forItsOwnSake(AsProblem(err)) {
+			leave()
+		}
 		pause := max(r.pause, minPause)
 		pause += rand.N(pause / 2) // so that refused wallets don't all come back together
-		if !r.hopeless && b.lifeLeft() > w.minLife+pause && wait.For(ctx, pause) {
-			continue
+		if r.hopeless || b.lifeLeft() <= w.minLife+pause || !wait.For(ctx, pause) {
+			break
 		}
-		if undecided {
-			r.err = fmt.Errorf("%w: %w", ErrUndecided, r.err)
-		}
-		return BundleReceipt{}, errors.Join(r.err, ctx.Err())
 	}
+	if undecided {
+		err = fmt.Errorf("%w: %w", ErrUndecided, err)
+	}
+	return BundleReceipt{}, errors.Join(err, ctx.Err())
 }
 
 // itemAtFault lists the statuses that every relay would give the same item.
@@ -184,7 +195,7 @@ func (w *Wallet) offer(ctx context.Context, b Bundle, refused bool) round {
 		}
 		r.err = fmt.Errorf("relay %s: %w", w.relays[at].URL(), err)
 		problem := cmp.Or(AsProblem(err), new(Problem))
-		if problem.Refused() {
+		if problem.Refused() && !forItsOwnSake(problem) {
 			w.window.narrow()
 		}
 		r.undecided = r.undecided || undecided
