@@ -4,6 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 export type Payment = { targets: string[]; amount: bigint; fee: bigint };
+export type Named = { id: string; expiry_ms: number };
 
 const transaction = 1;
 const lifetimeMs = 60_000;
@@ -38,15 +39,16 @@ function signItem(network: string, expiry: bigint, target: string, { amount, fee
   return new Blob([concatBytes(item, publicKey, ml_dsa44.sign(item, secretKey, { context: utf8ToBytes("tidewater/item") }))]);
 }
 
-/** Returns the IDs of the items that a submission begins with. A header's last two bytes are its payload's length. */
-export async function idsOf(submission: Blob, items: number): Promise<string[]> {
+/** Returns the IDs and expiries of the items that a submission begins with. A header's last two bytes are its payload's length. */
+export async function itemsOf(submission: Blob, items: number): Promise<Named[]> {
   const headerBytes = 107;
+  const expiryAt = 9;
   const bytes = await submission.arrayBuffer();
-  const ids = [];
-  for (let at = 0; ids.length < items; ) {
+  const named = [];
+  for (let at = 0; named.length < items; ) {
     const item = new Uint8Array(bytes, at, headerBytes + new DataView(bytes).getUint16(at + headerBytes - 2));
-    ids.push(bytesToHex(sha256(item)));
+    named.push({ id: bytesToHex(sha256(item)), expiry_ms: Number(new DataView(bytes).getBigInt64(at + expiryAt)) });
     at += item.length;
   }
-  return ids;
+  return named;
 }

@@ -1,10 +1,11 @@
 // Signs an item in a page, has it proven, submits it, follows its story, and reads it back from a builder.
 // api.d.ts is generated from the OpenAPI document: see README.md.
 import type { components } from "./api.js";
-import { idsOf, sender, sign, type Payment } from "./key.js";
+import { itemsOf, sender, sign, type Named, type Payment } from "./key.js";
 
 type Story = components["schemas"]["Story"];
 type Stories = components["schemas"]["Stories"];
+type Fate = components["schemas"]["Fate"];
 type Status = components["schemas"]["Status"];
 type Problem = components["schemas"]["Problem"];
 
@@ -13,7 +14,7 @@ const attempts = 10;
 const notAccepted: Problem["code"][] = [
   "truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
   "bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined", "out_of_order", "order_broken",
-  "over_rating", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
+  "over_rating", "over_quota", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
 ];
 
 /** A node's own error. A gateway's is a plain Error, whatever its JSON says. */
@@ -43,9 +44,9 @@ async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503
   }
 }
 
-/** Submits an item or a bundle, and returns the IDs. Of items that the relay has only logged it asks by ID, which spares the upload. */
-async function submit(relay: string, ack: string, body: Blob, items: number, signed: Signed): Promise<string[]> {
-  const ids = await idsOf(body, items);
+/** Submits an item or a bundle. Of items that the relay has only logged it asks by ID, which spares the upload. */
+async function submit(relay: string, ack: string, body: Blob, ids: string[], signed: Signed): Promise<void> {
+  const items = ids.length;
   const path = items === 1 ? `/v1/items?ack=${ack}` : `/v1/bundles?ack=${ack}&items=${items}`;
   const request = { method: "POST", headers: { "Content-Type": "application/octet-stream" }, body };
   try {
@@ -56,7 +57,6 @@ async function submit(relay: string, ack: string, body: Blob, items: number, sig
     if (!(error instanceof Refusal && error.problem.code === "unconfirmed")) throw error;
     for (const id of ids) if (!(await becomesReplicated(relay, id))) throw error;
   }
-  return ids;
 }
 
 async function becomesReplicated(relay: string, id: string): Promise<boolean> {
@@ -68,9 +68,9 @@ async function becomesReplicated(relay: string, id: string): Promise<boolean> {
 }
 
 /** Reports each change to an item's story, and returns the final one. */
-function follow(relay: string, id: string, changed: (story: Story) => void): Promise<Story> {
-  return new Promise((resolve, reject) => {
-    const events = new EventSource(new URL(`/v1/items/${id}/stream`, relay));
+function follow(relay: string, item: Named, changed: (story: Story) => void): Promise<Story> {
+  return new Promise((resolve) => {
+    const events = new EventSource(new URL(`/v1/items/${item.id}/stream`, relay));
     events.addEventListener("story", (event) => {
       const story: Story = JSON.parse(event.data);
       changed(story);
@@ -80,9 +80,20 @@ function follow(relay: string, id: string, changed: (story: Story) => void): Pro
       }
     });
     events.onerror = () => {
-      if (events.readyState === EventSource.CLOSED) reject(new Error("the relay no longer tells this item's story; send the same bytes again"));
+      if (events.readyState === EventSource.CLOSED) resolve(fateOf(relay, item).then((story) => (changed(story), story))); // its relay is gone, or never got it
     };
   });
+}
+
+/** Asks until an item's fate is final. Any node can tell that, whichever relay took the item, or if none did. */
+async function fateOf(relay: string, item: Named): Promise<Story> {
+  const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ items: [item] }) };
+  for (; ; await pause(500)) {
+    const [fate] = (await call<{ items: Fate[] }>(new URL("/v1/fates", relay), request)).items;
+    if (fate.id !== item.id || fate.state === "pruned") throw new Error(`this node can't tell what became of item ${item.id}`);
+    if (fate.state === "included") return { ...item, state: "included", final: true, height: fate.height };
+    if (fate.state === "never") return { ...item, state: "expired", final: true };
+  }
 }
 
 /** Returns the body of a submission. The prover sees no secret, and can prove only what was signed. */
@@ -105,13 +116,22 @@ async function send(relay: string, builder: string, prover: string, ack: string,
   if (signed.fee !== payment.fee) throw new Error(`this payment has been sent with a fee of ${signed.fee}; send it with that fee again, to learn how it ends`);
   const forget = () => unsettled.get(which) === signed && unsettled.delete(which);
   signed.senders++;
-  const ids = await signed.proven
-    .then((body) => submit(relay, ack, body, payment.targets.length, signed))
-    .finally(() => --signed.senders === 0 && signed.taken === 0 && forget());
-  say(`The relay has item ${ids.join(" and item ")} on its disk${ack === "logged" ? "" : ", and so have over a third of the builders"}.`);
+  const accept = async (body: Blob) => {
+    const items = await itemsOf(body, payment.targets.length);
+    const ids = items.map((item) => item.id);
+    try {
+      await submit(relay, ack, body, ids, signed);
+      say(`The relay has item ${ids.join(" and item ")} on its disk${ack === "logged" ? "" : ", and so have over a third of the builders"}.`);
+    } catch (error) {
+      if (!(error instanceof Refusal && error.problem.code === "expires_too_soon" && signed.taken > 0)) throw error;
+      say("It is too late to send it again, but an earlier copy may be included.");
+    }
+    return items;
+  };
+  const items = await signed.proven.then(accept).finally(() => --signed.senders === 0 && signed.taken === 0 && forget());
 
   const endings = [];
-  for (const id of ids) endings.push(await follow(relay, id, (story) => say(`${ids.length === 1 ? "It" : id} is ${story.state}${story.final ? ", and that is final" : ""}.`)));
+  for (const item of items) endings.push(await follow(relay, item, (story) => say(`${items.length === 1 ? "It" : item.id} is ${story.state}${story.final ? ", and that is final" : ""}.`)));
   // With no chain, every story ends so.
   if (endings.some((ending) => ending.state === "undecided")) return say("A builder may have sealed it: look in their batches. This page won't sign that payment again until it is reloaded.");
   forget();
