@@ -15,7 +15,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -239,63 +238,6 @@ func TestAPageOnAnAllowedOriginPaysOnceForAClickThatWaitsUntilTheEnd(t *testing.
 		if !bytes.Equal(<-sent, first) {
 			t.Fatal("a click signed another payment")
 		}
-	}
-}
-
-func TestThePythonWalletSaysThatItemsWhichNoBuilderAnnouncedMayBeIncluded(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not on the PATH")
-	}
-	ctx := start(t)
-	const heartbeats = `(setattr(wallet.time, 'monotonic', lambda: 1e18) or line for line in [b': alive\n', b'\n'] * 2 + [None])`
-	for _, stream := range []string{"[]", "map(open, ['/'])", heartbeats} { // one ends, one fails, and one must not be read past the deadline
-		cmd := exec.CommandContext(ctx, "python3", "-Bc", "import wallet; wallet.await_covered("+stream+", ['5f'])")
-		cmd.Dir = "../examples/python"
-		said, _ := cmd.CombinedOutput()
-		wantSaid(t, said, "may yet be included")
-	}
-}
-
-func TestThePythonWalletOutwaitsARelayThatRestarts(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not on the PATH")
-	}
-	var back atomic.Bool
-	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if !back.Swap(true) {
-			panic(http.ErrAbortHandler)
-		}
-		fmt.Fprint(w, `{"state": "included", "final": true}`)
-	}))
-	defer relay.Close()
-	cmd := exec.CommandContext(start(t), "python3", "-Bc", `import sys, wallet; print(wallet.await_final(sys.argv[1], "5f")["state"])`, relay.URL)
-	cmd.Dir = "../examples/python"
-	if said, err := cmd.CombinedOutput(); string(said) != "included\n" {
-		t.Errorf("%v: %s", err, said)
-	}
-}
-
-func TestThePythonWalletSaysThatAnUnansweredItemMayBeIncluded(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not on the PATH")
-	}
-	ctx, relays := start(t), []string{silentRelay(t, nil)}
-	for code, status := range map[string]int{"timeout": 503, "disk_failing": 503, "unconfirmed": 503, "removed": 503, "internal": 500, "of_the_future": 422} {
-		unsure := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			w.WriteHeader(status)
-			fmt.Fprintf(w, `{"type": "urn:tidewater:problem:%[1]s", "code": %[1]q, "detail": "", "retry_after_ms": 1}`, code)
-		}))
-		defer unsure.Close()
-		relays = append(relays, unsure.URL)
-	}
-	for status, answer := range gatewaysAnswers {
-		relays = append(relays, gateway(t, status, answer, nil))
-	}
-	for _, relay := range relays {
-		cmd := exec.CommandContext(ctx, "python3", "-Bc", `import sys, wallet; wallet.submit(sys.argv[1:], b"item", b"proof", tick=0.01)`, relay)
-		cmd.Dir = "../examples/python"
-		said, _ := cmd.CombinedOutput()
-		wantSaid(t, said, "may yet be included")
 	}
 }
 

@@ -59,18 +59,13 @@ func TestSubmitTakesNoGatewaysAnswerForARelays(t *testing.T) {
 	}
 }
 
-func TestSubmitAndThePythonWalletAskByIDAfterUnconfirmed(t *testing.T) {
+func TestSubmitAsksByIDAfterUnconfirmed(t *testing.T) {
 	ctx := start(t)
 	var uploads atomic.Int32
 	relay := gateway(t, http.StatusServiceUnavailable, unconfirmed, func([]byte) { uploads.Add(1) })
 	wantSaid(t, tidewater(ctx, t, nil, "submit", "--relay", relay), "over a third of the builders")
-
-	const script = `import sys, wallet; sent = sys.stdin.buffer.read(); print(wallet.submit(sys.argv[1:], sent[:-wallet.PROOF_BYTES], sent[-wallet.PROOF_BYTES:]))`
-	cmd := exec.CommandContext(ctx, "python3", "-Bc", script, relay)
-	cmd.Dir, cmd.Stdin = "../examples/python", bytes.NewReader(tidewater(ctx, t, nil, "prove"))
-	said, _ := cmd.CombinedOutput()
-	if wantSaid(t, said, relay); uploads.Load() != 2 {
-		t.Errorf("two items took %d uploads", uploads.Load())
+	if uploads.Load() != 1 {
+		t.Errorf("the item took %d uploads", uploads.Load())
 	}
 }
 
@@ -102,4 +97,29 @@ func TestAPageOnAnAllowedOriginTakesNoGatewaysAnswerForARelays(t *testing.T) {
 	if await(ctx, t, `all("ol")[0].textContent.includes("over a third of the builders")`); len(sent) != 1 {
 		t.Errorf("an unconfirmed item was uploaded %d times", len(sent))
 	}
+}
+
+func TestAPageOnAnAllowedOriginLearnsItsItemsFateFromAnotherRelay(t *testing.T) {
+	needExample(t)
+	ctx := openBrowser(t)
+	balancer := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		relay := devnet.Relays[1]
+		if r.In.URL.Path == "/v1/items" {
+			relay = devnet.Relays[2]
+		} else if strings.HasSuffix(r.In.URL.Path, "/stream") {
+			relay = devnet.Builders[0] // which streams no story
+		}
+		r.SetURL(fixture.Must(url.Parse(relay)))
+	}})
+	defer balancer.Close()
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
+		chromedp.SendKeys("[name=relay]", balancer.URL), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
+		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
+		chromedp.SendKeys("[name=amount]", "5"), chromedp.SendKeys("[name=fee]", "3")))
+	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
+	await(ctx, t, `(all("[name=ack]")[0].value = "logged", all("button")[0].click(), true)`)
+	await(ctx, t, `/Failed|it costs/.test(all("ol")[0].textContent)`)
+	said, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("ol").innerText`))
+	check(t, err)
+	wantSaid(t, []byte(said), "It is included, and that is final.")
 }

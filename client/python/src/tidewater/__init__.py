@@ -1,0 +1,27 @@
+"""A client of Tidewater's HTTP API.
+
+A `Node` is one relay or builder, with no retries. A `Wallet` retries and fails over between relays,
+and `subscribe` between builders. A prover turns a `Payment`, or many, into a `Bundle` to send.
+"""
+
+from .answers import Batch, Bodies, Event, Fate, Fees, Gap, PoolItem, Question, Story
+from .errors import (
+    NoAnswer,
+    NotAccepted,
+    Problem,
+    ProverError,
+    TidewaterError,
+    Undecided,
+    Unreachable,
+)
+from .items import Body, Bundle, Kind, Payment
+from .node import Ack, Filter, Node
+from .prover import CommandProver, Prover, ServiceProver
+from .stream import subscribe
+from .wallet import Stopped, Wallet
+
+__all__ = [
+    "Ack", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Event", "Fate", "Fees", "Filter", "Gap", "Kind", "NoAnswer", "Node",
+    "NotAccepted", "Payment", "PoolItem", "Problem", "Prover", "ProverError", "Question", "ServiceProver", "Stopped", "Story",
+    "TidewaterError", "Undecided", "Unreachable", "Wallet", "subscribe",
+]  # fmt: skip

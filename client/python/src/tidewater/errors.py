@@ -1,0 +1,74 @@
+"""What can go wrong, by what it says about an item."""
+
+from typing import Any
+
+PROBLEM_TYPE = "urn:tidewater:problem:"
+
+# Only with one of these does a relay say that it did not take an item. Any other answer, from anyone, leaves that open.
+NOT_ACCEPTED = frozenset({
+    "truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
+    "bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined", "out_of_order", "order_broken",
+    "over_rating", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
+    "over_quota", "fee_too_low",
+})  # fmt: skip
+
+
+class TidewaterError(Exception):
+    """The base of this package's errors."""
+
+
+class Problem(TidewaterError):
+    """A node's own error. Programs should go by `code`."""
+
+    def __init__(self, status: int, fields: dict[str, Any]) -> None:
+        super().__init__(status, fields)
+        self.status = status
+        self.code: str = fields["code"]
+        self.detail: str = fields.get("detail", "")
+        self.retry_after: float = fields.get("retry_after_ms", 0) / 1000
+        """Seconds."""
+        self.item: str | None = fields.get("item")
+        """The item for which a whole bundle was turned down."""
+        self.min_fee: int | None = int(fields["min_fee"]) if "min_fee" in fields else None
+        """The fee that would have done, with `fee_too_low`."""
+
+    def __str__(self) -> str:
+        return f"{self.code} ({self.status}): {self.detail}"
+
+    @property
+    def conclusive(self) -> bool:
+        """Whether this is a relay's word that it did not take the items from this request."""
+        return self.code in NOT_ACCEPTED
+
+    @property
+    def refused(self) -> bool:
+        """Whether the same request may succeed later, or elsewhere."""
+        return self.status in (429, 503)
+
+
+class NoAnswer(TidewaterError):
+    """Silence, or an answer that is not a node's, such as a gateway's own. The request may have taken effect."""
+
+
+class Unreachable(NoAnswer):
+    """No connection was made, so the request was not sent."""
+
+
+class NotAccepted(TidewaterError):
+    """No relay got the items from this call. A copy that was sent before may still be included."""
+
+    def __init__(self, reason: TidewaterError) -> None:
+        super().__init__(reason)
+        self.reason = reason
+        """A relay's `Problem` from the last round of tries, or else `Unreachable`."""
+
+
+class Undecided(TidewaterError):
+    """The items may or may not be included. Sign no others in their place until `Wallet.wait` says `never`."""
+
+    def __str__(self) -> str:
+        return f"{super().__str__()}; the items may yet be included, so learn their fates before you sign others"
+
+
+class ProverError(TidewaterError):
+    """The items could not be signed or proven."""

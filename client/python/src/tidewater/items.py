@@ -1,0 +1,130 @@
+"""Items before and after they are signed, in the encoding of docs/protocol.md."""
+
+import hashlib
+import struct
+import time
+from dataclasses import dataclass, field
+from enum import IntEnum
+
+HEADER = struct.Struct(">B8sQ32sQQ32sQH")  # kind, network, expiry, sender, nonce, fee, target, amount, the payload's length
+MAX_PAYLOAD = 405
+MAX_BUNDLE = 1000
+
+
+class Kind(IntEnum):
+    TRANSACTION = 1
+    BLOB_ROOT = 2
+
+
+def hash_text(text: str) -> str:
+    """Returns an ID or an account as the API writes it. It may have come with 0x, or in capitals."""
+    raw = bytes.fromhex(text.lower().removeprefix("0x"))
+    if len(raw) != 32:
+        raise ValueError(f"want 64 hexadecimal digits, got {2 * len(raw)}")
+    return raw.hex()
+
+
+@dataclass(frozen=True, kw_only=True)
+class Payment:
+    """An item that has yet to be signed. Without `expiry_ms`, it gets the prover's lifetime."""
+
+    target: str = "00" * 32
+    amount: int = 0
+    fee: int = 0
+    nonce: int = 0
+    payload: bytes = b""
+    kind: Kind = Kind.TRANSACTION
+    expiry_ms: int | None = None
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "target", hash_text(self.target))
+        if len(self.payload) > MAX_PAYLOAD:
+            raise ValueError(f"a payload of {len(self.payload)} bytes, at most {MAX_PAYLOAD}")
+        for name in ("amount", "fee", "nonce"):
+            if not isinstance(value := getattr(self, name), int) or not 0 <= value < 2**64:
+                raise ValueError(f"{name}: want a whole number from 0 to 2**64 - 1, got {value!r}")
+
+
+class Body(bytes):
+    """An encoded item. Its fields are read in place, so a subscriber pays only for those that it uses."""
+
+    __slots__ = ()
+
+    @property
+    def id(self) -> str:
+        return hashlib.sha256(self).hexdigest()
+
+    @property
+    def kind(self) -> Kind:
+        return Kind(self[0])
+
+    @property
+    def expiry_ms(self) -> int:
+        return int.from_bytes(self[9:17])
+
+    @property
+    def sender(self) -> str:
+        return self[17:49].hex()
+
+    @property
+    def nonce(self) -> int:
+        return int.from_bytes(self[49:57])
+
+    @property
+    def fee(self) -> int:
+        return int.from_bytes(self[57:65])
+
+    @property
+    def target(self) -> str:
+        return self[65:97].hex()
+
+    @property
+    def amount(self) -> int:
+        return int.from_bytes(self[97:105])
+
+    @property
+    def payload(self) -> bytes:
+        return self[HEADER.size :]
+
+
+def cut(data: bytes, at: int, most: int) -> tuple[list[Body], int]:
+    """Reads joined items, up to the end of the data or `most` of them. Also returns where they end."""
+    bodies: list[Body] = []
+    size, header = len(data), HEADER.size
+    for _ in range(most):
+        if at == size:
+            break
+        end = at + header
+        if end > size or (end := end + (data[end - 2] << 8 | data[end - 1])) > size:
+            raise ValueError(f"item {len(bodies) + 1} is truncated")
+        bodies.append(Body(data[at:end]))
+        at = end
+    return bodies, at
+
+
+@dataclass(frozen=True)
+class Bundle:
+    """One to 1,000 items under one proof. Sending it again is always safe: no item is included twice."""
+
+    bodies: tuple[Body, ...]
+    proof: bytes = field(repr=False)
+
+    @classmethod
+    def from_bytes(cls, data: bytes, items: int = 1) -> "Bundle":
+        """Reads what `bytes(bundle)` or `tidewater prove` wrote."""
+        bodies, end = cut(data, 0, items)
+        if not bodies or end == len(data):
+            raise ValueError(f"want {items} items and then a proof, got {len(bodies)} items in {len(data)} bytes")
+        return cls(tuple(bodies), data[end:])
+
+    def __bytes__(self) -> bytes:
+        return b"".join((*self.bodies, self.proof))
+
+    @property
+    def ids(self) -> list[str]:
+        return [body.id for body in self.bodies]
+
+    @property
+    def life_left(self) -> float:
+        """Seconds until its first item expires, by this machine's clock."""
+        return min(body.expiry_ms for body in self.bodies) / 1000 - time.time()

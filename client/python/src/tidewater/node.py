@@ -1,0 +1,146 @@
+"""One relay or builder."""
+
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any, Literal, Self, TypeVar
+
+import httpx
+
+from .answers import Fate, Fees, Json, PoolItem, Question, Story
+from .errors import PROBLEM_TYPE, NoAnswer, Problem, Unreachable
+from .items import Body, Bundle, Kind, hash_text
+
+T = TypeVar("T")
+Ack = Literal["replicated", "logged"]
+MAX_PAGE = 5000
+
+
+@dataclass(frozen=True, kw_only=True)
+class Filter:
+    """Picks the items that meet all of its conditions. It may list about a hundred accounts."""
+
+    senders: Sequence[str] = ()
+    recipients: Sequence[str] = ()
+    kind: Kind | None = None
+    min_fee: int = 0
+    payload_prefix: bytes = b""
+
+    def query(self) -> Json:
+        return {
+            "sender": ",".join(map(hash_text, self.senders)),
+            "recipient": ",".join(map(hash_text, self.recipients)),
+            "kind": self.kind and int(self.kind),
+            "min_fee": self.min_fee,
+            "payload_prefix": self.payload_prefix.hex(),
+        }
+
+
+class Node:
+    """One node, or one balancer in front of several. Threads may share it. It never retries.
+
+    Each call raises `Problem` for the node's own error, and `NoAnswer` for anything else.
+    Pass an `httpx.Client` for headers, certificates or a proxy. `timeout` is in seconds, and should be above four ticks.
+    """
+
+    def __init__(self, url: str, *, http: httpx.Client | None = None, timeout: float = 5.0) -> None:
+        self._base = (url if "://" in url else f"http://{url}").rstrip("/")
+        self._http, self._owns_http = http or httpx.Client(), http is None
+        self.name = httpx.URL(self._base).netloc.decode()
+        """The host and port, without any password."""
+        self.timeout = timeout
+
+    def close(self) -> None:
+        if self._owns_http:
+            self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def submit(self, bundle: Bundle, *, ack: Ack = "replicated", after: str | None = None) -> list[Story]:
+        """Sends a bundle to a relay. With `after`, it is never in an earlier batch than the item with that ID."""
+        ids, query = bundle.ids, {"ack": ack, "sent": int(time.time() * 1000), "after": after and hash_text(after)}
+        path, query = ("/v1/items", query) if len(ids) == 1 else ("/v1/bundles", query | {"items": len(ids)})
+
+        def read(said: Json) -> list[Story]:
+            return [Story.of(story) for story in _about(ids, [said] if len(ids) == 1 else said["items"])]
+
+        return self._json(read, "POST", path, query, content=bytes(bundle), headers={"Content-Type": "application/octet-stream"})
+
+    def story(self, item_id: str) -> Story:
+        """What this node knows of an item. A 404 does not mean that it was never included: `fates` tells that."""
+        item_id = hash_text(item_id)
+        return self._json(lambda said: Story.of(*_about([item_id], [said])), "GET", f"/v1/items/{item_id}")
+
+    def fates(self, items: Sequence[Question | Body]) -> list[Fate]:
+        """Asks any node about 1 to 1,000 items."""
+        ids = [hash_text(item.id) for item in items]
+        asked = [{"id": i, "expiry_ms": item.expiry_ms} if item.expiry_ms else {"id": i} for i, item in zip(ids, items)]
+        return self._json(lambda said: [Fate.of(fate) for fate in _about(ids, said["items"])], "POST", "/v1/fates", json={"items": asked})
+
+    def fees(self) -> Fees:
+        """Asks a relay what fee to offer."""
+        return self._json(Fees.of, "GET", "/v1/fees")
+
+    def pool(self, *, sender: str | None = None, recipient: str | None = None) -> Iterator[PoolItem]:
+        """Lists a builder's pending items, all or one account's, a page at a time."""
+        query: Json = {"sender": sender and hash_text(sender), "recipient": recipient and hash_text(recipient), "limit": MAX_PAGE}
+        while True:
+            items, query["cursor"] = self._json(lambda page: (list(map(PoolItem.of, page["items"])), page.get("next")), "GET", "/v1/pool", query)
+            yield from items
+            if not query["cursor"]:
+                return
+
+    def status(self) -> Json:
+        """The node's account of itself."""
+        return self._json(dict, "GET", "/v1/status")
+
+    def download(self, path: str) -> bytes:
+        """Fetches any other path of the API, such as a fate's `evidence`."""
+        with self.request("GET", path) as answer:
+            return answer.read()
+
+    @contextmanager
+    def request(self, method: str, path: str, query: Json | None = None, **options: Any) -> Iterator[httpx.Response]:
+        """Yields a success, whose body has yet to be read. A failure to read or to understand the body becomes `NoAnswer`."""
+        options.setdefault("timeout", httpx.Timeout(self.timeout, pool=None))  # threads beyond the pool's connections wait their turn
+        params = {name: value for name, value in (query or {}).items() if value}
+        try:
+            with self._http.stream(method, self._base + path, params=params, follow_redirects=False, **options) as answer:
+                if answer.status_code != 200 and (answer.status_code, params.get("ack")) != (202, "logged"):
+                    raise self._error(answer)
+                yield answer
+        except (httpx.ConnectError, httpx.ConnectTimeout) as error:
+            raise Unreachable(f"{self.name} can't be reached: {error!r}") from error
+        except httpx.HTTPError as error:
+            raise NoAnswer(f"{self.name} gave no whole answer: {error!r}") from error
+        except (ValueError, LookupError, TypeError, AttributeError) as error:
+            raise NoAnswer(f"{self.name} did not answer {path} as a node does: {error!r}") from error
+
+    def _json(self, read: Callable[[Json], T], method: str, path: str, query: Json | None = None, **options: Any) -> T:
+        with self.request(method, path, query, **options) as answer:
+            answer.read()
+            return read(answer.json())
+
+    def _error(self, answer: httpx.Response) -> Problem | NoAnswer:
+        said = answer.json() if PROBLEM_TYPE.encode() in answer.read() else {}
+        if said.get("type") == f"{PROBLEM_TYPE}{said.get('code')}":
+            return Problem(answer.status_code, said)
+        return NoAnswer(f"{self.name} answered {answer.status_code}: {answer.text[:200].strip()!r}")
+
+
+def _about(ids: list[str], answers: list[Json]) -> list[Json]:
+    if [answer["id"] for answer in answers] != ids:
+        raise ValueError("the answer is about other items")
+    return answers
+
+
+def nodes_of(nodes: str | Node | Sequence[str | Node]) -> list[Node]:
+    listed = [nodes] if isinstance(nodes, str | Node) else nodes
+    if not listed:
+        raise ValueError("want at least one node")
+    return [Node(node) if isinstance(node, str) else node for node in listed]

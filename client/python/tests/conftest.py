@@ -1,0 +1,65 @@
+"""Nodes on real sockets, which give scripted answers."""
+
+import json
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
+from urllib.parse import parse_qsl, urlsplit
+
+import pytest
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        url, node = urlsplit(self.path), self.server
+        request = SimpleNamespace(path=url.path, query=dict(parse_qsl(url.query)), body=self.rfile.read(int(self.headers["Content-Length"] or 0)))
+        answer = node.answers[min(len(node.requests), len(node.answers) - 1)]
+        node.requests.append(request)
+        if answer is None:
+            return
+        status, said = answer(request) if callable(answer) else answer
+        self.send_response(status)
+        self.send_header("Content-Type", "application/vnd.tidewater.frames" if isinstance(said, bytes) else "application/json")
+        self.end_headers()
+        self.wfile.write(said if isinstance(said, bytes) else (said if isinstance(said, str) else json.dumps(said)).encode())
+
+    do_POST = do_GET
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def says():
+    """Starts a node that gives its answers in turn, and repeats the last. For None it hangs up."""
+    nodes = []
+
+    def start(*answers):
+        node = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        node.answers, node.requests, node.url = answers, [], f"127.0.0.1:{node.server_port}"
+        threading.Thread(target=node.serve_forever, args=[0.01]).start()
+        nodes.append(node)
+        return node
+
+    yield start
+    for node in nodes:
+        node.shutdown()
+        node.server_close()
+
+
+@pytest.fixture
+def down():
+    """The address of a node that takes no connection."""
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler, bind_and_activate=False) as node:
+        node.server_bind()
+        yield f"127.0.0.1:{node.server_port}"
+
+
+@pytest.fixture(autouse=True)
+def clock(monkeypatch):
+    """Time passes only by sleeping."""
+    now = [time.time()]
+    monkeypatch.setattr(time, "sleep", lambda seconds: now.append(now[-1] + seconds))
+    monkeypatch.setattr(time, "time", lambda: now[-1])
+    monkeypatch.setattr(time, "monotonic", lambda: now[-1])

@@ -1,0 +1,142 @@
+import json
+import struct
+import time
+
+import pytest
+from tidewater import Body, Bundle, NotAccepted, Question, Stopped, Undecided, Wallet
+
+
+def bundle_of(*nonces):
+    expiry = int(1000 * time.time()) + 20_000
+    return Bundle(tuple(Body(struct.pack(">B8xQ32xQ50x", 1, expiry, nonce)) for nonce in nonces), b"proof")
+
+
+def problem(status, code):
+    return status, {"type": f"urn:tidewater:problem:{code}", "code": code, "retry_after_ms": 1000}
+
+
+def accepts(request):
+    stories = [{"id": i, "state": "accepted"} for i in Bundle.from_bytes(request.body, int(request.query.get("items", 1))).ids]
+    return 200, {"items": stories} if "items" in request.query else stories[0]
+
+
+def story(**fields):
+    return lambda request: (200, {"id": request.path[-64:], "state": "covered", **fields})
+
+
+def fate(state):
+    return lambda request: (200, {"items": [{**q, "state": state, "final": state in ("included", "never")} for q in json.loads(request.body)["items"]]})
+
+
+def uploads(*relays):
+    return [request for relay in relays for request in relay.requests if request.path in ("/v1/items", "/v1/bundles")]
+
+
+REFUSED, INVALID = problem(429, "over_rating"), problem(422, "bad_proof")
+INCONCLUSIVE = [
+    None,
+    *(problem(503, code) for code in ("timeout", "disk_failing", "unconfirmed", "removed")),
+    problem(500, "internal"),
+    problem(422, "of_the_future"),
+    (504, {"code": "gateway_timeout", "message": "upstream timed out"}),
+    (400, {"code": "bad_request", "status": 400}),
+    (502, "<h1>Bad gateway</h1>"),
+    (502, ["urn:tidewater:problem:bad_request"]),
+    (200, {"ok": True}),
+    (200, {"id": "5f" * 32, "state": "accepted"}),
+    (200, []),
+    lambda request: (202, accepts(request)[1]),  # it is only logged
+]
+
+
+@pytest.mark.parametrize("answer", INCONCLUSIVE)
+@pytest.mark.parametrize("then", [[], [REFUSED], [INVALID]])
+def test_one_inconclusive_answer_leaves_the_item_undecided(says, answer, then):
+    with Wallet(says(answer, *then).url) as wallet, pytest.raises(Undecided, match="may yet be included"):
+        wallet.submit(bundle_of(1))
+
+
+@pytest.mark.parametrize(("answer", "most"), [(INVALID, 1), (REFUSED, 17), (problem(404, "wrong_role"), 17)])
+def test_conclusive_answers_and_unreachable_relays_mean_not_accepted(says, down, answer, most):
+    relay = says(answer)
+    for relays in relay.url, down, [down, relay.url]:
+        with Wallet(relays) as wallet, pytest.raises(NotAccepted):
+            wallet.submit(bundle_of(1))
+        assert relays != relay.url or len(relay.requests) <= most
+
+
+def test_it_fails_over_with_the_same_bytes_and_stays(says, down):
+    silent, busy, bundle = says(None), says(REFUSED, accepts), bundle_of(1, 2)
+    with Wallet([down, silent.url, busy.url]) as wallet:
+        for _ in range(2):
+            assert [story.id for story in wallet.submit(bundle)] == bundle.ids
+    assert (len(silent.requests), len(busy.requests)) == (2, 3)
+    assert {request.body for request in uploads(silent, busy)} == {bytes(bundle)}
+
+
+def test_after_unconfirmed_it_asks_by_id(says):
+    relay = says(problem(503, "unconfirmed"), story(), None, story(replicated=True))
+    with Wallet(relay.url) as wallet:
+        assert [story.replicated for story in wallet.submit(bundle_of(1, 2))] == [True, True]
+    assert len(uploads(relay)) == 1
+
+
+def test_a_refusal_for_its_fee_says_what_would_do(says, down):
+    status, said = problem(429, "fee_too_low")
+    relay = says((200, {"market": True, "min_fee": "7", "suggested_fee": str(2**64 - 1)}), (status, said | {"min_fee": "8"}))
+    with Wallet([down, relay.url]) as wallet:
+        assert wallet.fees().suggested_fee == 2**64 - 1
+        with pytest.raises(NotAccepted) as raised:
+            wallet.submit(bundle_of(1), timeout=0)
+    assert raised.value.reason.min_fee == 8
+
+
+def test_no_error_shows_a_password(down):
+    with Wallet(f"http://me:secret@{down}") as wallet, pytest.raises(NotAccepted) as raised:
+        wallet.submit(bundle_of(1))
+    assert down in str(raised.value) and "secret" not in str(raised.value)
+
+
+def test_waiting_outlasts_a_restart_and_sends_again_what_nobody_has(says):
+    relay = says(None, problem(503, "not_ready"), None, problem(503, "not_ready"), fate("unseen"), accepts, fate("pending"), fate("included"))
+    bundle = bundle_of(1, 2, 3)
+    with Wallet(relay.url) as wallet:
+        assert [fate.state for fate in wallet.wait(bundle)] == ["included"] * 3
+    assert [request.body for request in uploads(relay)] == [bytes(bundle)]
+
+
+@pytest.mark.parametrize("answer", [None, fate("pruned"), fate("pending"), problem(404, "not_found"), (200, {"items": [{"id": "5f", "state": "never", "final": True}]})])
+def test_waiting_ends_undecided_without_a_final_fate(says, answer):
+    with Wallet(says(answer).url) as wallet, pytest.raises(Undecided):
+        wallet.wait(bundle_of(1), timeout=5)
+
+
+def test_fates_are_asked_a_thousand_at_a_time(says):
+    relay, questions = says(fate("never")), [Question(f"0x{n:064X}", 7) for n in range(2500)]
+    with Wallet(relay.url) as wallet:
+        assert [int(fate.id, 16) for fate in wallet.fates(questions)] == list(range(2500))
+    assert [len(json.loads(request.body)["items"]) for request in relay.requests] == [1000, 1000, 500]
+
+
+def test_each_bundle_names_the_one_before_it_at_every_relay(says):
+    bundles = [bundle_of(1, 2), bundle_of(3, 4), bundle_of(5)]
+    dying, other = says(accepts, None), says(problem(429, "out_of_order"), accepts, accepts, fate("included"))
+    with Wallet([dying.url, other.url]) as wallet:
+        assert [fate.id for fate in wallet.send_in_order(bundles)] == [i for bundle in bundles for i in bundle.ids]
+    sent = {(request.body, request.query.get("after")) for request in uploads(dying, other)}
+    assert sent == set(zip(map(bytes, bundles), [None, bundles[0].ids[1], bundles[1].ids[1]]))
+
+
+def test_nothing_is_sent_after_a_bundle_that_failed_and_every_item_gets_its_fate(says):
+    declined, bundles = problem(422, "declined"), [bundle_of(1), bundle_of(2), bundle_of(3)]
+    relay = says(accepts, declined, fate("included"), declined, fate("never"), *[fate("unseen")] * 20, fate("never"))
+    with Wallet(relay.url) as wallet, pytest.raises(Stopped, match="2 of 3 .*declined") as raised:
+        wallet.send_in_order(bundles)
+    assert [fate.state for fate in raised.value.fates] == ["included", "never", "never"]
+    assert bytes(bundles[2]) not in [request.body for request in uploads(relay)]
+
+
+def test_bundles_that_an_earlier_call_got_included_succeed_after_their_expiry(says):
+    old = problem(422, "expires_too_soon")
+    with Wallet(says(old, old, fate("included"), old, old, fate("included")).url) as wallet:
+        assert [fate.state for fate in wallet.send_in_order([bundle_of(1), bundle_of(2)])] == ["included"] * 2

@@ -1,0 +1,147 @@
+"""Runs docs/recipes.md and its programs on a real network, through real proxies. It needs tidewater, nginx and haproxy on the PATH."""
+
+import json
+import os
+import re
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from types import SimpleNamespace
+
+import httpx
+import pytest
+import tidewater
+from tidewater import CommandProver, Node, Payment, Wallet
+
+HERE = Path(__file__).parent
+REPO = HERE.parent.parent
+PATIENCE_S = 150  # only stops a broken test from hanging
+PROXIES = {
+    "nginx": ("nginx.conf", ["nginx", "-p", ".", "-g", "daemon off;", "-c"]),
+    "haproxy": ("haproxy.cfg", ["haproxy", "-f"]),
+    "round-robin": ("haproxy.cfg", ["haproxy", "-f"]),
+}
+
+
+def until(answer):
+    for _ in range(10 * PATIENCE_S):
+        with suppress(tidewater.TidewaterError):
+            if said := answer():
+                return said
+        time.sleep(0.1)
+    raise TimeoutError
+
+
+@contextmanager
+def running(*command, **options):
+    with subprocess.Popen(command, **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@pytest.fixture(scope="session")
+def net(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("net")
+    flags = ["--dir=.", "--relays=4", "--builders=4", "--rating=20000", "--prover=free", "--traffic=100", "--block-interval=1s"]
+    with (folder / "log").open("w") as log, running("tidewater", "devnet", *flags, cwd=folder, stdout=log, env=os.environ | {"TIDEWATER_TRUSTED_PROXY": "127.0.0.1"}):
+        page = until(lambda: re.search(r"Watch it live.*(http://\S+?)/?\n", (folder / "log").read_text()))[1]
+        endpoints = json.loads((folder / "endpoints.json").read_text())
+        yield SimpleNamespace(folder=folder, page=page, nodes=[Node(url) for url in endpoints["relays"] + endpoints["builders"]])
+
+
+@pytest.fixture(params=PROXIES)
+def proxy(request, net, tmp_path, monkeypatch):
+    """Starts a proxy from its file in deploy/, with this network's ports, and moves to an empty folder."""
+    monkeypatch.chdir(tmp_path)
+    shutil.copy(net.folder / "genesis.json", ".")
+    until(lambda: [node.download("/readyz") for node in net.nodes] + [node.download("/syncz") for node in net.nodes[4:]])
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        relay, builder = (f"127.0.0.1:{free.getsockname()[1]}" for free in (first, second))
+    places = {7300: relay, 7301: builder} | {7400 + 2 * i: node.name for i, node in enumerate(net.nodes)}
+    name, command = PROXIES[request.param]
+    config = re.sub(r"127\.0\.0\.1:(\d+)", lambda port: places[int(port[1])], (REPO / "deploy" / name).read_text())
+    Path(name).write_text(config.replace("balance source", "balance roundrobin") if request.param == "round-robin" else config)
+    with running(*command, name):
+        until(lambda: Node(relay).status() and Node(builder).status())
+        yield SimpleNamespace(relay=relay, builder=builder)
+
+
+@contextmanager
+def killed(net, index):
+    httpx.post(f"{net.page}/kill?node={index}").raise_for_status()
+    try:
+        yield
+    finally:
+        httpx.post(f"{net.page}/start?node={index}", timeout=PATIENCE_S).raise_for_status()
+
+
+def chain(net, recipient):
+    """The nonces of the items to a recipient, in the order of the batches themselves."""
+    def read(path):
+        return json.loads(until(lambda: net.nodes[4].download(path)))
+
+    nonces, top = [], max(until(node.status)["height"] for node in net.nodes)
+    for height in range(1, top + 1):
+        page = {"next": 0}
+        while "next" in page:
+            page = read(f"/v1/batches/{height}/items?limit=5000&from={page['next']}")
+            nonces += [int(entry["item"]["nonce"]) for entry in page["items"] if entry["item"]["target"] == recipient]
+    return nonces
+
+
+def test_the_commands_of_the_page(net, proxy):
+    commands = "".join(re.findall(r"^```sh\n(.*?)^```", (REPO / "docs/recipes.md").read_text(), re.MULTILINE | re.DOTALL))
+    env = os.environ | {"REPO": str(REPO), "RELAY": proxy.relay, "BUILDER": proxy.builder}
+    said = subprocess.check_output(["bash", "-euc", f"trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n{commands}echo $SHOP"], env=env, text=True, timeout=PATIENCE_S)
+    assert chain(net, said.split()[-1]) == [17, *range(1, 5001), 18]
+
+
+def test_a_payer_that_is_killed_again_and_again_pays_once(net, proxy):
+    shop = os.urandom(32).hex()
+    subprocess.run(["tidewater", "keygen", "sender"], check=True)
+    command = [sys.executable, HERE / "pay_once.py", proxy.relay, "17", shop, "250"]
+    for seconds in 0.2, 0.4, 0.8, 1.6:
+        with suppress(subprocess.TimeoutExpired):
+            subprocess.run(command, timeout=seconds, check=True)
+    with killed(net, Node(proxy.relay).status()["index"]):
+        subprocess.run(command, timeout=PATIENCE_S, check=True)
+    assert chain(net, shop) == [17]
+
+
+def test_bundles_keep_their_order_though_their_relay_is_killed(net, proxy):
+    shop, accepted = os.urandom(32).hex(), []
+    bundles = CommandProver("genesis.json").prove_all([Payment(nonce=n, target=shop) for n in range(600)], per_bundle=200)
+    with ThreadPoolExecutor() as pool, httpx.Client(event_hooks={"response": [lambda answer: accepted.append(answer.is_success)]}) as http:
+        relay = Node(proxy.relay).status()["index"]
+        sending = pool.submit(Wallet(Node(proxy.relay, http=http)).send_in_order, bundles)
+        until(lambda: any(accepted))
+        with killed(net, relay):
+            fates = sending.result()
+    assert [fate.height for fate in fates] == sorted(fate.height for fate in fates)
+    assert chain(net, shop) == list(range(600))
+
+
+def test_a_follower_misses_nothing_though_its_builder_is_killed(net, proxy):
+    shop, sent, wallet = os.urandom(32).hex(), [], Wallet(proxy.relay, ack="logged")
+
+    def pay():
+        sent.extend(story.id for story in wallet.submit(CommandProver("genesis.json").prove(Payment(target=shop, payload=b"hi"))))
+
+    def seen():
+        return [line.split()[0] for line in Path("seen").read_text().splitlines() if line.endswith(" 6869")]
+
+    with open("seen", "w") as out, running(sys.executable, HERE / "follow_pool.py", proxy.builder, shop, stdout=out):
+        until(lambda: pay() or seen())
+        sent.clear()
+        with killed(net, 4 + Node(proxy.builder).status()["index"]):
+            for _ in range(20):
+                pay()
+            until(lambda: set(seen()) >= set(sent))
+    assert len(seen()) == len(set(seen()))
