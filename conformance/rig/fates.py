@@ -6,6 +6,7 @@ import random
 from typing import Any
 
 from record import Fates, Record, now
+
 from scenarios import SEED
 
 PAUSE_S = 1.0
