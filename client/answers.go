@@ -184,8 +184,9 @@ type Status struct {
 	Shedding  string       `json:"shedding,omitempty"`  // what a builder that is short of time has given up
 	Clock     string       `json:"clock"`               // "ok", "unconfirmed", "jumped" or "disputed"
 	Time      item.Time    `json:"time_ms"`
-	Height    uint64       `json:"height"` // of the newest finalized batch that it knows
-	Roster    uint32       `json:"roster"` // how many amendments to the roster it knows
+	Height    uint64       `json:"height"`            // of the newest finalized batch that it knows
+	Roster    uint32       `json:"roster"`            // how many amendments to the roster it knows
+	Rating    int          `json:"rated_items_per_s"` // the network's, in this tick
 	Items     int          `json:"pool_items"`
 	Segments  int          `json:"pool_segments"`
 	Bytes     int          `json:"pool_bytes"`

@@ -27,6 +27,7 @@ BY_SCENARIO = {
     51: {"sidecars": SAFETY, "applications-fail": ALL},
     53: {"former-builders-return": ANSWERS | {15, 43}},
     56: dict.fromkeys(["bundles", "bundles-and-power", "bundles-and-disks", "bundles-over-the-rating", "bundles-at-twins", "bundles-at-a-removed-relay"], ALL),
+    80: {"rating-is-raised": ALL},
 }
 
 Result = namedtuple("Result", "name lines seen misses", defaults=[Counter(), ()])

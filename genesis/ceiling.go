@@ -13,7 +13,7 @@ const (
 	ratedLoad        = 20_000 // items a second
 )
 
-// SegmentCeiling is the most items that a segment may hold. It is part of the proof's relation, so it never changes.
+// SegmentCeiling is the most items that a segment may hold. It is part of the proof's relation, and rises only with the rating: see Raised.
 func (g *Genesis) SegmentCeiling() int {
 	if g.SegmentItems != 0 {
 		return g.SegmentItems

@@ -106,6 +106,8 @@ type Genesis struct {
 	SetupSecret item.Hash `json:"setup_secret"`
 	Relays      []Member  `json:"relays"`
 	Builders    []Member  `json:"builders"`
+
+	founding *Genesis // see Raised
 }
 
 // Load reads and checks a genesis file.
@@ -221,6 +223,7 @@ func (g *Genesis) checkKeys() error {
 // in it, since all later ones are checked from them; no later change is. It
 // reads the whole roster: call it once and keep the result.
 func (g *Genesis) Network() item.Network {
+	g = g.Founding()
 	h := sha256.New()
 	fmt.Fprintf(h, "tidewater/genesis\n%x\n%d\n%s\n%d\n%d\n%d\n%s\n%d\n%d\n", g.Name, g.Seed, g.Prover,
 		g.RatedItemsPerS, g.BlockIntervalMs, g.PoolItems, g.SetupSecret, len(g.Relays), len(g.Builders))

@@ -85,6 +85,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [membership](membership.md) | How can members come and go, when a proof must say whose column it is and verify offline? |
 | [light-client](light-client.md) | What can nodes and wallets believe, when builders who have left can sign anything? |
 | [former-builders](former-builders.md) | When may a relay rely on a third of the builders, if some may have left? |
+| [raising-the-rating](raising-the-rating.md) | Which limits can a live network raise, and how do nodes agree on when? |
 | [operators](operators.md) | What if an operator swaps two folders, a disk fills, or whoever drafts a request cheats? |
 
 ## Decisions: testing

@@ -22,6 +22,9 @@ func (c *circuit) inputs() int {
 		return len(c.Inputs)
 	}
 	titles := min(int(c.Own.Segment.Term()), 1) // see Titles
+	if c.Own.Segment.Len() > c.genesis.SegmentCeiling() {
+		titles++ // see Ceilings
+	}
 	return len(c.Inputs) + len(c.Own.Parts) + titles
 }
 
@@ -88,8 +91,8 @@ func (c *circuit) checkOwn() error {
 	switch {
 	case err != nil:
 		return err
-	case len(ids) > c.genesis.SegmentCeiling():
-		return fmt.Errorf("%w: %d items, at most %d", ErrCeiling, len(ids), c.genesis.SegmentCeiling())
+	case len(ids) > c.ceiling(name.Tick):
+		return fmt.Errorf("%w: %d items, at most %d", ErrCeiling, len(ids), c.ceiling(name.Tick))
 	case name.Shard >= c.genesis.ShardCount() || !c.genesis.IsRelay(origin):
 		return fmt.Errorf("%w: %v", ErrNotOrigin, segment.Name())
 	case segment.IsStub() || set.Digest(name, segment.Title(), segment.Demand(), ids) != segment.Digest():

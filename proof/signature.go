@@ -62,6 +62,26 @@ func (s *StandIn) WithTitles(titles Titles) *StandIn {
 	return &with
 }
 
+// Ceilings returns the most items that a segment of a tick may hold. Like Titles, it must go by verified commits.
+//
+// A tick's ceiling only ever rises, so a proof stays true, and its verifier needs nothing but genesis. A real system
+// would prove a raise once, and take that proof as one more input for a segment that is above the ceiling of genesis.
+type Ceilings func(set.Tick) int
+
+// WithCeilings returns a prover that can also add the segments which a higher rating allows.
+func (s *StandIn) WithCeilings(ceilings Ceilings) *StandIn {
+	with := *s
+	with.ceilings = ceilings
+	return &with
+}
+
+func (s *StandIn) ceiling(tick set.Tick) int {
+	if s.ceilings == nil {
+		return s.genesis.SegmentCeiling()
+	}
+	return s.ceilings(tick)
+}
+
 func (s *StandIn) title(relay genesis.Node, term set.Term) item.Hash {
 	switch {
 	case term == 0:

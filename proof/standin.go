@@ -30,6 +30,7 @@ type StandIn struct {
 	space   Proof // where to make a proof, if not in new memory
 
 	titles    Titles // nil if it knows only of genesis
+	ceilings  Ceilings
 	simulated bool
 }
 

@@ -40,7 +40,7 @@ func TestTheGuidesProceduresWork(t *testing.T) {
 	failure := shell.Wait()
 
 	said, _ := os.ReadFile(transcript.Name())
-	if failure != nil || strings.Count(string(said), "and now in force") != 8 || !strings.Contains(string(said), "Final: a quorum") {
+	if failure != nil || strings.Count(string(said), "and now in force") != 9 || !strings.Contains(string(said), "Final: a quorum") {
 		t.Errorf("%v, after:\n%s", failure, said[max(0, len(said)-4000):])
 	}
 	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))

@@ -47,6 +47,8 @@ type nodeFlags struct {
 	// ProverSocket brings a real prover; none has been measured. It is off since none ships, and it takes a node from
 	// 0.081 core to 0.101 with the stand-in. Set it wherever proofs must be secure. See journal/real-provers.md.
 	ProverSocket string `env:"TIDEWATER_PROVER_SOCKET" placeholder:"FILE" help:"The Unix socket of a prover in another process. Without one, the stand-in runs in this one."`
+	// ProverFollowsRaises is off by default. node.Options says why, and when to set it.
+	ProverFollowsRaises bool `help:"The prover at --prover-socket reads raises of the rating, so a relay may give it segments above the ceiling of genesis."`
 	// AppSocket lets an application refuse items and order blocks; that gain was not measured. It is off since it needs
 	// such a program, for which a block of 200,000 items waits 70 ms or more. Set it if you have one. See journal/ordering.md.
 	AppSocket string `env:"TIDEWATER_APP_SOCKET" placeholder:"FILE" help:"The Unix socket of your own software, which may refuse a relay's items, or order a builder's blocks. See docs/adopting.md."`
@@ -64,7 +66,7 @@ type nodeFlags struct {
 // options checks the settings and reads the files that they name. It also sets
 // the Go runtime up for a node, so the process should run one node and no more.
 func (f *nodeFlags) options(role string, log *slog.Logger) (node.Options, error) {
-	opts := node.Options{Role: role, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, AppSocket: f.AppSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: log}
+	opts := node.Options{Role: role, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, ProverFollowsRaises: f.ProverFollowsRaises, AppSocket: f.AppSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: log}
 	err := f.check()
 	if err != nil {
 		return opts, err

@@ -14,12 +14,19 @@ import (
 
 // draft prints a request that lacks only its signatures.
 func (s *rosterSource) draft(ctx context.Context, k *kong.Context, changes func(*roster.Roster) ([]roster.Change, error)) error {
+	return s.draftRequest(ctx, k, func(r *roster.Roster, q *roster.Request) (err error) {
+		q.Changes, err = changes(r)
+		return err
+	})
+}
+
+func (s *rosterSource) draftRequest(ctx context.Context, k *kong.Context, fill func(*roster.Roster, *roster.Request) error) error {
 	r, err := s.fetch(ctx)
 	if err != nil {
 		return err
 	}
 	q := &roster.Request{Network: r.Genesis().Network(), Since: r.Number(), Signatures: []roster.Signature{}}
-	if q.Changes, err = changes(r); err != nil {
+	if err := fill(r, q); err != nil {
 		return err
 	}
 	if err := r.CheckChanges(q.Network, q); err != nil {

@@ -30,6 +30,7 @@ type rosterCmd struct {
 	Move    rosterMoveCmd    `cmd:"" help:"Print a request to change a member's address."`
 	Rekey   rosterRekeyCmd   `cmd:"" aliases:"replace" help:"Print a request to give a seat a new key."`
 	Leave   rosterLeaveCmd   `cmd:"" aliases:"remove" help:"Print a request to vacate seats."`
+	Raise   rosterRaiseCmd   `cmd:"" help:"Print a request to raise the network's rating. The builders must sign it."`
 	Review  rosterReviewCmd  `cmd:"" help:"Show all that a request would change, and whose signature it lacks."`
 	Sign    rosterSignCmd    `cmd:"" help:"Show a request, and add a member's or a new key's signature to its file."`
 	Submit  rosterSubmitCmd  `cmd:"" help:"Give a signed request to a builder, and wait until it is in force."`
@@ -144,6 +145,7 @@ func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
 		fmt.Fprintf(table, "The seat of %s is in the exit queue, and may change hands from %s.\n", seatName(g, n), utc(r.ExitAt(n)))
 	}
 	fmt.Fprintf(table, "Network %v, after %d amendments. Spare seats: %d for relays, %d for builders.\n", g.Network(), r.Number(), spare[true], spare[false])
+	describeRating(table, r, asked)
 	if err := table.Flush(); err != nil || current {
 		return err
 	}
@@ -203,7 +205,11 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 		}
 		done, err := c.press(ctx, builder, r, q, file)
 		if done {
-			_, err := fmt.Fprintf(k.Stdout, "Granted by amendment %d, in block %d, and now in force.\n", r.Granting(q).Number, r.Granting(q).Height)
+			force := "now in force"
+			if _, begins := r.Raising(q.Raise); r.Genesis().Tick().Start(begins) > item.TimeOf(time.Now()) {
+				force = "in force from " + utc(r.Genesis().Tick().Start(begins))
+			}
+			_, err := fmt.Fprintf(k.Stdout, "Granted by amendment %d, in block %d, and %s.\n", r.Granting(q).Number, r.Granting(q).Height, force)
 			return err
 		}
 		if errors.Is(err, errShutOut) {
@@ -295,7 +301,7 @@ func readRequest(path string) (*roster.Request, []byte, error) {
 		return nil, nil, err
 	}
 	q := new(roster.Request)
-	if err := json.Unmarshal(file, q); err != nil || len(q.Changes) == 0 {
+	if err := json.Unmarshal(file, q); err != nil || len(q.Changes) == 0 && !q.Raises() {
 		return nil, nil, fmt.Errorf("%s is not a request that `tidewater roster` printed", path)
 	}
 	return q, file, nil

@@ -50,6 +50,9 @@ func (c *rosterReviewCmd) review(ctx context.Context, out io.Writer) (*roster.Ro
 func describeRequest(out io.Writer, r *roster.Roster, q *roster.Request) {
 	g, after := r.Genesis(), &roster.Amendment{Number: r.Number() + 1}
 	fmt.Fprintf(out, "In network %v, as it was after %d amendments:\n", q.Network, q.Since)
+	if q.Raises() {
+		describeRaise(out, r, q.Raise)
+	}
 	for _, c := range q.Changes {
 		fmt.Fprintln(out, seatName(g, c.Node))
 		was := fieldsOf(r.Latest(c.Node).Member)

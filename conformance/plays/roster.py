@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 import signal
+from datetime import UTC, datetime
 
 from acks import SUCCESS
 from record import NEVER, now
@@ -429,3 +430,27 @@ async def restart_beside_vacant_seats(n):
     await n.at(18)
     n.start(n.builders)
     await sleep(10)
+
+
+@play(rating=100, habits="plain", asking=0.1, cores=2, lifetime=(15, 25), loads=[(62, 280, 0), (80, 160, 0)])
+async def rating_is_raised(n):
+    """In an overload the builders raise the rating from 100 to 180. Nodes die as it is voted on and as it begins, and a relay forgets it."""
+    begins = n.record.start + 35_000
+    stated = datetime.fromtimestamp(begins / 1000, UTC).isoformat()
+    n.record.raises.append((begins, 180))
+    await n.at(8)
+    await post(n, "to raise the rating, by half of the builders", (await draft(n, ["raise", 180], *keys(n.builders[:2]))).read_text())
+    request = await draft(n, ["raise", 180, "--from", stated], *keys(n.builders[:3]))
+    network = (await n.relays[0].api.call("/v1/status")).json()["network"]
+    await together(ask(n, "roster", "submit", request, "--timeout", "20s"), n.bounce([n.relays[1], n.builders[3]], 2))
+    await post(n, "to raise the rating, again", request.read_text())
+    await n.bounce([n.relays[2]], 0.5, n.wipe)
+    await n.at(34.5)
+    await n.bounce([n.relays[0], n.builders[1]], 1)
+    await n.at(80)
+    for node in n.nodes:
+        status = (await node.api.call("/v1/status")).json()
+        n.expect(80, (status["rated_items_per_s"], status["network"]) == (180, network), f"{node.name} is rated for {status['rated_items_per_s']} in {status['network']}")
+    for height in (2, status["height"] - 3):
+        code, said = await verify(n, await fetch(n.builders[0], f"/v1/batches/{height}"))
+        n.expect(80, code == 0, f"verify of batch {height} {said}")

@@ -11,6 +11,7 @@ EXTENDED = 1 << 31  # added to the builder once the roster has changed, and to t
 LEAPT = 1 << 30  # added to the items if the head has a leap, which begins with the batch's date
 NO_GRANTS = b"\xff"  # of an amendment that changes no seat
 ANNOUNCED = 2  # a flag of a grant: its seat only joins the exit queue
+RAISE = 4  # it changes no seat, and a rating follows
 IN_FORCE_AFTER = 12  # ticks, for a relay's entry
 
 
@@ -55,5 +56,7 @@ def _grants(reader):
         node, member_key = reader.uint(), reader.raw(32)
         _dial_key = reader.raw(32 if any(member_key) else 0)
         _address, _validator_key, flags = reader.raw(reader.uint()), reader.raw(reader.uint()), reader.uint()
-        if not flags & ANNOUNCED:
+        if flags & RAISE:
+            _rating, _tick = reader.uint(), reader.uint()
+        elif not flags & ANNOUNCED:
             yield node, member_key

@@ -50,7 +50,10 @@ def admission(j):
     heard = sorted(s.sent for s in j.valid if s.status)
     for start, end in r.overloads:
         spans.append((spans.pop()[0], end) if spans and start - spans[-1][1] < SIX else (start, end))
-    for start, end in spans:
+    ratings = [(0, rating), *r.raises]
+    sides = [(max(start, since), min(end, until), rated) for start, end in spans
+             for (since, rated), until in zip(ratings, [at for at, _ in r.raises] + [end], strict=True)]
+    for start, end, rating in sides:
         shares = [(t, (bisect_left(synced, t + 10_000) - bisect_left(sent, t)) / rating / 10, (bisect_left(sent_well, t + 10_000) - bisect_left(synced_well, t)) / rating / 10)
                   for t in range(int(start) + 5000, int(end) - 10_000, 50) if not j.faults(t - SIX, t + 10_000, kinds={"cut"})]
         if shares:
@@ -62,7 +65,7 @@ def admission(j):
                 yield Miss(21, f"over 125% of a rating of {rating}", f"{high[1]:.0%} in the 10 s from {j.t(high[0])}")
             if low[2] < 0.9:
                 yield Miss(22, f"under 90% of a rating of {rating}", f"{low[2]:.0%} in the 10 s from {j.t(low[0])}", j.starved(low[0], low[0] + 10_000))
-    offered = sorted(s.sent for s in j.valid)
+    offered, rating = sorted(s.sent for s in j.valid), r.genesis["rated_items_per_s"]
     calm = [s for s in j.valid if s.status and s.sent > r.start + 10_000 and not any(a <= s.answered and s.sent < b + SIX for a, b in spans)
             and j.running(s.node, s.sent - 2000, s.answered + 3000) and not j.faults(s.sent - 2000, s.answered, s.node, {"cut", "disk", "prover", "app", "drain"})
             and 2 * sum(j.up(n, s.sent) for n in j.relays) > r.relays

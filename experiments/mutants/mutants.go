@@ -42,7 +42,7 @@ var mutants = []mutant{
 	{"never-outwaited", "mempool/mesh/ready.go", "m.behindSince >= outwaitedAfter", "m.behindSince >= 100*outwaitedAfter", builder},
 	{"future-export", "mempool/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
 	{"rash-proposer", "machine/builder/propose.go", ", unavailable: e.Unavailable}", "}", builder},
-	{"one-witness", "finality/witness/witness.go", "(t.chain.Roster().Builders()-1)/3 + 1", "1", "./internal/finality/witness"},
+	{"one-witness", "finality/witness/witness.go", "\treturn t.quorumOfBuilders()", "\treturn 1", "./internal/finality/witness"},
 	{"uninvited-witness", "finality/follower/witness.go", ".uninvited = !chosen", ".uninvited = false", follower},
 
 	{"gap-forgotten", "format/chain/ledger.go", "l.blanks.choose(head, l.Blank(), Loss{}, claimed.Barred)", "Loss{}", ledger},

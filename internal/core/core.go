@@ -53,6 +53,8 @@ type Config struct {
 
 	// GivenUp are the relays and builders that a builder's operator has given up on. It does not wait for their word.
 	GivenUp []genesis.Node
+	// FirstCeiling keeps a relay's own segments within the ceiling of genesis, for a prover that knows of no other.
+	FirstCeiling bool
 }
 
 // Now is a reading of the node's two clocks.

@@ -69,8 +69,9 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 	}
 	b := &builderRole{
 		node: n, batches: batches, own: shelf{Batches: batches, keep: n.opts.KeepBatches},
-		feed: api.NewFeed().ForRating(cfg.Genesis), waits: newWaits(n.metrics.with, cfg.Genesis), unwritten: make(chan unwritten, maxUnwritten),
+		feed: api.NewFeed(), waits: newWaits(n.metrics.with, cfg.Genesis), unwritten: make(chan unwritten, maxUnwritten),
 	}
+	b.feed.Rate(cfg.Genesis)
 	if b.replicas, err = store.OpenReplicas(n.opts.FS, filepath.Join(n.opts.Dir, replicasFolder), n.log); err != nil {
 		return nil, nil, errors.Join(err, batches.Close())
 	}

@@ -89,6 +89,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	b.host.StandBy(c.wantedFeeds)
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
+	b.rating.size(builders.Rate, b.feed.Rate, rateHeap)
 	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, services, b.seated)
 	cfg := validator.Config{
 		Tick: b.opts.Genesis.Tick(), Relays: c, Deposits: c.dealer, Shards: b.opts.Genesis.ShardCount(),

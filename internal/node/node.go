@@ -73,7 +73,8 @@ type protocol interface {
 }
 
 type node struct {
-	opts Options
+	rating rating
+	opts   Options
 	seat
 	farewell
 	bans
@@ -258,7 +259,8 @@ func (n *node) openRole() (err error) {
 		Uplink:  n.opts.Uplink,
 		Cores:   n.opts.Cores,
 
-		GivenUp: n.opts.givenUp(),
+		GivenUp:      n.opts.givenUp(),
+		FirstCeiling: n.opts.Genesis.IsRelay(n.self) && !n.proverFollowsRaises(),
 	}
 	cfg.Sign, cfg.Keyring = proof.NewSigner(cfg.Network, n.opts.Key), vouch.NewKeyring(cfg.Genesis, cfg.Network, n.self, n.opts.Key)
 	if cfg.Profile, err = proof.ProfileNamed(cfg.Genesis.Prover); err != nil {

@@ -50,6 +50,9 @@ type Options struct {
 	Limits  api.Limits
 	// ProverSocket is the Unix socket of a prover in another process, or empty for the stand-in in this one.
 	ProverSocket string
+	// ProverFollowsRaises lets such a prover be given segments up to the ceiling of a raised rating, so that the relay may take up to 5,000 items a second.
+	// It is off since a prover that turns one down stops the relay. Turn it on once the prover reads raises. See journal/raising-the-rating.md.
+	ProverFollowsRaises bool
 	// AppSocket is the Unix socket of the operator's own software, in place of Check at a relay and Order at a builder.
 	AppSocket string
 	// Check, if set, may refuse a relay's submissions, and Order may order a builder's blocks.

@@ -91,6 +91,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		if r.vault, err = deposit.OpenVault(cfg.Genesis, n.self, n.host, n.seated, r.notices.heads.Get, n.opts.FS, filepath.Join(n.opts.Dir, "pieces")); err != nil {
 			return nil, nil, errors.Join(err, r.notices.close(), file.close(), disk.Close())
 		}
+		n.rating.size(r.vault.Rate)
 	}
 	return r, r.relay, nil
 }

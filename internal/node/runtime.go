@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/parallel"
 )
@@ -46,11 +47,23 @@ var loggedBytes atomic.Int64
 func (o *Options) TuneRuntime() {
 	budget := relayHeapBytes
 	if o.Role == "builder" {
-		budget = float64(builderHeapBytes/2 + chain.ForRating(o.Genesis, builderHeapBytes/2)) // half is for items
+		budget = float64(builderHeap(o.Genesis))
 	} else if shards := o.Genesis.ShardCount(); shards > 1 {
 		budget = max(shardHeapBytes, relayHeapBytes/float64(shards))
 	}
 	o.Cores = tune(o.Cores, budget)
+}
+
+// builderHeap is a builder's budget, of which half is for items.
+func builderHeap(g *genesis.Genesis) int {
+	return builderHeapBytes/2 + chain.ForRating(g, builderHeapBytes/2)
+}
+
+// raisedHeap is what a raise of the rating has added to that budget.
+var raisedHeap atomic.Int64
+
+func rateHeap(g *genesis.Genesis) {
+	raisedHeap.Store(int64(builderHeap(g) - builderHeap(g.Founding())))
 }
 
 // TuneProver is TuneRuntime for a process that only proves, on so many cores or on all for 0.
@@ -73,7 +86,7 @@ func paceCollector(budget float64, last time.Time) {
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	runtimemetrics.Read(heap)
 	proofs := float64(loggedBytes.Swap(0)) * float64(loggedFor) / float64(max(time.Since(last), loggedFor/4))
-	debug.SetGCPercent(growthPercent(float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64()), budget, proofs))
+	debug.SetGCPercent(growthPercent(float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64()), budget+float64(raisedHeap.Load()), proofs))
 	runtime.AddCleanup(new(*byte), func(last time.Time) { paceCollector(budget, last) }, time.Now())
 }
 

@@ -224,22 +224,21 @@ func (n *node) catchUp(ctx context.Context, key item.Hash) (failures error) {
 	return failures
 }
 
-// entitle lets the prover add the segments of a relay that came after genesis.
+// entitle lets the prover add the segments of a relay that came after genesis, and those that a higher rating allows.
 func (n *node) entitle() {
-	if n.term == 0 {
-		return
-	}
+	n.rating.heard.Store(n.currentRoster())
 	switch p := n.prover.(type) {
 	case *proof.StandIn:
-		n.prover = p.WithTitles(n.currentRoster().Title)
+		n.prover = p.WithTitles(n.currentRoster().Title).WithCeilings(n.rating.ceiling)
 	case *prover.Client:
-		p.Entitle(n.currentRoster())
+		p.Entitle(n.rating.heard.Load)
 	}
 }
 
 // reseated runs on the loop.
 func (n *node) reseated(e core.Reseated) {
 	n.roster.Raise(e.Roster)
+	n.rating.hear(e.Roster)
 	n.host.Reseat(e.Roster.Members(e.Epoch), n.successors(e))
 	n.log.Info("the roster has changed", "amendments", e.Roster.Number(), "in_force_for_relays", e.Epoch.Relays, "in_force_for_builders", e.Epoch.Builders)
 }

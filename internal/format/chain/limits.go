@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// quickItems and quickSegments are what a builder derives a batch from in about a tick.
-	quickItems    = 400_000
+	// quickSegments is how many a builder derives a batch from in about a tick.
 	quickSegments = 160_000
 
 	// signatureBytes is one ML-DSA-65 precommit in a commit, rounded up.
@@ -34,14 +33,10 @@ type Limits struct {
 	BatchBytes int
 }
 
-// LimitsOf gives a block room for two intervals at the rating, so that the backlog
-// of a halt drains as fast as it grew. While that is quick to derive, it has
-// room for more, up to all that the rating can keep alive. It never has more than a client will read.
+// LimitsOf gives a block the room that genesis does, but never more than a client will read. A raise of the rating changes none of it.
 func LimitsOf(g *genesis.Genesis) (l Limits) {
-	ratedIn := func(d time.Duration) int { return g.RatedItemsPerS * int(d.Milliseconds()) / 1000 }
-	alive := ratedIn(item.MaxLifetime) * 5 / 4 // admission allows 125%
 	cells := len(g.Relays) * int(2*g.BlockInterval()/g.Tick().Length())
-	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems), g.SegmentCeiling())
+	l.Items = g.BlockItems()
 	l.Segments = min(l.Items, max(cells, quickSegments))
 	l.CommitBytes = signatureBytes*len(g.Builders) + 4<<10
 	l.NoticeBytes = settledBytes*l.Segments + max(tagBytes, repeatBytes)*l.Items + l.CertificateBytes()

@@ -67,6 +67,15 @@ func readChange(r *codec.Reader) (c Change) {
 	return c
 }
 
+func writeRaise(w *codec.Writer, raise Raise) {
+	w.Count(raise.ItemsPerS)
+	w.Uint(uint64(raise.From))
+}
+
+func readRaise(r *codec.Reader) Raise {
+	return Raise{r.Index("rating", math.MaxInt32), set.Tick(r.Index("tick", int(lastTick)+1))}
+}
+
 func writeSignature(w *codec.Writer, s Signature) {
 	w.Bytes(s.Key)
 	w.Bytes(s.Bytes)
@@ -90,7 +99,9 @@ func (q *Request) signed() []byte {
 	var w codec.Writer
 	w.Bytes(q.Network[:])
 	w.Uint(uint64(q.Since))
-	w.Bytes(changesOf(q.Changes))
+	if w.Bytes(changesOf(q.Changes)); len(q.Changes) == 0 {
+		writeRaise(&w, q.Raise)
+	}
 	return w.Buffer()
 }
 
@@ -123,6 +134,9 @@ func ParseRequests(encoded []byte) (requests []*Request, _ error) {
 		for range r.Count("changes", maxNodes, minChangeBytes) {
 			q.Changes = append(q.Changes, readChange(&r))
 		}
+		if len(q.Changes) == 0 {
+			q.Raise = readRaise(&r)
+		}
 		for range r.Count("signatures", maxNodes, signatureBytes) {
 			q.Signatures = append(q.Signatures, readSignature(&r))
 		}
@@ -140,10 +154,11 @@ func ParseRequests(encoded []byte) (requests []*Request, _ error) {
 // NoGrants stands for them in a head whose amendment changes no seat. No grant is so short.
 const NoGrants = "\xff"
 
-// The bits of a grant's last byte.
+// A grant's flags.
 const (
 	byBuildersFlag = 1 << iota
 	announcedFlag
+	raiseFlag
 	flagsEnd
 )
 
@@ -159,7 +174,12 @@ func EncodeGrants(grants []Grant) string {
 		if g.Announced {
 			flags |= announcedFlag
 		}
-		w.Count(flags)
+		if g.Raise == (Raise{}) {
+			w.Count(flags)
+		} else {
+			w.Count(flags | raiseFlag)
+			writeRaise(&w, g.Raise)
+		}
 	}
 	return string(w.Buffer())
 }
@@ -173,6 +193,9 @@ func ParseGrants(encoded string, seats int) (grants []Grant, _ error) {
 	for r.More() {
 		change, flags := readChange(&r), r.Index("flags", flagsEnd)
 		g := Grant{Change: change, ByBuilders: flags&byBuildersFlag != 0, Announced: flags&announcedFlag != 0}
+		if flags&raiseFlag != 0 {
+			g.Raise = readRaise(&r)
+		}
 		if grants = append(grants, g); g.Node >= seats {
 			r.Failf("node: %d, at most %d", g.Node, seats-1)
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // Queue is the requests that wait for a block. It has two for each seat at most: the newest
-// by its holder, and the newest by the builders. The zero value is empty. It is safe for concurrent use.
+// by its holder, and the newest by the builders. It has each raise once. The zero value is empty. It is safe for concurrent use.
 //
 // Invariant: what a request costs to verify is paid once, by whoever adds it, and holds up no proposer.
 // From then on it costs a few look-ups for each of its changes, and keeps only the signatures that give it force.
@@ -51,7 +51,7 @@ func (w *Queue) Add(r *Roster, network item.Network, q *Request) (byBuilders boo
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.waiting = slices.DeleteFunc(w.waiting, func(old waiting) bool {
-		return old.byBuilders == byBuilders && slices.ContainsFunc(old.Changes, func(c Change) bool { return seats[c.Node] })
+		return q.Raises() && old.Raise == q.Raise || old.byBuilders == byBuilders && slices.ContainsFunc(old.Changes, func(c Change) bool { return seats[c.Node] })
 	})
 	w.waiting = append(w.waiting, waiting{own[0], byBuilders, len(encoded)})
 	return byBuilders, nil
@@ -65,7 +65,7 @@ func (w *Queue) Next(r *Roster, network item.Network, at item.Time) (next []*Req
 	together, room := r.draft(), MaxRequestBytes(r.g)
 	for _, byBuilders := range []bool{true, false} {
 		w.waiting = slices.DeleteFunc(w.waiting, func(q waiting) bool {
-			if q.byBuilders != byBuilders || q.size > room {
+			if q.byBuilders != byBuilders || q.size > room || q.Raises() && slices.ContainsFunc(next, (*Request).Raises) {
 				return false
 			}
 			stillByBuilders, err := r.check(network, q.Request, verified)

@@ -50,7 +50,12 @@ type Request struct {
 	Signatures []Signature  `json:"signatures"`
 
 	Acceptances []Acceptance `json:"acceptances,omitempty"`
+	// Raise, unless it is zero, is all that the request asks for. It needs a quorum of the builders.
+	Raise Raise `json:"raise,omitzero"`
 }
+
+// Raises reports whether the request is for a higher rating.
+func (q *Request) Raises() bool { return q.Raise != Raise{} }
 
 // Signature is one member's consent to a request.
 type Signature struct {
@@ -94,7 +99,9 @@ func (r *Roster) check(network item.Network, q *Request, verified bool) (byBuild
 		return false, err
 	}
 	quorum := Quorum(r.Builders())
-	byBuilders = builders >= quorum
+	if byBuilders = builders >= quorum; !byBuilders && q.Raises() {
+		return false, fmt.Errorf("%w: a raise needs %d builders', and has %d", ErrUnauthorized, quorum, builders)
+	}
 	for _, c := range q.Changes {
 		switch h := r.Latest(c.Node); {
 		case !byBuilders && h.Since > q.Since:
@@ -117,6 +124,8 @@ func (r *Roster) CheckChanges(network item.Network, q *Request) error {
 		return fmt.Errorf("%w: it is for network %v, and this is %v", ErrInvalid, q.Network, network)
 	case q.Since > r.Number():
 		return fmt.Errorf("%w: it follows amendment %d, and only %d are known here", ErrStale, q.Since, r.Number())
+	case q.Raises():
+		return r.checkRaise(q)
 	case len(q.Changes) == 0:
 		return fmt.Errorf("%w: the request has none", ErrInvalid)
 	}
@@ -294,7 +303,10 @@ func (r *Roster) indexed() *index {
 // Grant returns what the requests in a block of some date come to. It fails if any can't be granted with the rest.
 func (r *Roster) Grant(network item.Network, at item.Time, requests []*Request) (grants []Grant, _ error) {
 	var changes []Change
-	for _, q := range requests {
+	for i, q := range requests {
+		if q.Raises() && slices.ContainsFunc(requests[:i], (*Request).Raises) {
+			return nil, fmt.Errorf("%w: a block has one raise at most", ErrInvalid)
+		}
 		byBuilders, err := r.Check(network, q)
 		if err != nil {
 			return nil, err
@@ -313,6 +325,9 @@ func (r *Roster) Grant(network item.Network, at item.Time, requests []*Request) 
 
 // grantsFor returns what a checked request comes to in a block of some date, or fails if it must wait.
 func (r *Roster) grantsFor(q *Request, byBuilders bool, at item.Time) (grants []Grant, _ error) {
+	if q.Raises() {
+		return []Grant{{ByBuilders: true, Raise: q.Raise}}, nil
+	}
 	if !byBuilders && at < r.OpenFrom(q.Changes) {
 		return nil, fmt.Errorf("%w: members' own requests must wait until %d", ErrInvalid, r.OpenFrom(q.Changes))
 	}
@@ -331,7 +346,8 @@ func (r *Roster) grantsFor(q *Request, byBuilders bool, at item.Time) (grants []
 // Granting returns the amendment that made a request's changes, or nil.
 func (r *Roster) Granting(q *Request) *Amendment {
 	if len(q.Changes) == 0 {
-		return nil
+		a, _ := r.Raising(q.Raise)
+		return a
 	}
 	for _, h := range r.history[q.Changes[0].Node] { // no other amendment can have
 		if h.Since <= q.Since || !q.Changes[0].same(Change{q.Changes[0].Node, h.Member}) {
@@ -348,8 +364,11 @@ func (r *Roster) Granting(q *Request) *Amendment {
 	return nil
 }
 
-// InForce reports whether a request has been granted, and is acted on at a time, once the block at a height is final.
+// InForce reports whether a request has been granted, and is acted on at a time, once the block at a height is final. A raise may still wait for the tick that it names.
 func (r *Roster) InForce(q *Request, now item.Time, final uint64) bool {
 	a, epoch := r.Granting(q), r.Epoch(r.g.Tick().At(now), final)
+	if q.Raises() {
+		return a != nil && a.Number <= epoch.Relays
+	}
 	return a != nil && !slices.ContainsFunc(q.Changes, func(c Change) bool { return r.Holder(c.Node, epoch).Since < a.Number })
 }

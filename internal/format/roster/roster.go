@@ -45,11 +45,12 @@ type Amendment struct {
 	Certificate *Certificate
 }
 
-// Grant is a change that was made, or a seat's entry into the exit queue.
+// Grant is a change that was made, a seat's entry into the exit queue, or a raise.
 type Grant struct {
 	Change
-	ByBuilders bool // and not by the seat's own holder
-	Announced  bool // the seat only joins the queue, and Member is empty
+	ByBuilders bool  // and not by the seat's own holder
+	Announced  bool  // the seat only joins the queue, and Member is empty
+	Raise      Raise // unless it is zero, Change is
 }
 
 // Roster is genesis and its first so many amendments. It is immutable.
@@ -58,6 +59,7 @@ type Roster struct {
 	amendments []*Amendment
 	history    map[genesis.Node][]Holder // of the seats that have changed, after genesis
 	exits      map[genesis.Node]exit
+	raisings   []raising
 	rested     item.Time // when all the tokens are back
 	index      index     // made only where requests are checked
 }
@@ -103,10 +105,10 @@ func (r *Roster) With(a *Amendment) *Roster {
 	next := &Roster{g: r.g, amendments: append(slices.Clip(r.amendments), a), history: make(map[genesis.Node][]Holder, len(r.history)+len(a.Grants))}
 	from := r.g.Tick().Start(a.From)
 	next.rested = min(max(r.rested, from).Add(paceInterval), from.Add(paceAmendments*paceInterval))
-	next.exits = r.exitsAfter(a)
+	next.exits, next.raisings = r.exitsAfter(a), r.raisingsAfter(a)
 	maps.Copy(next.history, r.history)
 	for _, grant := range a.Grants {
-		if grant.Announced {
+		if grant.Announced || grant.Raise != (Raise{}) {
 			continue
 		}
 		h := r.Latest(grant.Node)

@@ -29,7 +29,7 @@ const (
 
 var (
 	network = fixture.NewNetwork(1, "free")
-	rated   = &genesis.Genesis{Relays: make([]genesis.Member, shards*relays), Builders: make([]genesis.Member, 1), Shards: shards, RatedItemsPerS: 20_000, BlockIntervalMs: 1000}
+	rated   = &genesis.Genesis{Relays: make([]genesis.Member, shards*relays), Builders: make([]genesis.Member, 1), Shards: shards, RatedItemsPerS: 20_000, BlockIntervalMs: 1000, Engine: "fixed"}
 	decoder = wire.NewDecoder(rated)
 )
 
@@ -391,5 +391,17 @@ func BenchmarkDecodeSegments(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		fixture.Must(decoder.Decode(data))
+	}
+}
+
+// A node that has yet to hear of a raise must not take its peers for offenders.
+func TestASegmentMayHaveAllThatARaiseCouldAllow(t *testing.T) {
+	g := *rated
+	g.Engine, g.BlockIntervalMs = "", 2000
+	for items, want := range map[int]bool{800: true, 801: false} { // five times the rating fits a block
+		offer := &wire.Offer{Pushed: []*set.Segment{network.Segment(tick, 0, make([]int, items)...)}}
+		if _, err := wire.NewDecoder(&g).Decode(wire.Append(nil, offer)); (err == nil) != want {
+			t.Errorf("%d items: %v", items, err)
+		}
 	}
 }

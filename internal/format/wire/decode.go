@@ -36,7 +36,7 @@ type Decoder struct {
 // NewDecoder returns a decoder that holds messages to the network's limits.
 func NewDecoder(g *genesis.Genesis) *Decoder {
 	shards := g.ShardCount()
-	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes(g)}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards, setBudget: SetBudget(g)}
+	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.MostCeiling(), Bytes: MaxSegmentsBytes(g)}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards, setBudget: SetBudget(g)}
 	d.nodes, d.listed, d.unvouched, d.builders = g.Nodes(), MaxListed(g), MaxUnvouched(g), len(g.Builders)
 	if g.BlockInterval() > 0 {
 		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)

@@ -61,6 +61,9 @@ func (a *audit) findOverloads(less map[record.Time]float64) (list spans) {
 	for _, load := range a.plan.Loads {
 		edges = append(edges, record.At(load.From.Duration), record.At(load.Until.Duration))
 	}
+	for _, raise := range a.plan.Raises {
+		edges = append(edges, record.At(raise.From.Duration))
+	}
 	injected := map[record.Time]float64{}
 	for _, s := range a.injections {
 		from := record.Time(s.Second) * second
@@ -70,7 +73,7 @@ func (a *audit) findOverloads(less map[record.Time]float64) (list spans) {
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
 	for i, edge := range edges {
-		if from := edge - edge%second; plannedRate(a.plan, edge)+injected[from]-less[from] <= float64(a.plan.Network.RatedItemsPerS) {
+		if from := edge - edge%second; plannedRate(a.plan, edge)+injected[from]-less[from] <= a.rating(edge) {
 			continue
 		}
 		if len(list) == 0 || edge-list[len(list)-1].until >= a.lull {
@@ -162,17 +165,25 @@ func (d *demand) inAll(from, until record.Time) (total float64) {
 	return total
 }
 
-// rated is the rating's worth of items in some length of time.
-func (a *audit) rated(length record.Time) float64 {
-	return float64(a.plan.Network.RatedItemsPerS) * length.Duration().Seconds()
+// rating is in items a second. It goes by the plan, and not by when nodes say that a raise began.
+func (a *audit) rating(at record.Time) float64 { return float64(a.plan.RatingAt(at.Duration())) }
+
+// rated is the rating's worth of items from from until until, with each side of a raise at its own.
+func (a *audit) rated(from, until record.Time) (items float64) {
+	for _, raise := range a.plan.Raises {
+		if edge := record.At(raise.From.Duration); from < edge && edge < until {
+			items, from = items+a.rating(from)*(edge-from).Duration().Seconds(), edge
+		}
+	}
+	return items + a.rating(from)*(until-from).Duration().Seconds()
 }
 
-// shardLimit is the most that a shard need accept in some length of time.
-func (a *audit) shardLimit(length record.Time) float64 {
+// shardLimit is the most that a shard need accept from from until until.
+func (a *audit) shardLimit(from, until record.Time) float64 {
 	if a.plan.Network.Shards == 1 {
 		return math.Inf(1)
 	}
-	return mostOfEqualPart * a.rated(length) / float64(a.plan.Network.Shards)
+	return mostOfEqualPart * a.rated(from, until) / float64(a.plan.Network.Shards)
 }
 
 // provable is how many of the items offered to some relays in a window they could have
@@ -191,7 +202,7 @@ func (d *demand) provable(relays []int, from record.Time) (total float64) {
 		}
 	}
 	for _, count := range shards {
-		total += min(count, d.shardLimit(window))
+		total += min(count, d.shardLimit(from, until))
 	}
 	return total
 }

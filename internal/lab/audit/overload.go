@@ -88,9 +88,9 @@ func (a *audit) allowance(relays []int) tally {
 	t := a.newTally()
 	for i := range a.world.epochs {
 		e := &a.world.epochs[i]
-		share := a.rated(step) * float64(max(1, e.sidesAmong(relays)))
+		sides := float64(max(1, e.sidesAmong(relays)))
 		for at := int(e.from / step); at+1 < len(t) && record.Time(at)*step < after(e.until, a.healsWithin); at++ {
-			t[at+1] = max(t[at+1], share)
+			t[at+1] = max(t[at+1], a.rated(record.Time(at)*step, record.Time(at+1)*step)*sides)
 		}
 	}
 	return t.summed()
@@ -102,7 +102,7 @@ func (d *demand) checkAccepted(g *group, overloads spans, what string, wrong fun
 		for from := overload.from + overloadGrace; from+window <= min(overload.until, record.At(d.plan.End())); from += step {
 			if accepted, is := wrong(g, from); is {
 				d.found.add(NeverDrop, what, "%.0f items, %.1f%%, in the 10 s from %v, by %d of the %d relays",
-					accepted, 100*accepted/d.rated(window), from, len(g.relays), d.plan.Network.Relays)
+					accepted, 100*accepted/d.rated(from, from+window), from, len(g.relays), d.plan.Network.Relays)
 				from += second // one finding a second says enough
 			}
 		}
@@ -119,7 +119,7 @@ func (d *demand) tooMuch(g *group, from record.Time) (float64, bool) {
 }
 
 func (d *demand) tooLittle(g *group, from record.Time) (float64, bool) {
-	until, owed := from+window, leastOfRating*d.rated(window)-rounding
+	until, owed := from+window, leastOfRating*d.rated(from, from+window)-rounding
 	injected := g.injected.between(from, until)
 	taken := g.taken.between(from, until) + injected
 	return taken, taken < owed && !g.joined.touch(from, until-1) && d.provable(g.relays, from)+injected >= owed
@@ -147,6 +147,6 @@ func (d *demand) checkRefusalsEnded(from, next record.Time) {
 // excuses it: too much for a low rating, or for one shard.
 func (d *demand) conceded(s *send) bool {
 	from, until := s.answered-d.refusalsEndWithin, s.answered
-	return d.plan.Network.RatedItemsPerS < noisyRating && d.inAll(from, until) > mostOfRating*d.rated(d.refusalsEndWithin) ||
-		d.inShard(d.world.nodes[s.relay].shard, from, until) > d.shardLimit(d.refusalsEndWithin)
+	return d.rating(until) < noisyRating && d.inAll(from, until) > mostOfRating*d.rated(from, until) ||
+		d.inShard(d.world.nodes[s.relay].shard, from, until) > d.shardLimit(from, until)
 }

@@ -178,3 +178,16 @@ func TestAShardNeedAcceptOnlyFourTimesItsPart(t *testing.T) {
 		t.Errorf("with four shards, want both too little accepted and refusals that go on; got %v", v)
 	}
 }
+
+func TestEachSideOfARaiseIsJudgedByItsOwnRating(t *testing.T) {
+	raised := func(rating, before, after int) *run {
+		raise := fmt.Sprintf("[[raise]]\nat = \"0s\"\nfrom = \"20s\"\nrated_items_per_s = %d\n", rating)
+		return flawless(t, "2s", raise, load("0s", "30s", 200, "")).admit(before, -1, 20*second).admit(after, 20*second-1, 30*second)
+	}
+	raised(200, 105, 210).passes()
+	raised(200, 210, 210).breaks(NeverDrop, "more than 125%")
+	raised(200, 105, 270).breaks(NeverDrop, "more than 125%")
+	raised(200, 105, 105).breaks(NeverDrop, "less than 90%")
+	raised(400, 105, 300).passes()
+	raised(400, 105, 280).breaks(NeverDrop, "refusals went on")
+}

@@ -169,7 +169,7 @@ func peakRate(plan *scenario.Plan, o *scenario.Outage) (most float64) {
 			most = max(most, plannedRate(plan, record.At(at)))
 		}
 	}
-	return min(most, float64(plan.Network.RatedItemsPerS))
+	return min(most, float64(plan.RatingAt(scenario.Never)))
 }
 
 // terms are what promise 3 asks for an item, by when it was accepted.

@@ -39,7 +39,7 @@ type byHealth [buildersFail + 1]float64
 
 func targetOf(plan *scenario.Plan) target {
 	n, tickMs := plan.Network, float64(plan.Tick().Length().Milliseconds())
-	if plan.Expect.Target == "" && (n.Shards == 1 || n.FanIn != 4 || n.RatedItemsPerS > 5*n.Relays) {
+	if plan.Expect.Target == "" && (n.Shards == 1 || n.FanIn != 4 || plan.RatingAt(scenario.Never) > 5*n.Relays) {
 		return target{relayIn: 8.9e6, relayInDisturbed: 13e6, relayOut: 20e6, setPerLinkTick: 32_000, builderLinks: 128, builderIn: 45e6}
 	}
 	// A builder's bounds are for each 4,000 relays and 20,000 items/s. At 5 items/s

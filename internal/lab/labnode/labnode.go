@@ -153,7 +153,7 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 	if plan.Network.ProverSocket {
 		// The name is short, as a socket's must be, and is in no folder that a fault may wipe or copy.
 		spec.ProverAt = filepath.Join(filepath.Dir(spec.Dir), fmt.Sprint(spec.Node, ".sock"))
-		opts.Prover, opts.ProverSocket = nil, spec.ProverAt
+		opts.Prover, opts.ProverSocket, opts.ProverFollowsRaises = nil, spec.ProverAt, true
 		go func() {
 			if err := s.keepProver(ctx, spec, log); err != nil {
 				panic(err) // the run then reports a crash

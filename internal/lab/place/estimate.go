@@ -40,7 +40,7 @@ func estimate(plan *scenario.Plan) ([]float64, error) {
 	for _, rate := range offered {
 		total += rate
 	}
-	carried := min(total, admitted*float64(plan.Network.RatedItemsPerS))
+	carried := min(total, admitted*float64(plan.RatingAt(scenario.Never)))
 	perTick := func(d time.Duration) float64 { return d.Seconds() / plan.Tick().Length().Seconds() }
 
 	// carrying is the cost of folding so many peers, with so many items a second in their sets.

@@ -29,19 +29,27 @@ func (m *machine) moves() map[string]genesis.Node {
 	return moves
 }
 
-// change does what `tidewater roster` does, at each builder in turn.
-func (m *machine) change(ctx context.Context, c *scenario.PlannedChange, spec labnode.Spec) (labnode.Spec, error) {
+// enact does what `tidewater roster` does, at each builder in turn, until a request is in force.
+func (m *machine) enact(ctx context.Context, turn int, draft func(*roster.Roster) *roster.Request) error {
 	commits, err := comet.NewVerifier(m.genesis)
 	if err != nil {
-		return spec, err
+		return err
 	}
-	e := errand{machine: m, change: c, node: spec.Node, commits: commits, trust: chain.TrustIn(roster.New(m.genesis))}
-	relays, builders := m.Plan.Network.Relays, m.Plan.Network.Builders
-	for turn, done := spec.Node, false; !done; turn++ {
-		if done, err = e.press(ctx, relays+turn%builders); !done && !wait.For(ctx, operatorPause) {
-			return spec, fmt.Errorf("its %s never came into force (%v)", c.Kind, err)
+	e := errand{machine: m, draft: draft, commits: commits, trust: chain.TrustIn(roster.New(m.genesis))}
+	for done := false; !done; turn++ {
+		if done, err = e.press(ctx, m.Plan.Network.Relays+turn%m.Plan.Network.Builders); !done && !wait.For(ctx, operatorPause) {
+			return fmt.Errorf("never came into force (%v)", err)
 		}
 	}
+	return nil
+}
+
+// change makes one node's change, and returns the spec of its next process.
+func (m *machine) change(ctx context.Context, c *scenario.PlannedChange, spec labnode.Spec) (labnode.Spec, error) {
+	if err := m.enact(ctx, spec.Node, func(r *roster.Roster) *roster.Request { return m.operator.Request(r, c, spec.Node) }); err != nil {
+		return spec, fmt.Errorf("its %s %w", c.Kind, err)
+	}
+	relays, builders := m.Plan.Network.Relays, m.Plan.Network.Builders
 	spec.Key, spec.Listen, spec.Join = m.operator.Key(spec.Node, c), m.listenOn(m.layout.MovedAddress(spec.Node, m.Plan.Moves(spec.Node, c))), nil
 	for builder := relays; builder < relays+builders; builder++ {
 		if builder != spec.Node {
@@ -51,11 +59,10 @@ func (m *machine) change(ctx context.Context, c *scenario.PlannedChange, spec la
 	return spec, nil
 }
 
-// An errand is one node's request, on its way.
+// An errand is one request, on its way.
 type errand struct {
 	*machine
-	change  *scenario.PlannedChange
-	node    genesis.Node
+	draft   func(*roster.Roster) *roster.Request
 	commits chain.Verifier
 	trust   chain.Trust
 	request *roster.Request
@@ -75,7 +82,7 @@ func (e *errand) press(ctx context.Context, builder genesis.Node) (_ bool, err e
 		status, err := api.Status(ctx)
 		return err == nil && r.InForce(e.request, status.Time, status.Height), err
 	}
-	e.request = e.operator.Request(r, e.change, e.node)
+	e.request = e.draft(r)
 	file, err := json.Marshal(e.request)
 	if err != nil {
 		return false, err

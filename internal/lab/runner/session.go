@@ -32,6 +32,7 @@ const (
 // A session is a machine's run once Time 0 is fixed.
 type session struct {
 	*machine
+	start     item.Time
 	clock     record.Clock
 	recorder  *record.Recorder
 	builders  *observe.Builders
@@ -41,7 +42,7 @@ type session struct {
 }
 
 func (m *machine) newSession(start item.Time) *session {
-	s := &session{machine: m, clock: record.NewClock(start)}
+	s := &session{machine: m, start: start, clock: record.NewClock(start)}
 	s.powerLoss = s.nextPowerLoss()
 	s.recorder = record.NewRecorder(
 		record.Run{Scenario: m.Plan.Source, Commit: version.Commit(), Mode: record.Processes, Machines: len(m.layout.Machines), StartMs: int64(start)},
@@ -87,6 +88,7 @@ func (s *session) play(ctx context.Context, nodes *fleet.Fleet, failure error) e
 		})
 	})
 	background.Go(func() { observe.CPU(playing, s.clock, s.recorder) })
+	background.Go(func() { s.raise(playing) })
 	background.Go(func() { s.profile(playing) })
 	background.Go(func() { s.showProgress(playing) })
 

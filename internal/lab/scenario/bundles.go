@@ -58,7 +58,7 @@ func (p *Plan) Gateways() map[int]int {
 		}
 		total += rate
 	}
-	if math.Round(total) > float64(p.Network.RatedItemsPerS) || p.Network.Prover == "free" {
+	if math.Round(total) > float64(p.RatingAt(Never)) || p.Network.Prover == "free" {
 		return nil
 	}
 	return cores

@@ -196,10 +196,17 @@ func (o Operator) Request(r *roster.Roster, change *PlannedChange, nodes ...int)
 	for _, c := range r.Newcomers(q) {
 		q.Accept(o.Key(c.Node, change))
 	}
-	signers := nodes
 	if change.Kind.ByBuilders() {
-		signers = span(o.Plan.Network.Relays, o.Plan.Network.Nodes())[:roster.Quorum(o.Plan.Network.Builders)]
+		nodes = o.quorum()
 	}
+	return o.sign(r, q, nodes)
+}
+
+func (o Operator) quorum() []int {
+	return span(o.Plan.Network.Relays, o.Plan.Network.Nodes())[:roster.Quorum(o.Plan.Network.Builders)]
+}
+
+func (o Operator) sign(r *roster.Roster, q *roster.Request, signers []int) *roster.Request {
 	for _, node := range signers {
 		generation := int(r.Latest(node).Term)
 		if o.Plan.Joins(node) {

@@ -85,6 +85,7 @@ func (c *checker) checkScenario(s *Scenario) {
 	for i, change := range s.Changes {
 		c.checkChange(tableKey("change", i), change, s.Network)
 	}
+	c.checkRaises(s)
 	if c.checkExpect(s.Expect); s.Expect.MaxExtraWork != nil {
 		c.checkSlowing(s)
 	}

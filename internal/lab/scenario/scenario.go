@@ -27,6 +27,7 @@ type Scenario struct {
 	Faults  []Fault   `toml:"fault"`
 	Hostile []Hostile `toml:"hostile"`
 	Changes []Change  `toml:"change"`
+	Raises  []Raise   `toml:"raise"`
 	Expect  Expect    `toml:"expect"`
 
 	// KnownBug is set if the run is expected to fail.

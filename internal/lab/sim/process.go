@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -77,7 +78,7 @@ func (h *host) start() {
 		dials: map[genesis.Node]*socket{}, conns: map[genesis.Node]*socket{}, links: map[genesis.Node]*socket{},
 		soonestProof: map[genesis.Node]time.Duration{}, readQuotas: map[genesis.Node]*p2p.ReadQuota{}, requests: map[uint64]*request{},
 	}
-	p.prover = h.standIn.Simulated(h.standIn.Profile()).WithTitles(p.seats.Roster.Title)
+	p.prover = h.standIn.Simulated(h.standIn.Profile()).WithTitles(p.seats.Roster.Title).WithCeilings(func(t set.Tick) int { return p.seats.Roster.Ceiling(t) })
 	threads := func(n int) pool { return pool{tenant: &p.tenant, free: n} }
 	p.thread, p.network, p.background, p.api = threads(1), threads(1), threads(1), threads(h.cores)
 	if h.machine.rental != nil { // each link has its own goroutines, and at these prices a builder's need more than a core

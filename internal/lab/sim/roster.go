@@ -112,6 +112,9 @@ func (c *consensus) planErrands() {
 			c.errands = append(c.errands, &errand{change: change, nodes: nodes, due: due})
 		}
 	}
+	for _, raise := range c.plan.Raises {
+		c.after(raise.At.Duration-c.now, func() { c.raise(raise) })
+	}
 	if c.errands != nil {
 		c.after(0, c.runErrands)
 	}
@@ -145,6 +148,19 @@ func (c *consensus) runErrands() {
 	}
 }
 
+// raise submits a request until it is granted, since its signers may change their keys meanwhile.
+func (c *consensus) raise(raise scenario.Raise) {
+	q := c.operator.RequestRaise(c.roster, raise, wallAt(0))
+	if c.roster.Granting(q) != nil {
+		return
+	}
+	if _, err := c.queue.Add(c.roster, c.network, q); err != nil {
+		c.recorder.Problem(fmt.Sprintf("the raise to %d items a second: %v", raise.RatedItemsPerS, err))
+		return
+	}
+	c.after(c.genesis.BlockInterval(), func() { c.raise(raise) })
+}
+
 // unseated reports whether a builder is down for a change.
 func (c *consensus) unseated(builder genesis.Node) bool {
 	return slices.ContainsFunc(c.errands, func(e *errand) bool { return e.change.At <= c.now && slices.Contains(e.nodes, builder) })
@@ -156,6 +172,9 @@ func (c *consensus) grant(draft *chain.Draft) error {
 }
 
 func (c *consensus) reportErrands() {
+	if granted := len(c.roster.Raises()); granted < len(c.plan.Raises) {
+		c.recorder.Problem(fmt.Sprintf("only %d of %d raises were granted", granted, len(c.plan.Raises)))
+	}
 	for _, e := range c.errands {
 		c.recorder.Problem(fmt.Sprintf("the %s of nodes %v never came into force", e.change.Kind, e.nodes))
 	}

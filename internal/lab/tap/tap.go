@@ -108,7 +108,9 @@ func (t *Tap) reseated(amendments []*roster.Amendment) {
 		}
 		taken := record.Amendment{Number: a.Number, Digest: binary.BigEndian.Uint64(a.Head[:])}
 		for _, grant := range a.Grants {
-			taken.Seats = append(taken.Seats, grant.Node)
+			if grant.Raise == (roster.Raise{}) { // the audit judges a raise by what is accepted
+				taken.Seats = append(taken.Seats, grant.Node)
+			}
 		}
 		t.observer.Amended(taken)
 	}

@@ -288,7 +288,8 @@ func (b role) Tick() {
 	b.index.prune()
 	b.tendReplicas()
 	b.tendOrphans()
-	b.ration.tick(b.cfg.Genesis)
+	b.ration.tick(b.mesh.Rated())
+	b.exporter.Rate(b.mesh.Rated())
 }
 
 func (b role) Wake() {

@@ -35,7 +35,7 @@ func (b role) Dropped(segments []*set.Segment) {
 
 // noteExpired keeps as many items as the rating brings in two block intervals and two ticks, so that a halt fills no memory.
 func (b *Builder) noteExpired(segments []*set.Segment) {
-	g, e := b.cfg.Genesis, &b.expired
+	g, e := b.mesh.Rated(), &b.expired
 	if g.BlockInterval() == 0 {
 		return
 	}

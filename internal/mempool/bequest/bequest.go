@@ -30,7 +30,7 @@ const (
 
 // MaxBytes bounds an encoded list or bequest: bodies and stubs, a proof, and heads and names for over an hour of rows.
 func MaxBytes(g *genesis.Genesis) int {
-	return bequestBytes + g.SegmentCeiling()*item.MaxSize + len(g.Relays)*stubBytes + g.ProofSizes().Most + 1<<20
+	return bequestBytes + g.MostCeiling()*item.MaxSize + len(g.Relays)*stubBytes + g.ProofSizes().Most + 1<<20
 }
 
 // A Giver is one key of a seat.

@@ -95,6 +95,18 @@ func (l *Ledger) openQueue(g *genesis.Genesis, builder bool) {
 // drip is what a node with some slack adds to a reserve in a tick, beside a rating.
 func drip(slack, rating float64) float64 { return (slack - 1) * max(rating, leastDrip/(relaySlack-1)) }
 
+// rateQueue follows a change of the rating. What has been saved up stays as it is.
+func (l *Ledger) rateQueue(g *genesis.Genesis) {
+	if g.SegmentItems != 0 {
+		l.bundle = l.bundleSavings()
+	}
+	if w := l.warehouse; w != nil {
+		rated := newWarehouse(g)
+		rated.young.left, rated.late.left = w.young.left, w.late.left
+		w.unit, w.lump, w.young, w.late = rated.unit, rated.lump, rated.young, rated.late
+	}
+}
+
 // savings is what an origin may save up, apart from bundles. It is always more than its gate's depth.
 func (l *Ledger) savings(a *account) float64 {
 	saved := max(savedTicks*l.share(), min(l.fullReserve, 2*l.pool)/l.origins())

@@ -91,22 +91,32 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 	size, shards := g.ShardSize(shard), float64(g.ShardCount())
 	l := &Ledger{
 		cadence:   g.Tick(),
-		rating:    g.RatedPerTick(),
-		equalPart: g.RatedPerTick() / shards,
-		pool:      float64(g.ShardPoolLimit()),
-		ceiling:   weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize),
-		mostItems: float64(g.SegmentCeiling()),
 		sharded:   shards > 1,
 		situation: Situation{CatchingUp: true},
 		accounts:  make([]account, size),
 		survey:    survey{demands: make([]float64, size), lag: fresh, rows: 1},
-		part:      g.RatedPerTick() / shards,
 		capped:    math.Inf(1),
 	}
+	l.setLimits(g)
 	l.alone = NewBudget(l)
 	l.terms = l.alone.terms
 	l.openQueue(g, builder)
 	return l
+}
+
+// Rate puts a rating in force. Call it before each Tick.
+func (l *Ledger) Rate(g *genesis.Genesis) {
+	if g.RatedPerTick() != l.rating {
+		l.setLimits(g)
+		l.rateQueue(g)
+	}
+}
+
+func (l *Ledger) setLimits(g *genesis.Genesis) {
+	l.rating, l.pool = g.RatedPerTick(), float64(g.ShardPoolLimit())
+	l.equalPart = l.rating / float64(g.ShardCount())
+	l.part = l.equalPart
+	l.ceiling, l.mostItems = weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize), float64(g.SegmentCeiling())
 }
 
 // Tick works out the shard's own terms from what has been heard. Call it once a tick, with the row that is being closed.

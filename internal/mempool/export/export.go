@@ -110,14 +110,21 @@ type Proven struct {
 
 // New returns an exporter for a builder with so many cores.
 func New(g *genesis.Genesis, cores int, aligned bool, owner Owner) *Exporter {
-	rated := int(g.RatedPerTick()) * item.TypicalSize / len(g.Builders)
-	room := min(max(allCopies/len(g.Builders), ratedParts*rated), wire.MaxExportBytes(g)-3*spareBytes)
+	room := roomFor(g)
 	return &Exporter{
 		g: g, owner: owner, aligned: aligned, cut: newCut(g.Tick(), aligned), tree: newTree(cores, aligned),
 		used: map[genesis.Node]*usage{}, awaited: map[genesis.Node][]set.RowID{},
 		room: room, share: spareBytes / (overlay.MaxFeeds(g) * g.ShardCount()), level: room,
 	}
 }
+
+func roomFor(g *genesis.Genesis) int {
+	rated := int(g.RatedPerTick()) * item.TypicalSize / len(g.Builders)
+	return min(max(allCopies/len(g.Builders), ratedParts*rated), wire.MaxExportBytes(g)-3*spareBytes)
+}
+
+// Rate puts a rating in force.
+func (x *Exporter) Rate(g *genesis.Genesis) { x.room = roomFor(g) }
 
 // Add takes segments that a feed's claim has just made live: those that it is this builder's job to pass on, and others that go if there is room.
 // They wait for a ride, if that is not nil. The claim may itself be the ride of some that are waiting.

@@ -156,7 +156,7 @@ func (in *Ingress) refuse(n need, obstacle core.Code) *core.Refusal {
 		in.shares.Note(n.from, n.items, false)
 	}
 	const elsewhere = "; try again, or try another"
-	switch g := in.cfg.Genesis; obstacle {
+	switch g := in.mesh.Rated(); obstacle {
 	case core.CodeNotReady:
 		in.gate.Away()
 		return core.Refuse(obstacle, "this relay is not ready: %s"+elsewhere, in.notReady())

@@ -24,7 +24,7 @@ func (in *Ingress) ScreenUnseen(from fair.Source, items int) *core.Refusal {
 }
 
 func (in *Ingress) screen(q *request) *core.Refusal {
-	if refusal := core.CheckBundleSize(in.cfg.Genesis, len(q.ids)); refusal != nil {
+	if refusal := core.CheckBundleSize(in.mesh.Rated(), len(q.ids)); refusal != nil {
 		return refusal
 	}
 	saved := true
@@ -100,7 +100,7 @@ func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
 // obstacle says what keeps the relay from taking a submission now, or returns "". It is not ready, it has nowhere
 // to keep the item, it could not prove it by the next tick or sync it in time, its earlier items are not arriving, or it has no credit.
 func (in *Ingress) obstacle(n need) core.Code {
-	g, backlog, from := in.cfg.Genesis, in.outbox.Backlog(), n.from
+	g, backlog, from := in.mesh.Rated(), in.outbox.Backlog(), n.from
 	switch {
 	case in.notReady() != "":
 		return core.CodeNotReady
@@ -131,7 +131,7 @@ func (in *Ingress) proverHasRoom(n need, backlog Backlog) bool {
 		}
 		return in.hasRoom(n.from, used, segment)
 	}
-	g := in.cfg.Genesis
+	g := in.mesh.Rated()
 	return in.hasRoom(n.from, len(in.logging)+backlog.Parts, backlog.MostParts) &&
 		fits(backlog.Unclosed+n.items-1, g.SegmentCeiling()) && fits(backlog.Submissions, g.SegmentSubmissions())
 }

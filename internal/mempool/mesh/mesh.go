@@ -367,7 +367,7 @@ func (m *Mesh) Status(notReady string) core.Status {
 	total, links := m.pool.Total(), m.peers.Linked()
 	s := core.Status{
 		Network: m.cfg.Network, Ready: notReady == "", NotReady: notReady,
-		Clock: m.clock.String(), Time: m.Time(), Height: m.finality.Tip().Height(), Roster: m.Roster().Number(),
+		Clock: m.clock.String(), Time: m.Time(), Height: m.finality.Tip().Height(), Roster: m.Roster().Number(), Rating: m.Rated().RatedItemsPerS,
 		Items: total.Items, Segments: total.Segments, Bytes: total.Bytes,
 		Ticks: m.ticks, Skipped: m.skipped, LatePulls: m.fetcher.LatePulls(), Links: make([]core.LinkStatus, len(links)),
 	}

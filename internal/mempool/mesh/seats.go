@@ -13,6 +13,27 @@ import (
 // Roster is the newest that the node has verified. Its last amendments may not be in force yet.
 func (m *Mesh) Roster() *roster.Roster { return m.finality.Roster() }
 
+// Rated is the network with the rating, and so the limits, of the row that is being closed.
+func (m *Mesh) Rated() *genesis.Genesis { return m.RatedAt(m.Row()) }
+
+// RatedAt is the same for any tick. It goes by the amendments that the node's prover has been told of.
+func (m *Mesh) RatedAt(tick set.Tick) *genesis.Genesis {
+	g := m.ratedForAll(tick)
+	if !m.cfg.FirstCeiling || g == m.cfg.Genesis {
+		return g
+	}
+	own := *g
+	own.SegmentItems = m.cfg.Genesis.SegmentCeiling()
+	return &own
+}
+
+func (m *Mesh) ratedForAll(tick set.Tick) *genesis.Genesis {
+	if m.seats.Roster == nil {
+		return m.cfg.Genesis
+	}
+	return m.seats.Roster.Rated(tick)
+}
+
 // Seats is what is in force. It may be zero before the first amendment.
 func (m *Mesh) Seats() core.Reseated { return m.seats }
 

@@ -35,6 +35,7 @@ func (m *Mesh) TickLedgers() {
 	deferred := m.fetcher.Deferred()
 	for _, shard := range m.carried {
 		ledger := m.ledgers[shard]
+		ledger.Rate(m.ratedForAll(m.Row()))
 		ledger.Tick(m.Row(), credit.Situation{
 			CatchingUp: m.behind, Pending: m.pool.Shard(shard).Items, Bytes: m.pool.Shard(shard).Bytes, Deferred: deferred[shard],
 			Unheard: !slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Live),

@@ -39,7 +39,7 @@ func (p *Pool) giver(key bequest.Giver) *giver {
 }
 
 func (p *Pool) tickGivers() {
-	g := p.cfg.Genesis
+	g := p.mesh.Rated()
 	for key, from := range p.givers {
 		from.ahead = max(0, from.ahead-2*bequest.Pace(g))
 		if from.lists = 0; *from == (giver{}) {
@@ -50,7 +50,7 @@ func (p *Pool) tickGivers() {
 
 // spent reports whether a giver has given all that one relay can accept in an item's longest life. Admission allows 125% of the rating.
 func (p *Pool) spent(from *giver) bool {
-	g := p.cfg.Genesis
+	g := p.mesh.Rated()
 	ceiling := float64(g.SegmentCeiling())
 	return from.given >= ceiling+min(ceiling, 1.25*g.RatedPerTick())*float64(item.MaxLifetime/g.Tick().Length())
 }

@@ -26,7 +26,7 @@ func (o *Outbox) closesAhead(w run) bool {
 		return false
 	}
 	name := set.Name{Tick: o.firstRow(w), Shard: o.seat.Shard, Origin: o.seat.Origin}
-	if name.Tick <= o.mesh.Row()+restartGap {
+	if name.Tick <= o.mesh.Row()+restartGap || len(w.bodies) > o.mesh.RatedAt(name.Tick).SegmentCeiling() {
 		return false
 	}
 	for o.spanned(name.Tick) {

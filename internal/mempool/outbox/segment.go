@@ -126,7 +126,7 @@ func (o *Outbox) maxBundlers() int { return max(o.cfg.Cores-1, 1) }
 // takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
 func (o *Outbox) takeWaiting(n, room int) (parts []proof.Part, joined run) {
 	joined.since = o.closings()
-	submissions := o.cfg.Genesis.SegmentSubmissions()
+	submissions := o.mesh.Rated().SegmentSubmissions()
 	o.waiting = slices.DeleteFunc(o.waiting, func(w run) bool {
 		if len(parts) == n || len(w.IDs) > room || len(joined.seqs)+len(w.seqs) > submissions {
 			return false
@@ -175,7 +175,7 @@ func (o *Outbox) takeOverdue() []run {
 func (o *Outbox) Bundle() {
 	o.setAsideEarly(o.mesh.Row() + 1) // even by a clock that is not confirmed, since one such item holds up its whole bundle
 	size := min(bundleParts, o.mostParts()+1)
-	room := o.cfg.Genesis.SegmentSubmissions() / min(bundlesPerSegment, o.mostParts())
+	room := o.mesh.Rated().SegmentSubmissions() / min(bundlesPerSegment, o.mostParts())
 	o.bundleOldest(size, room)
 	overdue := o.takeOverdue()
 	defer func() { o.waiting = append(o.waiting, overdue...) }()
@@ -250,7 +250,10 @@ func (o *Outbox) closeSegment() *proof.Own {
 	o.sortOldestFirst()
 	var parts []proof.Part
 	o.closedName = name
-	parts, o.closed = o.takeWaiting(o.mostParts(), o.cfg.Genesis.SegmentCeiling())
+	parts, o.closed = o.takeWaiting(o.mostParts(), o.mesh.RatedAt(name.Tick).SegmentCeiling())
+	if len(parts) == 0 { // they were taken under a raise that a restart, or a clock that was set back, has put ahead again
+		return nil
+	}
 	o.closedLogged = o.unfolded.itemsOf(o.closed.seqs...)
 	own := o.sign(name, o.owner.Demand(), parts, o.closed.bodies)
 	o.useName(name.Tick)

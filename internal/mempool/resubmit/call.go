@@ -27,7 +27,9 @@ type (
 )
 
 // MaxBytes bounds a request.
-func MaxBytes(g *genesis.Genesis) int { return g.MaxBundle()*item.MaxSize + g.ProofSizes().Most + 16 }
+func MaxBytes(g *genesis.Genesis) int {
+	return min(item.MaxBundle, g.MostCeiling())*item.MaxSize + g.ProofSizes().Most + 16
+}
 
 // Request proves the bundle, and encodes it.
 func (c Call) Request(system proof.System) ([]byte, error) {

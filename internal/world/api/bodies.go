@@ -28,7 +28,7 @@ func (s *Server) getBodies(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	pay := func() error { return s.Feed.turns.TakeFor(r.Context(), callerOf(r).address, subscriberTime) }
+	pay := func() error { return s.Feed.turns.Load().TakeFor(r.Context(), callerOf(r).address, subscriberTime) }
 	return s.serveFeed(w, r, client.FramesType, func(write func([]byte) error) framing {
 		return &subscriber{filter: filter, write: write, pay: pay}
 	})

@@ -153,7 +153,7 @@ func BenchmarkSubscribers(b *testing.B) {
 func benchmarkSubscribers(b *testing.B, rate, readers int) {
 	g := *testGenesis()
 	g.RatedItemsPerS = rate
-	r := newRig(b, func(s *Server) { s.Feed = NewFeed().ForRating(&g) })
+	r := newRig(b, func(s *Server) { s.Feed = NewFeed(); s.Feed.Rate(&g) })
 	tick := make([]*set.Segment, 2500)
 	for i := range tick {
 		tick[i] = newSegment(1, i, rate/2/len(tick))

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -53,7 +54,7 @@ type Feed struct {
 	// announced spares the server decoding those batches to list them.
 	announced catalog
 	// turns pace those who subscribe to bodies. The bound on streams is the bound on those who wait.
-	turns *edge.Turns
+	turns atomic.Pointer[edge.Turns]
 
 	mu      sync.Mutex
 	events  []*event // events[i] has the number dropped+1+i
@@ -95,13 +96,17 @@ func (e *event) serverSent() []byte {
 
 // NewFeed returns an empty feed.
 func NewFeed() *Feed {
-	return &Feed{run: strings.ToLower(rand.Text()[:10]), limit: feedBytes, turns: edge.NewTurns(subscriberTurns, math.MaxInt), grown: make(chan struct{})}
+	f := &Feed{run: strings.ToLower(rand.Text()[:10]), grown: make(chan struct{})}
+	f.Rate(new(genesis.Genesis))
+	return f
 }
 
-// ForRating gives a new feed room for as many seconds at a higher rating.
-func (f *Feed) ForRating(g *genesis.Genesis) *Feed {
-	f.limit, f.turns = chain.ForRating(g, feedBytes), edge.NewTurns(chain.ForRating(g, subscriberTurns), math.MaxInt)
-	return f
+// Rate gives the feed room for as many seconds at a higher rating.
+func (f *Feed) Rate(g *genesis.Genesis) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.limit = chain.ForRating(g, feedBytes)
+	f.turns.Store(edge.NewTurns(chain.ForRating(g, subscriberTurns), math.MaxInt))
 }
 
 // Covered announces segments that the builder covered at a time, without the items that had expired by then.

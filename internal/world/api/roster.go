@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
@@ -31,6 +32,14 @@ type Roster interface {
 	Witnessed() *chain.Notice
 	// Request is called only at a builder. It returns once the other builders have been told, or ctx has ended.
 	Request(context.Context, *roster.Request) error
+}
+
+// highestRated is the network at the highest rating that has been granted.
+func (s *Server) highestRated() *genesis.Genesis {
+	if s.Roster == nil {
+		return s.Genesis
+	}
+	return s.Roster.Trust().Roster.Highest()
 }
 
 func (s *Server) getRoster(w http.ResponseWriter, r *http.Request) error {

@@ -146,7 +146,7 @@ func labelsOf(err error) (outcome, code string) {
 
 // submit does the cheapest thing first: the items, the relay's opinion of them, and only then the proof.
 func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items int, upload io.Reader) (_ []core.Story, err error) {
-	if refusal := core.CheckBundleSize(s.Genesis, items); refusal != nil {
+	if refusal := core.CheckBundleSize(s.highestRated(), items); refusal != nil {
 		return nil, refusal
 	}
 	c, left := callerOf(r), answerTimeout

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -36,6 +37,7 @@ type Vault struct {
 	path  string
 	life  context.Context
 	end   context.CancelFunc
+	rated atomic.Pointer[genesis.Genesis]
 
 	mu      sync.Mutex
 	shelves map[genesis.Node]*shelf
@@ -46,6 +48,8 @@ type shelf struct {
 	grouping
 	dealer                genesis.Node
 	heads                 chain.Heads
+	rated                 *atomic.Pointer[genesis.Genesis]
+	among                 int // it has one of so many equal parts of the room
 	allowed, partsAllowed *rate.Limiter
 	life                  context.Context
 
@@ -75,9 +79,10 @@ type stored struct {
 func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(genesis.Node) bool, heads chain.Heads, disk vfs.FS, path string) (*Vault, error) {
 	v := &Vault{grouping: grouping{g, seated}, self: self, heads: heads, disk: disk, path: path, shelves: map[genesis.Node]*shelf{}}
 	v.life, v.end = context.WithCancel(context.Background())
+	v.Rate(g)
 	dealers := overlay.Dealers(g, self)
 	for _, dealer := range dealers {
-		if err := v.open(dealer, chain.ForRating(g, vaultBytes)/len(dealers)); err != nil {
+		if err := v.open(dealer, len(dealers)); err != nil {
 			return nil, errors.Join(err, v.Close())
 		}
 	}
@@ -90,20 +95,29 @@ func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(gen
 	return v, nil
 }
 
+// Rate sizes the vault for a rating.
+func (v *Vault) Rate(g *genesis.Genesis) { v.rated.Store(g) }
+
+func (s *shelf) resize() {
+	s.g = s.rated.Load()
+	s.room = chain.ForRating(s.g, vaultBytes) / s.among
+	s.allowed.SetLimit(rate.Limit(chain.ForRating(s.g, vaultBytesPerS)))
+}
+
 // shelfOf returns nil for a stranger, and for a guest whose shelf can't be opened yet.
 func (v *Vault) shelfOf(peer genesis.Node) *shelf {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.shelves[peer] == nil && v.life.Err() == nil && !v.g.IsRelay(peer) && slices.Contains(v.group(peer), v.self) {
-		_ = v.open(peer, chain.ForRating(v.g, vaultBytes)/len(v.g.Builders)) // the guest's deal fails, and it says so
+		_ = v.open(peer, len(v.g.Builders)) // the guest's deal fails, and it says so
 	}
 	return v.shelves[peer]
 }
 
-func (v *Vault) open(dealer genesis.Node, room int) error {
-	s := &shelf{grouping: v.grouping, dealer: dealer, heads: v.heads, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
-	s.allowed, s.partsAllowed = rate.NewLimiter(rate.Limit(chain.ForRating(v.g, vaultBytesPerS)), vaultBytes), rate.NewLimiter(v.partsRate(dealer), vaultBytes)
-	s.room = room
+func (v *Vault) open(dealer genesis.Node, among int) error {
+	s := &shelf{grouping: v.grouping, dealer: dealer, rated: &v.rated, among: among, heads: v.heads, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
+	s.allowed, s.partsAllowed = rate.NewLimiter(vaultBytesPerS, vaultBytes), rate.NewLimiter(vaultBytesPerS, vaultBytes)
+	s.resize()
 	path := v.disk.PathJoin(v.path, strconv.Itoa(dealer-len(v.g.Relays)))
 	if err := errors.Join(s.open(v.disk, path), s.parts.open(v.disk, path+"-parts")); err != nil {
 		return errors.Join(err, s.close())
@@ -160,6 +174,9 @@ func (s *shelf) serve(stream net.Conn) {
 	}
 	for ctx.Err() == nil {
 		request, err := readFrame(stream, maxPiece)
+		if s.g != s.rated.Load() {
+			s.resize()
+		}
 		answer, allowed := frame{}, s.allowed
 		switch {
 		case err != nil:

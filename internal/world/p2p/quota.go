@@ -139,7 +139,7 @@ type ReadQuota struct {
 
 // NewReadQuota returns the quota of a peer that has sent nothing yet.
 func NewReadQuota(g *genesis.Genesis, self, peer genesis.Node) *ReadQuota {
-	pushed := wire.MaxPushBytes + g.SegmentCeiling()*item.MaxSize
+	pushed := wire.MaxPushBytes + g.MostCeiling()*item.MaxSize
 	if !g.IsRelay(self) && !g.IsRelay(peer) {
 		pushed = wire.MaxSegmentsBytes(g) * 3 / 2 // an export, with its names
 	}

@@ -57,7 +57,7 @@ type Client struct {
 	remote pb.ProverClient
 	bases  bases // what the prover is believed to keep
 
-	amendments []*roster.Amendment // see Entitle
+	roster func() *roster.Roster // see Entitle; nil if there are no amendments
 }
 
 // Dial returns a client of the prover at a Unix socket, which need not be there yet.
@@ -150,11 +150,12 @@ func (c *Client) Bundle(parts []proof.Part) (bundle proof.Part, err error) {
 func (c *Client) Fold(f proof.Fold) (proof.Proof, error) {
 	f = f.Trimmed()
 	p, err := prove(c, c.remote.Fold, encodeFold(c.network, f, &c.bases))
-	if errors.Is(err, errUnknownBase) { // it has restarted, or two folds crossed on their way
+	raised := f.Own != nil && c.roster != nil && f.Own.Segment.Len() > c.roster().Genesis().SegmentCeiling()
+	if errors.Is(err, errUnknownBase) || raised && proof.Invalid(err) { // it has restarted, or two folds crossed on their way, or it has not heard of a raise
 		c.bases.forget()
 		whole := encodeFold(c.network, f, new(bases))
-		if whole.Own != nil {
-			whole.Own.Amendments, _ = roster.Certificates(c.amendments) // the store reports damage, and those before it may be enough
+		if whole.Own != nil && c.roster != nil {
+			whole.Own.Amendments, _ = roster.Certificates(c.roster().Amendments()) // the store reports damage, and those before it may be enough
 		}
 		p, err = prove(c, c.remote.Fold, whole)
 	}

@@ -129,7 +129,7 @@ func (s *server) Bundle(_ context.Context, r *pb.BundleRequest) (*pb.Answer, err
 
 func (s *server) Fold(_ context.Context, r *pb.FoldRequest) (*pb.Answer, error) {
 	f, err := decodeFold(r, &s.bases)
-	if t, ok := s.system.(*titled); ok && err == nil && r.Own.GetTerm() > 0 {
+	if t, ok := s.system.(*titled); ok && err == nil && f.Own != nil {
 		err = t.learn(f.Own.Segment, r.Own.Amendments)
 	}
 	if err != nil {

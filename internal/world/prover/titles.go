@@ -14,9 +14,9 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Entitle gives the client the amendments that show its relay's title to a seat, for whenever
+// Entitle says where the client finds the amendments that show its relay's title to a seat, and a higher ceiling, for whenever
 // the prover asks. It must be called before the first fold.
-func (c *Client) Entitle(r *roster.Roster) { c.amendments = r.Amendments() }
+func (c *Client) Entitle(current func() *roster.Roster) { c.roster = current }
 
 // titled is a stand-in that checks for itself, from genesis, the amendments that it is sent.
 type titled struct {
@@ -29,7 +29,8 @@ type titled struct {
 func Titled(g *genesis.Genesis, standIn *proof.StandIn) proof.System {
 	t := new(titled)
 	t.roster.Store(roster.New(g))
-	t.StandIn = standIn.WithTitles(func(relay genesis.Node, term set.Term) item.Hash { return t.roster.Load().Title(relay, term) })
+	t.StandIn = standIn.WithTitles(func(relay genesis.Node, term set.Term) item.Hash { return t.roster.Load().Title(relay, term) }).
+		WithCeilings(func(tick set.Tick) int { return t.roster.Load().Ceiling(tick) })
 	return t
 }
 
@@ -39,7 +40,8 @@ func (t *titled) learn(s *set.Segment, certificates [][]byte) error {
 	defer t.learning.Unlock()
 	r, name := t.roster.Load(), s.Name()
 	relay := r.Genesis().RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
-	if len(certificates) == 0 && r.Title(relay, s.Term()) == (item.Hash{}) {
+	untitled := s.Term() > 0 && r.Title(relay, s.Term()) == item.Hash{}
+	if len(certificates) == 0 && untitled {
 		return errUnknownBase
 	}
 	if len(certificates) <= int(r.Number()) {

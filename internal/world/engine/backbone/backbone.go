@@ -50,12 +50,19 @@ type Backbone struct {
 	first    genesis.Node // builder 0
 	builders int
 	self     int
-	share    int // of a service, for each builder, in bytes a second
+	share    atomic.Int64 // of a service, for each builder, in bytes a second
 }
 
 // New returns the backbone of the builder that is node self.
 func New(g *genesis.Genesis, self genesis.Node, host Host) *Backbone {
-	return &Backbone{host: host, first: len(g.Relays), builders: len(g.Builders), self: self - len(g.Relays), share: chain.ForRating(g, serviceBytesPerS) / len(g.Builders)}
+	b := &Backbone{host: host, first: len(g.Relays), builders: len(g.Builders), self: self - len(g.Relays)}
+	b.Rate(g)
+	return b
+}
+
+// Rate sizes every budget for a rating.
+func (b *Backbone) Rate(g *genesis.Genesis) {
+	b.share.Store(int64(chain.ForRating(g, serviceBytesPerS) / b.builders))
 }
 
 // Self returns this builder's index.

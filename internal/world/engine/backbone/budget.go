@@ -2,6 +2,7 @@ package backbone
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,7 +23,7 @@ const (
 // A Budget is one builder's share of one service. It goes by who that is, so a new connection gains nothing.
 // Work is charged once it is done, so whatever its size it can be had, and the next must wait for it to be paid.
 type Budget struct {
-	bytesPerS int
+	bytesPerS *atomic.Int64
 
 	mu   sync.Mutex
 	paid time.Time
@@ -32,7 +33,7 @@ type Budget struct {
 func (b *Backbone) Budgets() []Budget {
 	budgets := make([]Budget, b.builders)
 	for i := range budgets {
-		budgets[i].bytesPerS = b.share
+		budgets[i].bytesPerS = &b.share
 	}
 	return budgets
 }
@@ -44,6 +45,6 @@ func (b *Budget) Charge(bytes int) time.Duration {
 	if saved := time.Now().Add(-savedFor); b.paid.Before(saved) {
 		b.paid = saved
 	}
-	b.paid = b.paid.Add(time.Duration(bytes) * time.Second / time.Duration(b.bytesPerS))
+	b.paid = b.paid.Add(time.Duration(bytes) * time.Second / time.Duration(b.bytesPerS.Load()))
 	return time.Until(b.paid)
 }

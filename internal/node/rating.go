@@ -1,0 +1,38 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// rating tells the parts around the machine of each raise that the machine has heard of.
+type rating struct {
+	heard atomic.Pointer[roster.Roster]
+	// sized make room for a rating. They do so as soon as it is granted, and on the loop.
+	sized    []func(*genesis.Genesis)
+	sizedFor int
+}
+
+func (r *rating) ceiling(tick set.Tick) int { return r.heard.Load().Ceiling(tick) }
+
+// size adds parts that were made for the rating of genesis. It is called before the machine's first step.
+func (r *rating) size(parts ...func(*genesis.Genesis)) { r.sized = append(r.sized, parts...) }
+
+func (r *rating) hear(heard *roster.Roster) {
+	r.heard.Store(heard)
+	if g := heard.Highest(); g.RatedItemsPerS > max(r.sizedFor, heard.Genesis().RatedItemsPerS) {
+		r.sizedFor = g.RatedItemsPerS
+		for _, resize := range r.sized {
+			resize(g)
+		}
+	}
+}
+
+func (n *node) proverFollowsRaises() bool {
+	_, builtIn := n.prover.(*proof.StandIn)
+	return builtIn || n.opts.ProverFollowsRaises
+}
