@@ -33,7 +33,7 @@ func newSite(t *testing.T, flags ...string) *site {
 	check(t, err)
 	t.Cleanup(ports.Release)
 	s.port = ports.First
-	s.must(append([]string{"genesis", "--prover", "free", "--block-interval", "500ms", "--port", fmt.Sprint(s.port)}, flags...)...)
+	s.must(append([]string{"genesis", "--spare-relays", "0", "--spare-builders", "0", "--prover", "free", "--block-interval", "500ms", "--port", fmt.Sprint(s.port)}, flags...)...)
 	s.genesis = fixture.Must(genesis.Load(filepath.Join(s.dir, "genesis.json")))
 	return s
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 type genesisCmd struct {
@@ -47,8 +48,8 @@ type genesisCmd struct {
 	// NoExitQueue is off by default. genesis.Genesis says why, and when to set it.
 	NoExitQueue bool `help:"Let builders join, leave and change keys at once, and not after 256 s. Relays then say replicated only on a quorum's word, and so not in a halt."`
 
-	SpareRelays   uint16 `placeholder:"N" help:"Seats for relays that join later. The number of seats never changes."`
-	SpareBuilders uint16 `placeholder:"N" help:"Likewise, for builders."`
+	SpareRelays   *uint16 `placeholder:"N" help:"Seats for relays that join later. The number of seats never changes. By default an eighth more than the members, and at least two, if the roster can change."`
+	SpareBuilders *uint16 `placeholder:"N" help:"Likewise for builders, and at least one."`
 
 	Relays   int `group:"A network on this machine" placeholder:"N" help:"Make keys and settings for this many relays."`
 	Builders int `group:"A network on this machine" default:"1" help:"And for this many builders."`
@@ -71,9 +72,9 @@ func (c *genesisCmd) Validate() error {
 		return errors.New("give either the members' files or --relays")
 	case c.BlockInterval%time.Millisecond != 0 || c.Tick%time.Millisecond != 0 || c.Fold%time.Millisecond != 0 || c.TrustingPeriod%time.Millisecond != 0:
 		return errors.New("--block-interval, --tick, --fold and --trusting-period must be whole milliseconds")
-	case c.BlockInterval == 0 && max(c.SpareRelays, c.SpareBuilders) > 0:
+	case c.BlockInterval == 0 && c.spare(c.SpareRelays, 0)+c.spare(c.SpareBuilders, 0) > 0:
 		return errors.New("spare seats are filled by the chain, so they need a --block-interval")
-	case c.Engine != "" && max(c.SpareRelays, c.SpareBuilders) > 0:
+	case c.Engine != "" && c.spare(c.SpareRelays, 0)+c.spare(c.SpareBuilders, 0) > 0:
 		return errors.New("with --engine the roster never changes, so spare seats could not be filled")
 	case c.Port < 1 || last > math.MaxUint16:
 		return fmt.Errorf("--port: the nodes need %d to %d, and ports go from 1 to %d", c.Port, last, math.MaxUint16)
@@ -118,7 +119,9 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	if err := g.Save(path); err != nil {
 		return err
 	}
-	fmt.Fprintf(k.Stdout, "Wrote %s: network %v, relays: %d, builders: %d.\n", path, g.Network(), len(g.Relays)-int(c.SpareRelays), len(g.Builders)-int(c.SpareBuilders))
+	builders := roster.New(g).Builders()
+	fmt.Fprintf(k.Stdout, "Wrote %s: network %v, relays: %d, builders: %d.\n", path, g.Network(), len(applicants)-builders, builders)
+	fmt.Fprintf(k.Stdout, "Spare seats: %d for relays, %d for builders. The highest rating that it can have is %d.\n", len(g.Relays)+builders-len(applicants), len(g.Builders)-builders, g.MostRating())
 	describeShape(k.Stdout, g)
 	warnOfFewBuilders(k, g)
 	if keys == nil {
@@ -145,12 +148,25 @@ func checkRunnable(g *genesis.Genesis) error {
 	return nil
 }
 
+// spare is the seats that a flag asks for, or else the usual number if anybody could ever fill them.
+func (c *genesisCmd) spare(asked *uint16, usual int) int {
+	switch {
+	case asked != nil:
+		return int(*asked)
+	case c.BlockInterval == 0 || c.Engine != "":
+		return 0
+	}
+	return max(0, usual)
+}
+
 // enrol gives every applicant a seat, and returns their files by seat.
 func (c *genesisCmd) enrol(g *genesis.Genesis, applicants []applicant) (map[genesis.Node]string, error) {
-	seats := map[string]int{"relay": int(c.SpareRelays), "builder": int(c.SpareBuilders)}
+	seats := map[string]int{}
 	for _, a := range applicants {
 		seats[a.role()]++
 	}
+	seats["relay"] += c.spare(c.SpareRelays, min(max(2, seats["relay"]/8), set.MaxOrigins-seats["relay"]))
+	seats["builder"] += c.spare(c.SpareBuilders, min(max(1, seats["builder"]/8), 2*seats["relay"]-seats["builder"]))
 	g.Relays, g.Builders = make([]genesis.Member, seats["relay"]), make([]genesis.Member, seats["builder"])
 	assigned, err := assignSeats(g, applicants, func(genesis.Node) bool { return true })
 	files := map[genesis.Node]string{}

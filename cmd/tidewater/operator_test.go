@@ -50,7 +50,7 @@ func TestGenesisFromPublicHalves(t *testing.T) {
 	for name, role := range map[string]string{"a": "builder", "b": "relay", "c": "relay"} {
 		writeFile(t, name+".json", mustExecute(t, "keygen", role, "--key", name+".key", "--address", name+":1"))
 	}
-	mustExecute(t, "genesis", "a.json", "b.json", "c.json")
+	mustExecute(t, "genesis", "--spare-relays=0", "--spare-builders=0", "a.json", "b.json", "c.json")
 	g, err := genesis.Load("genesis.json")
 	if err != nil {
 		t.Fatal(err)

@@ -40,7 +40,7 @@ func TestGenesisGivesEachFileTheSeatInItsName(t *testing.T) {
 		keygen(t, "relay", fmt.Sprint("relay", i))
 	}
 	keygen(t, "builder", "acme")
-	out := mustExecute(t, append([]string{"genesis"}, fixture.Must(filepath.Glob("*.json"))...)...) // relay10 comes before relay2
+	out := mustExecute(t, append([]string{"genesis", "--spare-relays=0"}, fixture.Must(filepath.Glob("*.json"))...)...) // relay10 comes before relay2
 	for n, m := range fixture.Must(genesis.Load("genesis.json")).Relays {
 		if m.Address != fmt.Sprintf("relay%d:1", n) {
 			t.Errorf("relay %d is %s", n, m.Address)
@@ -51,7 +51,7 @@ func TestGenesisGivesEachFileTheSeatInItsName(t *testing.T) {
 			t.Errorf("no line has %q in:\n%s", line, out)
 		}
 	}
-	if _, err := execute(t, "genesis", "--dir", "other", "relay1.json", "relay2.json", "acme.json"); err == nil || !strings.Contains(err.Error(), "relay0 to relay1") {
+	if _, err := execute(t, "genesis", "--spare-relays=0", "--dir", "other", "relay1.json", "relay2.json", "acme.json"); err == nil || !strings.Contains(err.Error(), "relay0 to relay1") {
 		t.Errorf("names that count from 1 gave %v", err)
 	}
 }
