@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"sync/atomic"
 	"time"
@@ -165,6 +166,9 @@ func (c *caller) serve(conn watched, limit int, answer func(request []byte) (Fil
 	}
 	status := byte(statusOK)
 	reply, err := answer(request)
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		err = failed.Err // another operator has no need of this one's paths
+	}
 	if err != nil {
 		status, reply = statusRefused, InMemory([]byte(err.Error()))
 	}
