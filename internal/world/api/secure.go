@@ -19,13 +19,13 @@ const (
 	// maxRecordBytes is the longest record of TLS, and a few of its own messages.
 	maxRecordBytes = 17 << 10
 
-	// Over HTTP/2 it is the node, and not the kernel, that holds what a client sends ahead: up to windowBytes, which is four
+	// Over HTTP/2 it is the node, and not the kernel, that holds what a client sends ahead: up to windowBytes, which is eight
 	// submissions in a round trip. So maxMultiplexed connections get HTTP/2, and hold 64 MB at worst. The rest get HTTP/1.1.
-	windowBytes        = 512 << 10
-	maxMultiplexed     = 128
-	multiplexedPerHost = 8
-	// maxRequestsAtOnce is the least that RFC 9113 advises.
-	maxRequestsAtOnce = 100
+	windowBytes        = 1 << 20
+	maxMultiplexed     = 64
+	multiplexedPerHost = 2
+	// maxRequestsAtOnce uploads pass that window in four round trips. With more, a busy sender would queue, and not open another connection.
+	maxRequestsAtOnce = 32
 	// framesPerTurn cost about as much as a request, which a client could otherwise outdo with pings. A submission has ten.
 	framesPerTurn = 32
 

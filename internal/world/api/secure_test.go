@@ -84,7 +84,7 @@ func TestRequestsShareAConnectionAndAreCutOffOneByOne(t *testing.T) {
 		t.Error("the stalest stream goes on")
 	}
 	var sending sync.WaitGroup
-	for range 50 {
+	for range 20 {
 		sending.Go(func() {
 			if err := r.submitGood(); err != nil {
 				t.Error(err)
