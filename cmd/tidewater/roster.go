@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/dial"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/text"
@@ -74,7 +75,7 @@ func (s *rosterSource) fetch(ctx context.Context) (*roster.Roster, error) {
 
 func (s *rosterSource) update(ctx context.Context) (_ *roster.Roster, err error) {
 	s.trust, err = s.trust.CatchUp(s.Checkpoint, s.commits, item.TimeOf(time.Now()), func(after uint32) ([][]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, askPatience)
+		ctx, cancel := dial.WithPatience(ctx, askPatience)
 		defer cancel()
 		return client.NewNode(s.API, nil).History(ctx, after)
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/dial"
 	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -97,7 +98,7 @@ func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
 	if c.HeadsFrom != "" {
 		builder := client.NewNode(c.HeadsFrom, nil)
 		verifier = verifier.Tracing(func(from uint64, most int) ([]byte, error) {
-			ctx, cancel := context.WithTimeout(ctx, askPatience)
+			ctx, cancel := dial.WithPatience(ctx, askPatience)
 			defer cancel()
 			return builder.Heads(ctx, from, most)
 		})

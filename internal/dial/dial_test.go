@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http/httptrace"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -71,6 +72,22 @@ func TestANameOutlivesTroubleWithItsServerAndFollowsAMove(t *testing.T) {
 			}
 			time.Sleep(lookupTimeout)
 			synctest.Wait()
+		}
+	})
+}
+
+func TestPatienceIsShortForSilenceAndLongForAnAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for answers, want := range map[bool]time.Duration{false: time.Second, true: downloadTime} {
+			began := time.Now()
+			ctx, cancel := WithPatience(t.Context(), time.Second)
+			defer cancel()
+			if answers {
+				httptrace.ContextClientTrace(ctx).GotFirstResponseByte()
+			}
+			if <-ctx.Done(); time.Since(began) != want || context.Cause(ctx) != context.DeadlineExceeded {
+				t.Errorf("it ended after %v with %v, want %v", time.Since(began), context.Cause(ctx), want)
+			}
 		}
 	})
 }

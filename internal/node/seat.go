@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/dial"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -28,7 +29,7 @@ import (
 )
 
 const (
-	// joinPatience is for each page of amendments. A node that has a seat already starts without them after that.
+	// joinPatience is for each page of amendments to begin. A node that has a seat already starts without them after that.
 	joinPatience = 3 * time.Second
 	// joinPause spaces out the questions of a node that waits to be admitted.
 	joinPause = time.Second
@@ -211,7 +212,7 @@ func (n *node) join(ctx context.Context, key item.Hash) error {
 func (n *node) catchUp(ctx context.Context, key item.Hash) (failures error) {
 	for _, address := range n.opts.Join {
 		t, err := n.roster.Trust().CatchUp(n.opts.Checkpoint, n.commits, item.TimeOf(n.opts.Wall()), func(after uint32) ([][]byte, error) {
-			ctx, cancel := context.WithTimeout(ctx, joinPatience)
+			ctx, cancel := dial.WithPatience(ctx, joinPatience)
 			defer cancel()
 			return client.NewNode(address, nil).History(ctx, after)
 		})
