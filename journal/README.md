@@ -40,6 +40,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [gateways](gateways.md), [the-ceiling](the-ceiling.md) | How much can one relay take, and what does that cost against floods? |
 | [damage](damage.md) | How does a relay know what its disk has lost, and what does it tell clients? |
 | [failures](failures.md) | What if the prover fails, the clock can't be confirmed, or a key is run twice? |
+| [the-host](the-host.md), [proxies-and-customers](proxies-and-customers.md), [finding-the-slow-node](finding-the-slow-node.md) | How does a node fit where it is deployed, and say what is wrong? |
 | [links](links.md), [api](api.md), [edges](edges.md) | How are peers and clients kept from hurting a node? |
 | [dials](dials.md) | How can a node bound what dials cost, when it takes a handshake to know who is dialling? |
 | [baseline](baseline.md), [relay-cost](relay-cost.md) | What does one relay cost, and where did that go? |
