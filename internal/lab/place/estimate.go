@@ -17,6 +17,8 @@ const (
 	inputCores       = 0.00125 // a proof each way through TLS
 	fullRelayCores   = 0.10
 	fullBuilderCores = 2.0 // with its observer and its traffic; see journal/measured-steps.md
+	// furtherItemCost is a builder's for each item beyond fullRate, which comes in a segment that it would have had anyway.
+	furtherItemCost = 25 * time.Microsecond
 	// feedCores is a builder's loop, links, replicas and kernel for one feed; see journal/the-gap-to-ca3703d.md.
 	feedCores = 0.0085
 
@@ -62,7 +64,7 @@ func estimate(plan *scenario.Plan) ([]float64, error) {
 	}
 
 	feeds := len(plan.Neighbours(n.Relays)) // the first builder's
-	own := fullBuilderCores * carried / fullRate
+	own := fullBuilderCores*min(carried, fullRate)/fullRate + max(0, carried-fullRate)*furtherItemCost.Seconds()
 	if n.Shards > 1 { // a feed is exported in every tick in which it accepted anything, however little
 		exported := 0.0
 		for _, rate := range offered {

@@ -32,10 +32,11 @@ func (s *session) profile(ctx context.Context) {
 			}
 		})
 	}
-	// Every builder has one. Relays are much alike, so the first machine's first and last stand for them.
+	// Every builder and gateway has one. Other relays are much alike, so the first machine's first and last stand for them.
 	relays, _ := slices.BinarySearch(s.here.Nodes, s.Plan.Network.Relays)
+	gateways := s.Plan.Gateways()
 	for i, n := range s.here.Nodes {
-		if s.Plan.IsBuilder(n) || s.Index == 0 && (i == 0 || i == relays-1) {
+		if s.Plan.IsBuilder(n) || gateways[n] > 0 || s.Index == 0 && (i == 0 || i == relays-1) {
 			take(s.fileName(n)+".pprof", func(w io.Writer) error {
 				seconds := max(1, (s.Plan.End()-s.clock.Elapsed()).Round(time.Second)/time.Second)
 				return s.profileNode(ctx, n, fmt.Sprintf("profile?seconds=%d", seconds), w)

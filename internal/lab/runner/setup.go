@@ -23,9 +23,9 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
-// idleConnsPerNode covers a relay's uploads in flight at several times the rated
-// peak, so that clients don't use up the machine's ports by reconnecting.
-const idleConnsPerNode = 64
+// idleConnsPerNode covers a gateway's uploads in flight, of which a whole tick's are
+// answered at once, so that clients don't use up the machine's ports by reconnecting.
+const idleConnsPerNode = 4096
 
 // machine is what this machine works out before anything runs.
 type machine struct {
