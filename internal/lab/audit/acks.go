@@ -204,6 +204,9 @@ func (a *audit) checkStoryOfReplicas(story record.Story, s *send) {
 		return
 	}
 	relay := &a.world.nodes[s.relay]
+	if len(relay.lives) == 0 { // its machine's record is missing, which fails the run
+		return
+	}
 	from := max(s.answered, relay.lives[max(0, relay.lifeAt(story.Asked))].Started)
 	if story.Asked < from+a.coverWithin+a.tick || story.Asked >= a.ledger.items[s.item].expiry || relay.diskLoss(s, story.Asked) != nil {
 		return
