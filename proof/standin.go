@@ -29,9 +29,9 @@ type StandIn struct {
 	charged *charges
 	space   Proof // where to make a proof, if not in new memory
 
-	titles    Titles // nil if it knows only of genesis
-	ceilings  Ceilings
-	simulated bool
+	titles               Titles // nil if it knows only of genesis
+	ceilings             Ceilings
+	unmetered, simulated bool
 }
 
 // charges are sums of prices, in nanoseconds.
@@ -58,6 +58,7 @@ func NewStandIn(g *genesis.Genesis) (*StandIn, error) {
 func (s *StandIn) Unmetered() *StandIn {
 	u := *s
 	u.meter, u.charged = func(work func() time.Duration) { work() }, new(charges)
+	u.unmetered = true
 	return &u
 }
 
@@ -122,12 +123,15 @@ func (s *StandIn) ProveItem(signed item.Signed) (Proof, error) {
 }
 
 // Vouch returns what ProveItem would if the item were properly signed. It spares a
-// simulator the signatures, which no node ever sees, and works with its proofs only.
-func (s *StandIn) Vouch(id item.ID) Proof {
-	if !s.simulated {
-		panic("proof: only a simulated prover vouches for items")
+// lab the signatures, which no node ever sees. Only an unmetered prover does it.
+func (s *StandIn) Vouch(id item.ID) Proof { return s.VouchAll([]item.ID{id}) }
+
+// VouchAll likewise returns the proof that Bundle would make of some items' proofs.
+func (s *StandIn) VouchAll(ids []item.ID) Proof {
+	if !s.unmetered {
+		panic("proof: only an unmetered prover vouches for items")
 	}
-	return s.stamp(s.itemsKey(id))
+	return s.stamp(s.itemsKey(ids...))
 }
 
 // VerifyItem implements System.

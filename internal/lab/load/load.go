@@ -40,6 +40,7 @@ type Generator struct {
 	Relays   map[genesis.Node]*client.Node
 	Client   func(genesis.Node) *client.Node // of a relay on another machine
 	Makes    func(scenario.Upload) bool      // nil for all
+	Quick    bool                            // see Items.QuickUpload
 	Clock    record.Clock
 	Recorder *record.Recorder
 
@@ -87,11 +88,8 @@ func (g *Generator) insist(ctx context.Context, u scenario.Upload, provers chan 
 	if most := g.Plan.ProofSizes().Most; space == nil || len(*space) < most {
 		space = new(make(proof.Proof, most))
 	}
-	prover, send := g.Prover, u.Lead()
-	if len(u) == 1 {
-		prover = prover.Into(*space)
-	}
-	bodies, itemProof, err := g.Items.Upload(u, g.Clock.Start(), prover)
+	send := u.Lead()
+	bodies, itemProof, err := g.prove(u, g.Prover.Into(*space))
 	<-provers
 	if err != nil {
 		g.Recorder.Problem(err.Error())
@@ -108,6 +106,17 @@ func (g *Generator) insist(ctx context.Context, u scenario.Upload, provers chan 
 	if !inUse {
 		spaces.Put(space)
 	}
+}
+
+func (g *Generator) prove(u scenario.Upload, prover *proof.StandIn) ([]item.Body, proof.Proof, error) {
+	if g.Quick {
+		bodies, p := g.Items.QuickUpload(u, g.Clock.Start(), prover)
+		return bodies, p, nil
+	}
+	if len(u) > 1 { // its parts can't share one space
+		prover = g.Prover
+	}
+	return g.Items.Upload(u, g.Clock.Start(), prover)
 }
 
 // awaitReplicas asks by ID about an item that was unconfirmed, until it is replicated or overdue.

@@ -86,12 +86,26 @@ func (it *Items) Upload(u Upload, start item.Time, prover proof.System) (bodies 
 	return bodies, it.spoil(u[0], parts[0].Proof), nil
 }
 
-func (it *Items) part(s Send, start item.Time, prover proof.System) (proof.Part, error) {
+// QuickUpload returns the same bytes as Upload, without the signing and folding, which cost a client about 2 ms for each item.
+func (it *Items) QuickUpload(u Upload, start item.Time, prover *proof.StandIn) (bodies []item.Body, _ proof.Proof) {
+	var ids []item.ID
+	for _, s := range u {
+		bodies, ids = append(bodies, it.Body(s, start)), append(ids, it.proven(s, start).ID())
+	}
+	return bodies, it.spoil(u[0], prover.VouchAll(ids))
+}
+
+// proven is the item of which a send has the proof.
+func (it *Items) proven(s Send, start item.Time) item.Body {
 	proven := it.contents(s, start)
 	if s.Defect == WrongProof {
 		proven.Nonce, proven.Payload = ^proven.Nonce, nil
 	}
-	body := mustEncode(proven)
+	return mustEncode(proven)
+}
+
+func (it *Items) part(s Send, start item.Time, prover proof.System) (proof.Part, error) {
+	body := it.proven(s, start)
 	p, err := it.prove(s.Sender, body, prover)
 	return proof.Part{IDs: []item.ID{body.ID()}, Proof: p}, err
 }

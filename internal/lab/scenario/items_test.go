@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -51,4 +52,22 @@ func TestMachinesAgreeOnItemsAndRunsDoNot(t *testing.T) {
 		previous, size, count = body, size+len(body), count+1
 	}
 	near(t, "mean size", float64(size)/float64(count), 300, 0.03)
+}
+
+func TestAQuickUploadHasTheSameBytesAsAWallets(t *testing.T) {
+	network := fixture.NewNetwork(1, "free")
+	plan := mustParse(t, map[int]string{12: `until = "300ms"`, 20: "invalid_share = 0.7\nbundle_share = 0.7\nbundle_items = [2, 20]"})
+	items := NewItems(plan, network.ID, [32]byte{1})
+	met, bundles := map[Defect]bool{}, 0
+	for u := range plan.Uploads() {
+		bodies, proof, err := items.Upload(u, fixture.Now, network.Prover)
+		quickBodies, quickProof := items.QuickUpload(u, fixture.Now, network.Prover)
+		if err != nil || !reflect.DeepEqual(bodies, quickBodies) || !bytes.Equal(proof, quickProof) {
+			t.Fatalf("%d items, %v: the two differ (%v)", len(u), u[0].Defect, err)
+		}
+		met[u[0].Defect], bundles = true, bundles+min(1, len(u)-1)
+	}
+	if len(met) != int(defects) || bundles == 0 {
+		t.Errorf("met only %v, and %d bundles", met, bundles)
+	}
 }
