@@ -35,6 +35,9 @@ const (
 	// An export goes to every builder. All its copies together may have allCopies bytes, which a line of
 	// 1 Gbit/s sends in an eighth of a tick; or it may have ratedParts times this builder's part of the rating.
 	allCopies, ratedParts = 8 << 20, 3
+	// A gateway's segments are larger than that. So there is also room for busiestTimes what any one feed has
+	// brought on average, over about busiestOver exports. One of its segments that misses a cut then holds up no other.
+	busiestTimes, busiestOver = 2, 4
 )
 
 // Pays reports whether builders with so many feeds and cores make exports. With one shard each has so many feeds
@@ -78,9 +81,11 @@ type Exporter struct {
 	bytes, others int // of its room, and of other segments
 	used          map[genesis.Node]*usage
 
-	room  int // in bytes
-	share int // that a feed may have whatever the others do
-	level int // that it may have while there is room: the max-min share, going by the last export
+	room    int                  // in bytes
+	usual   map[genesis.Node]int // bytes that each feed brings
+	busiest int                  // the most of those
+	share   int                  // that a feed may have whatever the others do
+	level   int                  // that it may have while there is room: the max-min share, going by the last export
 }
 
 type stage uint8
@@ -113,7 +118,7 @@ func New(g *genesis.Genesis, cores int, aligned bool, owner Owner) *Exporter {
 	room := roomFor(g)
 	return &Exporter{
 		g: g, owner: owner, aligned: aligned, cut: newCut(g.Tick(), aligned), tree: newTree(cores, aligned),
-		used: map[genesis.Node]*usage{}, awaited: map[genesis.Node][]set.RowID{},
+		used: map[genesis.Node]*usage{}, awaited: map[genesis.Node][]set.RowID{}, usual: map[genesis.Node]int{},
 		room: room, share: spareBytes / (overlay.MaxFeeds(g) * g.ShardCount()), level: room,
 	}
 }
@@ -206,12 +211,19 @@ func (x *Exporter) usage(feed genesis.Node) *usage {
 // relevel begins an export. Its level is the highest at which all that the last was offered would have fitted.
 func (x *Exporter) relevel() {
 	var offers []int
-	for _, u := range x.used {
+	for feed, u := range x.used {
 		offers = append(offers, max(u.offered, u.bytes))
+		x.usual[feed] += u.offered / busiestOver
+	}
+	x.busiest = 0
+	for feed, bytes := range x.usual {
+		if x.busiest, x.usual[feed] = max(x.busiest, bytes), bytes-bytes/busiestOver; bytes < busiestOver {
+			delete(x.usual, feed)
+		}
 	}
 	clear(x.used)
 	slices.Sort(offers)
-	room := x.room
+	room := x.wholeRoom()
 	x.level = room
 	for i, offered := range offers {
 		if equal := room / (len(offers) - i); offered > equal {
@@ -222,10 +234,14 @@ func (x *Exporter) relevel() {
 	}
 }
 
+func (x *Exporter) wholeRoom() int {
+	return min(x.room+busiestTimes*x.busiest, wire.MaxExportBytes(x.g)-3*spareBytes)
+}
+
 // fits reports whether a feed may have another input, with a segment.
 func (x *Exporter) fits(feed genesis.Node, s *set.Segment) bool {
 	u, weight := x.usage(feed), wire.Weight(s)
-	return u.inputs < feedInputs && (u.bytes+weight <= x.share || u.bytes+weight <= x.level && x.bytes+weight <= x.room)
+	return u.inputs < feedInputs && (u.bytes+weight <= x.share || u.bytes+weight <= x.level && x.bytes+weight <= x.wholeRoom())
 }
 
 func (x *Exporter) hasSpare(feed genesis.Node, other *set.Segment) bool {

@@ -154,3 +154,35 @@ func TestARiderCostsNoInputAndIsExportedWhateverItsCarrierDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportMakesRoomForASteadyGatewayAndNotForABurst(t *testing.T) {
+	g := *network.Genesis
+	g.RatedItemsPerS, g.Builders = 100_000, make([]genesis.Member, 40)
+	g.SegmentItems = g.AmpleCeiling()
+	b := newBuilder()
+	b.Exporter, b.System = export.New(&g, 4, false, b), trusting{}
+	bodies, row := slices.Repeat(network.Body(0), 5000), fixture.Tick
+	exported := func(segments int) int {
+		for range segments {
+			row++
+			b.add(0, fixture.Must(set.NewSegment(set.Name{Tick: row}, 0, bodies)))
+		}
+		b.Tick()
+		b.prove()
+		return len(b.exports[len(b.exports)-1].Set.Rows())
+	}
+	if exported(1) > 0 {
+		t.Error("a feed's first burst took more than an export's usual room")
+	}
+	for range 10 {
+		exported(1)
+	}
+	if usual, missed, both := exported(1), exported(0), exported(2); usual != 1 || missed != 0 || both != 2 {
+		t.Errorf("exports had %d, %d and %d segments, want 1, 0 and 2", usual, missed, both)
+	}
+}
+
+// trusting proves any fold.
+type trusting struct{ proof.System }
+
+func (trusting) Fold(proof.Fold) (proof.Proof, error) { return proof.Proof{1}, nil }
