@@ -44,6 +44,8 @@ type Publisher struct {
 	uplink   float64       // in bytes a second, or 0 if it is no concern
 	lineFree time.Duration // when it will have sent the proofs and answers so far
 	line     []*peers.Peer // that may be owed this tick's proof, in turn
+	// bulky is this tick's own segment, if it is larger than a proof. It has the line to the builders to itself, and goes to relays with its proof.
+	bulky *set.Segment
 
 	outlets map[*peers.Peer]*outlet
 }
@@ -107,8 +109,13 @@ func (p *Publisher) Publish(a proof.Aggregate, own *set.Segment, to []*peers.Pee
 	}
 	p.line = nil
 	p.current, p.round = &a, p.round+1
+	if p.bulky = nil; own != nil && a.Proof == nil && len(own.Bodies()) > proof.Size {
+		p.bulky = own
+	}
 	for _, peer := range to {
-		p.offer(peer, own)
+		if p.bulky == nil || !peer.IsRelay() {
+			p.offer(peer, own)
+		}
 	}
 }
 
@@ -176,6 +183,11 @@ func (p *Publisher) send(peer *peers.Peer, a proof.Aggregate, own *set.Segment, 
 func (p *Publisher) Prove(now time.Duration, proof proof.Proof, to []*peers.Peer) {
 	if p.current == nil {
 		return
+	}
+	if p.bulky != nil {
+		for _, peer := range to {
+			p.offer(peer, p.bulky)
+		}
 	}
 	p.current.Proof, p.line = proof, slices.Clone(to)
 	slices.SortStableFunc(p.line, func(a, b *peers.Peer) int {

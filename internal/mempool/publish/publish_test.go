@@ -2,6 +2,7 @@ package publish_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -260,5 +261,21 @@ func TestASubscriptionBeginsAgainOnlyWhenAVacatedCellComesBack(t *testing.T) {
 	l.Vacated(grid[rows-1][1].ID().Cell(width - 1))
 	if gone, back, later := resets(youngest(1, 0)), resets(youngest(1, 1)), resets(youngest(2, 2)); gone || !back || later {
 		t.Errorf("it began again without the cell: %v; with it: %v; and once more: %v", gone, back, later)
+	}
+}
+
+func TestABulkySegmentGoesToBuildersAtOnceAndToRelaysWithItsProof(t *testing.T) {
+	body := fixture.NewNetwork(1, "free").Body(0)
+	own := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick}, 0, slices.Repeat(body, 1+proof.Size/len(body))))
+	for _, to := range []genesis.Node{relay, builder} {
+		l := newLink(to, t.Fatalf)
+		l.beat(true, 0)
+		l.current = proof.Aggregate{Set: fixture.Must(set.Of(own))}
+		if l.Publish(l.current, own, l.table.Linked()); l.bodies > 0 != (to == builder) {
+			t.Errorf("node %d had %d bytes before the proof", to, l.bodies)
+		}
+		if l.fold(); l.bodies < len(own.Bodies()) || !l.proven {
+			t.Errorf("node %d has %d bytes, and proven is %v", to, l.bodies, l.proven)
+		}
 	}
 }
