@@ -62,7 +62,8 @@ func (l *lumps) largest() (items float64) {
 // be within what other nodes allow this origin, whatever a builder offers, or their segment would be deferred.
 func (g *Gate) MayBorrowWhole(items, bytes int) bool {
 	l := g.ledger
-	return !g.terms.overloaded() && l.own.weigh(float64(g.items))+g.whole+weigh(items, bytes) <= l.own.balance/l.slack
+	taken := max(l.own.weigh(float64(g.items))+g.whole, l.own.weigh(float64(g.unclosed)))
+	return !g.terms.overloaded() && taken+weigh(items, bytes) <= l.own.balance/l.slack
 }
 
 // BorrowWhole takes a builder's loan for some bundles, if it may. Their items then need no Room, and no Take.
@@ -92,10 +93,13 @@ func (w *wholeLoans) tick() {
 
 // LendWhole returns all the items that a feed asks for, or none.
 //
-// Invariant: the loans that may not have been heard of yet are within the builder's part of the pooled spare, and in a calm
-// network one bundle more. A third of that part is kept from the feeds that have borrowed lately.
+// Invariant: the loans that may not have been heard of yet are within the builder's part of the pooled spare. A calm network may
+// have all its load in such bundles, so there they may also have the builder's part of the rating, and one bundle more. A third is kept from the feeds that have borrowed lately.
 func (l *Lender) LendWhole(feed genesis.Node, items int) int {
 	w, room := &l.whole, l.pooled()
+	if l.budget.terms.calm() {
+		room += int(l.part * l.budget.rating * float64(len(w.unheard)))
+	}
 	room -= min(int(w.lately[feed]), room/3)
 	for _, lent := range w.unheard {
 		room -= lent

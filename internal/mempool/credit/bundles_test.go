@@ -109,7 +109,7 @@ func TestABuilderLendsForWholeBundlesWithinItsPartAndOneMore(t *testing.T) {
 			t.Errorf("ask %d got %d", ask, items)
 		}
 	}
-	if part := int(lentPart * 20 * n.calmSpare() / builders); lent < part || lent >= part+700 || lender.Lend(0, 256) != 256 {
+	if part := int((lentPart*20*n.calmSpare() + (1+fresh)*n.rating) / builders); lent < part || lent >= part+700 || lender.Lend(0, 256) != 256 {
 		t.Errorf("it lent %d, of a part of %d; or nothing is left for single items", lent, part)
 	}
 	for range maxLag {
@@ -118,5 +118,30 @@ func TestABuilderLendsForWholeBundlesWithinItsPartAndOneMore(t *testing.T) {
 	}
 	if items := lender.LendWhole(99, 2); items > 0 {
 		t.Errorf("in an overload it lent %d", items)
+	}
+}
+
+func TestWhatAGateTookInSeveralTicksIsNotDeferredInOneSegment(t *testing.T) {
+	for slow := range span { // the tick in which only a third is proven
+		p, unclosed := newPair(), 0
+		for tick := range span + fresh {
+			for i := range 100 {
+				p.gate.Holding(unclosed)
+				if p.gate.Offered(50); p.gate.Room(p.steady+set.DefaultTick*time.Duration(i)/100) >= 50 {
+					p.gate.Take(50)
+					unclosed += 50
+				} else if p.gate.BorrowWhole(50, 50*item.TypicalSize) {
+					unclosed += 50
+				}
+			}
+			closed := min(8000, unclosed)
+			if tick == slow {
+				closed /= 3
+			}
+			if p.tick(closed); len(p.other.deferred[0]) > 0 {
+				t.Fatalf("after a slow tick %d, the segment of tick %d is deferred", slow, tick-1)
+			}
+			unclosed -= closed
+		}
 	}
 }

@@ -38,6 +38,7 @@ type Gate struct {
 	heard      float64       // the part of it that the others know of
 	unheard    float64       // and what even its neighbours don't, in all
 	items      int           // taken in this tick
+	unclosed   int           // taken in any tick, and in no segment yet
 	offered    int           // in this tick, taken or not
 	deferred   int           // of those, to count in the next
 	undeclared float64       // in those before
@@ -193,9 +194,13 @@ func (g *Gate) Room(steady time.Duration) int {
 		g.lease(false)
 	}
 	l := g.ledger
-	believed := max(l.leap(l.own), l.own.balance/l.slack/l.own.weigh(1)) - float64(g.items) - g.whole
+	reserve := min(l.leap(l.own), 2*l.own.asked+4*leastDepth) // what the others' reserves pay for, if its balance doesn't
+	believed := max(reserve, l.own.balance/l.slack/l.own.weigh(1)) - max(float64(g.items)+g.whole, float64(g.unclosed))
 	return min(int(max(0, g.tokens))+g.unspent, int(max(0, believed)))
 }
+
+// Holding says how many accepted items are in no segment yet. They may all go in the next one, whichever ticks took them.
+func (g *Gate) Holding(unclosed int) { g.unclosed = unclosed }
 
 // Offered counts a submission's items as demand, whether they are then accepted, held or refused. Half of a bundle is
 // declared a tick later, or a few large ones together would look like an overload. Ledgers still charge for all of it.
