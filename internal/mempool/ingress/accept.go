@@ -211,9 +211,10 @@ func (in *Ingress) take(q *request) {
 	if !q.lent {
 		in.gate.Take(len(q.ids))
 	}
-	in.window.taken += len(q.ids)
+	in.window.take(len(q.ids))
 	in.shares.Note(q.Source, len(q.ids), true)
 	seq := in.outbox.Reserve(len(q.ids))
+	in.gate.Holding(in.outbox.Backlog().Unclosed)
 	in.logging[seq] = entry{core.Log{Seq: seq, Bodies: q.Bodies, Proof: q.Proof}, q}
 	for _, id := range q.ids {
 		in.writing[id] = seq

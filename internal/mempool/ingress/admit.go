@@ -26,6 +26,18 @@ type lobby struct {
 	held       []*request    // oldest first
 	filled     int           // the places that those have
 	shortUntil time.Duration // the shortage is a lasting one
+	lookedAt   time.Duration // for room, at a step's end
+}
+
+// dueForALook reports whether a step should look for room for the held items. That takes time for each of them,
+// so a long lobby is looked at less often. At every step, a gateway's would leave its loop no time to empty it.
+func (l *lobby) dueForALook(now time.Duration) bool {
+	const short, restPerItem = 64, 10 * time.Microsecond
+	if now < l.lookedAt+time.Duration(len(l.held)-short)*restPerItem {
+		return false
+	}
+	l.lookedAt = now
+	return true
 }
 
 // A need is the room that a submission asks for.
@@ -54,7 +66,7 @@ func (in *Ingress) mayWait(n need, obstacle core.Code) bool {
 		return !in.gate.Hopeless(in.heldItems()+n.items-1) && in.hasRoom(n.from, filled, places)
 	case obstacle == core.CodeNoCredit:
 	case lasting && !(obstacle == in.window.cause && in.window.reopening()):
-		places = min(places, int(in.window.usual/2))
+		places = min(places, int(in.window.usualPlaces/2))
 	}
 	return in.hasRoom(n.from, filled, places)
 }
@@ -73,6 +85,9 @@ func (in *Ingress) admit(q *request) {
 		return
 	}
 	obstacle := in.obstacle(q.need())
+	if obstacle == core.CodeProverBusy && in.window.short > 1 { // its fold will be slow too, and needs the rest of the client's time
+		q.waitEnds = min(q.waitEnds, q.came+AnswerWithin/2)
+	}
 	if obstacle != "" && (in.mesh.Steady() >= q.waitEnds || !in.mayWait(q.need(), obstacle)) {
 		in.answer(q, in.turnAway(q.need(), obstacle))
 		return

@@ -113,6 +113,10 @@ func (in *Ingress) Wake() {
 
 // EndStep uses the room that any step of the relay may have made, and borrows more.
 func (in *Ingress) EndStep() {
+	in.gate.Holding(in.outbox.Backlog().Unclosed)
+	if !in.lobby.dueForALook(in.mesh.Steady()) {
+		return
+	}
 	in.release()
 	in.borrower.borrow(in.shortOfCredit())
 	in.borrower.plead(in.unfunded())

@@ -11,14 +11,20 @@ type window struct {
 	cause core.Code // of the last shortage, while there is a limit
 	limit float64
 	// How many ticks in a row have shown a shortage, or none.
-	short, clear set.Ticks
-	taken        int     // in this tick
-	usual        float64 // taken, in recent ticks
+	short, clear        set.Ticks
+	taken               int     // in this tick
+	usual               float64 // taken, in recent ticks
+	places, usualPlaces float64 // likewise, in the places that those had in the lobby
+}
+
+func (w *window) take(items int) {
+	w.taken, w.places = w.taken+items, w.places+float64(core.Places(items))
 }
 
 func (w *window) tick(shortage core.Code) {
 	w.usual += (float64(w.taken) - w.usual) / 4
-	w.taken = 0
+	w.usualPlaces += (w.places - w.usualPlaces) / 4
+	w.taken, w.places = 0, 0
 	// One bad tick halves this, and so holds up nothing: on shared machines there is always one somewhere.
 	ample := 4*w.usual + 16
 	if w.cause == "" {
