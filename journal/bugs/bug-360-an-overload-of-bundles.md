@@ -18,4 +18,6 @@ The last row passes since [ledgers believe bundles](../the-ceiling.md), and the 
 The changes to credit and the ceiling up to 4dd05ace closed most of the gap. The last row now passes, and the fourth misses with 89.6%.
 The second now accepts 125.5% in one window, as [bug 84](bug-84-over-the-rating.md) describes. On real processes the script accepted 82%, in a window with busy cores.
 
-**Test.** `scenarios/open/an-overload-of-bundles.toml`, the fourth row, is expected to fail.
+Seed 1 of the fourth row came to pass by chance when the outbox changed, and is now among the regressions. Of seeds 1 to 6, five failed before that change and four after it, with 82 to 90%.
+
+**Test.** `scenarios/open/an-overload-of-bundles-seed-2.toml` is expected to fail.

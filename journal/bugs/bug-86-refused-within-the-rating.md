@@ -30,7 +30,7 @@ Not mended. Each has a scenario in `scenarios/open`.
 | scenario | refused |
 | --- | --- |
 | `two-builders-shut-a-relay-in-a-busy-shard` | 6.6%, and nothing without the liars |
-| `refused-as-half-the-relays-return` | 1.2% |
+| `refused-as-half-the-relays-return` | 1.2%. It passes since the outbox changed, probably by chance, and is among the regressions. |
 | `seed-3011190-load-moves-between-small-shards`, which also fails without its faults | 7.1% |
 
 Of the known seeds, `traitors` 9012788 also still refuses, beside a censoring builder.

@@ -61,12 +61,12 @@ func (o *Outbox) closeInTime() {
 	if o.foldIfDue() {
 		o.Bundle()
 	} else if o.due {
-		o.mesh.WakeBy(o.closesAt())
+		o.mesh.WakeBy(o.closesAt() + o.grace())
 	}
 }
 
 func (o *Outbox) foldIfDue() bool {
-	if !o.due || o.mesh.Steady() < o.closesAt() || o.mesh.UntilTick() <= 0 { // after a stall, the next tick comes first
+	if !o.due || o.mesh.Steady() < o.closesAt()+o.grace() || o.mesh.UntilTick() <= 0 { // after a stall, the next tick comes first
 		return false
 	}
 	if o.due = false; o.mesh.MayFold() {
@@ -120,7 +120,7 @@ func (o *Outbox) closesAt() time.Duration {
 	if o.home == nil {
 		return o.closesBy
 	}
-	tick, parts := o.cfg.Genesis.Tick(), min(len(o.waiting)+o.bundlers, o.mostParts())
+	tick, parts := o.cfg.Genesis.Tick(), min(len(o.waiting), o.mostParts())
 	late := o.likelyFold(parts) + o.way + o.slot - tick.Of(overlay.LandBy)
 	return o.closesBy - min(max(late, 0), tick.Of(overlay.MostAdvance))
 }

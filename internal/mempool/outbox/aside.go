@@ -84,10 +84,14 @@ func (o *Outbox) parks(w run) bool {
 }
 
 // keepIfLate is for a run that is about to be proven with others. If it has expired by a wrong clock, its segment will be in a row that comes too late.
-func (o *Outbox) keepIfLate(w run) {
-	if expired := w.lastExpiry(o.mesh.Time()); w.asLogged && expired != 0 {
-		w.seqs = slices.Clone(w.seqs)
-		o.late = append(o.late, lateRun{w, expired})
+func (o *Outbox) keepIfLate(w *run) {
+	if !w.asLogged {
+		return
+	}
+	if expired := w.lastExpiry(o.mesh.Time()); expired != 0 {
+		kept := lateRun{*w, expired}
+		kept.seqs, w.asLogged = slices.Clone(w.seqs), false // once is enough, even if its bundle is recalled
+		o.late = append(o.late, kept)
 	}
 }
 
@@ -96,7 +100,7 @@ func (o *Outbox) retryLate(w lateRun) bool {
 	if o.unfolded.itemsOf(w.seqs...) > 0 || w.expiry <= o.mesh.Time() || w.lastExpiry(math.MaxInt64) > o.cfg.Genesis.Tick().Horizon(o.mesh.Row()) {
 		return false
 	}
-	o.waiting = append(o.waiting, w.run)
+	o.lineUp(w.run)
 	o.unfolded.add(w.seqs[0], len(w.bodies))
 	return true
 }

@@ -1,10 +1,11 @@
 package outbox
 
 import (
-	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/item"
@@ -12,22 +13,15 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-const (
-	// bundleParts is how many parts make a bundle. Each bundle is one more input
-	// later, so small ones waste the prover, and large ones lengthen the tick's fold.
-	bundleParts = 8
-	// A bundle is at most one part in bundlesPerSegment of the ceiling. Larger ones
-	// pack badly, and a relay near its ceiling then never clears a backlog.
-	bundlesPerSegment = 6
-)
-
 // run is a part, with its items as they were logged.
 type run struct {
 	proof.Part
 	bodies   []item.Body
 	seqs     []uint64
-	since    uint64 // the relay's count of closings when the oldest item was logged
-	asLogged bool   // it is one record, with the proof that its client sent
+	since    uint64    // the relay's count of closings when the oldest item was logged
+	asLogged bool      // it is one record, with the proof that its client sent
+	latest   item.Time // of its items' expiries
+	job      *job      // that is making its proof, or nil
 }
 
 // firstSeq is 0 for a run that was salvaged, whose items are older than any in the log.
@@ -35,7 +29,7 @@ func (w run) firstSeq() uint64 {
 	if len(w.seqs) == 0 {
 		return 0
 	}
-	return slices.Min(w.seqs)
+	return w.seqs[0]
 }
 
 // lineup is the accepted items that are in no aggregate yet.
@@ -43,7 +37,7 @@ type lineup struct {
 	nextSeq  uint64
 	unfolded records // all that is in the log, or on its way, and in no aggregate
 
-	waiting      []run
+	waiting      []run // in the order of the log
 	bundlers     int
 	bundling     int // parts that the bundlers have
 	closed       run // what the running fold has
@@ -59,11 +53,6 @@ func newLineup(recovered core.Recovered) lineup {
 		l.nextSeq = max(l.nextSeq, logged.Seq+1)
 	}
 	return l
-}
-
-type bundled struct {
-	run
-	parts int
 }
 
 // Reserve implements ingress.Outbox.
@@ -86,7 +75,7 @@ func (o *Outbox) Enqueue(logged core.Log) {
 // Backlog implements ingress.Outbox.
 func (o *Outbox) Backlog() ingress.Backlog {
 	return ingress.Backlog{
-		Parts: len(o.waiting) + o.bundling, MostParts: o.mostParts() + o.maxBundlers()*o.mesh.InputBudget(),
+		Parts: len(o.waiting) - o.bundlers + o.bundling, MostParts: o.mostParts() + o.maxBundlers()*o.mesh.InputBudget(),
 		Unclosed: o.unfolded.items - o.closedLogged, Unfolded: o.unfolded.items, Live: o.ownItems,
 		Submissions: len(o.unfolded.sizes) - len(o.closed.seqs),
 	}
@@ -110,7 +99,7 @@ func (o *Outbox) Recovering() bool { return o.backlog }
 
 // Requeue lines up items that are on the disk in an earlier segment. They go in no log.
 func (o *Outbox) Requeue(part proof.Part, bodies []item.Body) {
-	o.waiting = append(o.waiting, run{Part: part, bodies: bodies, since: o.closings()})
+	o.lineUp(run{Part: part, bodies: bodies, since: o.closings()})
 }
 
 func (o *Outbox) enqueue(logged core.Log) {
@@ -118,34 +107,56 @@ func (o *Outbox) enqueue(logged core.Log) {
 	for i, id := range part.IDs {
 		o.status.Accepted(id, logged.Bodies[i].Expiry())
 	}
-	o.waiting = append(o.waiting, run{Part: part, bodies: logged.Bodies, seqs: []uint64{logged.Seq}, since: o.closings(), asLogged: true})
+	o.lineUp(run{Part: part, bodies: logged.Bodies, seqs: []uint64{logged.Seq}, since: o.closings(), asLogged: true})
 }
 
-func (o *Outbox) maxBundlers() int { return max(o.cfg.Cores-1, 1) }
+// lineUp gives a run its place among those that wait.
+func (o *Outbox) lineUp(w run) {
+	at := len(o.waiting)
+	for at > 0 && o.waiting[at-1].firstSeq() > w.firstSeq() {
+		at--
+	}
+	w.latest = w.lastExpiry(math.MaxInt64)
+	o.waiting = slices.Insert(o.waiting, at, w)
+}
 
-// takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
-func (o *Outbox) takeWaiting(n, room int) (parts []proof.Part, joined run) {
+// join makes one run of some that are about to be proven together.
+func (o *Outbox) join(runs []run) (parts []proof.Part, joined run) {
 	joined.since = o.closings()
-	submissions := o.mesh.Rated().SegmentSubmissions()
-	o.waiting = slices.DeleteFunc(o.waiting, func(w run) bool {
-		if len(parts) == n || len(w.IDs) > room || len(joined.seqs)+len(w.seqs) > submissions {
-			return false
-		}
-		o.keepIfLate(w)
-		room -= len(w.IDs)
+	for i, w := range runs {
+		o.keepIfLate(&runs[i])
 		parts = append(parts, w.Part)
-		joined.IDs, joined.since = append(joined.IDs, w.IDs...), min(joined.since, w.since)
-		joined.bodies, joined.seqs = append(joined.bodies, w.bodies...), append(joined.seqs, w.seqs...)
-		return true
-	})
+		joined.since, joined.latest = min(joined.since, w.since), max(joined.latest, w.latest)
+		joined.IDs, joined.bodies, joined.seqs = append(joined.IDs, w.IDs...), append(joined.bodies, w.bodies...), append(joined.seqs, w.seqs...)
+	}
+	return parts, joined
+}
+
+// takeOldest removes as many of the first runs as are proven and fit a segment, and joins them.
+func (o *Outbox) takeOldest(g *genesis.Genesis) (parts []proof.Part, joined run) {
+	n, items, submissions := 0, g.SegmentCeiling(), g.SegmentSubmissions()
+	for _, w := range o.waiting[:min(len(o.waiting), o.mostParts())] {
+		if items, submissions = items-len(w.IDs), submissions-len(w.seqs); w.job != nil || items < 0 || submissions < 0 {
+			break
+		}
+		n++
+	}
+	parts, joined = o.join(o.waiting[:n])
+	o.waiting = slices.Delete(o.waiting, 0, n)
 	return parts, joined
 }
 
 // setAsideEarly leaves waiting just the runs that a row may have. The others hold up nothing until their rows come.
 func (o *Outbox) setAsideEarly(row set.Tick) {
-	o.waiting, o.early = append(o.waiting, o.early...), nil
+	horizon := o.cfg.Genesis.Tick().Horizon(row)
+	o.early = slices.DeleteFunc(o.early, func(w run) bool {
+		if w.latest <= horizon {
+			o.lineUp(w)
+		}
+		return w.latest <= horizon
+	})
 	o.waiting = slices.DeleteFunc(o.waiting, func(w run) bool {
-		early := slices.ContainsFunc(w.bodies, func(b item.Body) bool { return b.Expiry() > o.cfg.Genesis.Tick().Horizon(row) })
+		early := w.latest > horizon && w.job == nil
 		if early {
 			o.early = append(o.early, w)
 		}
@@ -153,86 +164,11 @@ func (o *Outbox) setAsideEarly(row set.Tick) {
 	})
 }
 
-func (o *Outbox) sortOldestFirst() {
-	slices.SortFunc(o.waiting, func(a, b run) int { return cmp.Compare(a.firstSeq(), b.firstSeq()) })
-}
-
-// takeOverdue removes the runs that have missed a tick and that the next one will
-// take. Bundled again, they could be away at every tick for as long as the load lasts.
-func (o *Outbox) takeOverdue() []run {
-	o.sortOldestFirst()
-	n := 0
-	for n < min(len(o.waiting), o.mostParts()) && o.waiting[n].since < o.closings() {
-		n++
-	}
-	overdue := slices.Clone(o.waiting[:n])
-	o.waiting = slices.Delete(o.waiting, 0, n)
-	return overdue
-}
-
-// Bundle folds waiting parts on spare cores, so that the tick's fold stays short.
-// It leaves them for the tick if the tick could take them and would come first.
-func (o *Outbox) Bundle() {
-	o.setAsideEarly(o.mesh.Row() + 1) // even by a clock that is not confirmed, since one such item holds up its whole bundle
-	size := min(bundleParts, o.mostParts()+1)
-	room := o.mesh.Rated().SegmentSubmissions() / min(bundlesPerSegment, o.mostParts())
-	o.bundleOldest(size, room)
-	overdue := o.takeOverdue()
-	defer func() { o.waiting = append(o.waiting, overdue...) }()
-	for len(o.waiting) >= size && o.bundlers < o.maxBundlers() {
-		if o.mesh.FoldTime(size)*3/2 > o.untilClosing() && len(o.waiting) <= min(o.mostParts(), 3*size) {
-			return
-		}
-		// Smallest first: those merge most evenly, and put the fewest items at risk of missing the tick.
-		slices.SortStableFunc(o.waiting, func(a, b run) int { return len(a.IDs) - len(b.IDs) })
-		if len(o.waiting[0].IDs)+len(o.waiting[1].IDs) > room {
-			return
-		}
-		o.startBundle(o.takeWaiting(size, room))
-	}
-}
-
-// bundleOldest is for more parts than the tick can take. The tick takes the oldest, so those must have as many items as they can.
-func (o *Outbox) bundleOldest(size, room int) {
-	for len(o.waiting) > 2*o.mostParts() && o.bundlers < o.maxBundlers() && 2*o.mesh.FoldTime(size) < o.untilClosing() {
-		o.sortOldestFirst()
-		var full []run
-		o.waiting = slices.DeleteFunc(o.waiting, func(w run) bool {
-			if len(w.IDs) > room/4 {
-				full = append(full, w)
-			}
-			return len(w.IDs) > room/4
-		})
-		few := len(o.waiting) < size
-		if !few {
-			o.startBundle(o.takeWaiting(size, room))
-		}
-		if o.waiting = append(full, o.waiting...); few {
-			return
-		}
-	}
-}
-
-func (o *Outbox) startBundle(parts []proof.Part, joined run) {
-	o.bundlers, o.bundling = o.bundlers+1, o.bundling+len(parts)
-	o.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (_ core.Event, err error) {
-		result := bundled{run: joined, parts: len(parts)}
-		result.Part, err = system.Bundle(parts)
-		return result, err
-	}))
-}
-
-func (o *Outbox) bundled(e bundled) {
-	o.bundlers, o.bundling = o.bundlers-1, o.bundling-e.parts
-	o.waiting = append(o.waiting, e.run)
-	o.Bundle()
-}
-
 // fold closes this tick's segment, and starts the tick's fold.
 func (o *Outbox) fold() {
 	o.owner.Folding()
 	o.foldAndOffer(o.closeSegment())
-	if len(o.waiting) == 0 && o.bundlers == 0 {
+	if len(o.waiting) == 0 {
 		o.backlog = false
 	}
 }
@@ -243,14 +179,14 @@ func (o *Outbox) closeSegment() *proof.Own {
 	if !fresh || !o.mesh.Roster().MaySign(o.cfg.Self, o.cfg.Term, name.Tick) && !o.mesh.TermIsOver() {
 		return nil
 	}
+	o.recall()
 	o.setAsideEarly(name.Tick)
-	if o.early = slices.DeleteFunc(o.early, o.closesAhead); len(o.waiting) == 0 {
+	if o.early = slices.DeleteFunc(o.early, o.closesAhead); len(o.waiting) == 0 || o.waiting[0].job != nil {
 		return nil
 	}
-	o.sortOldestFirst()
 	var parts []proof.Part
 	o.closedName = name
-	parts, o.closed = o.takeWaiting(o.mostParts(), o.mesh.RatedAt(name.Tick).SegmentCeiling())
+	parts, o.closed = o.takeOldest(o.mesh.RatedAt(name.Tick))
 	if len(parts) == 0 { // they were taken under a raise that a restart, or a clock that was set back, has put ahead again
 		return nil
 	}
