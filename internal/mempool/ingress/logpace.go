@@ -13,6 +13,9 @@ const (
 	syncedInTime = AnswerWithin - syncWithin
 	// paceSlack more may wait than that, so that the queue finds out when the disk can do more. They are 2 MB.
 	paceSlack = 16
+	// With over deepQueue waiting, which are 32 MB, the disk lacks bandwidth and not syncs. A longer queue would
+	// write no more, and would cost memory and its clients' time. So beyond that it has one deepPart of the span's work.
+	deepQueue, deepPart = 256, 4
 )
 
 // logPace measures the log's delay, so that a relay on a slow disk refuses items before it queues them.
@@ -45,5 +48,6 @@ func (p *logPace) ended(seq uint64, now time.Duration) {
 
 // behind reports whether one more item would be synced too late.
 func (p *logPace) behind(now time.Duration) bool {
-	return len(p.waiting) >= len(p.inTime)+paceSlack && max(p.last, now-p.waiting[0].asked) > syncWithin
+	most := min(len(p.inTime), max(deepQueue, len(p.inTime)/deepPart))
+	return len(p.waiting) >= most+paceSlack && max(p.last, now-p.waiting[0].asked) > syncWithin
 }

@@ -12,9 +12,9 @@ type modelDisk struct {
 	stall time.Duration
 }
 
-// offer counts what becomes of 160 items a second, over the 15 s that follow the first 5.
-func (d modelDisk) offer() (inTime, late, refused int) {
-	const gap = time.Second / 160
+// offer counts what becomes of so many items a second, over the 15 s that follow the first 5.
+func (d modelDisk) offer(perSecond int) (inTime, late, refused int) {
+	gap := time.Second / time.Duration(perSecond)
 	var p logPace
 	var group []write
 	var ends time.Duration
@@ -56,8 +56,15 @@ func TestASlowDiskIsGivenWhatItCanSyncInTime(t *testing.T) {
 		{modelDisk{sync: 4 * ms, perItem: 10 * ms}, 90}, // it can write 100 a second
 		{modelDisk{sync: 200 * ms, perItem: 10 * ms}, 50},
 	} {
-		if inTime, late, refused := c.disk.offer(); inTime < c.leastPerSecond || late > 0 {
+		if inTime, late, refused := c.disk.offer(160); inTime < c.leastPerSecond || late > 0 {
 			t.Errorf("%+v: %d items a second were synced in time; in all, %d were late and %d refused", c.disk, inTime, late, refused)
 		}
+	}
+}
+
+func TestAGatewayThatOutrunsItsDiskKeepsItBusyAndRidesOutAStall(t *testing.T) {
+	disk := modelDisk{sync: 4 * time.Millisecond, perItem: 400 * time.Microsecond, stall: 700 * time.Millisecond} // 2,500 a second
+	if inTime, late, _ := disk.offer(4000); inTime < 2250 || late > 0 {
+		t.Errorf("%d items a second were synced in time, and %d were late", inTime, late)
 	}
 }
