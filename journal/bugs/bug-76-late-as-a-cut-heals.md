@@ -4,6 +4,9 @@
 
 **How it shows.** When a cut heals while every message takes 400 ms, items take up to 11 ticks, and short-lived ones can expire before they are covered. `scenarios/open/seed-5300571-late-after-a-cut.toml` shows it.
 
+Vouchers are as late as the items. The audit asks about one item in 20, and since the outbox keeps order it hits one such item there, so that scenario's expected failure now lists this too.
+The vouchers came in the same millisecond before that change, and the older code shows the same line with seeds 1 and 2.
+
 A pause that outlasts its links does the same: `late-after-a-pause-under-a-delay`, which is `seed-3000803-paused-relay-leaves` with another seed.
 
 **Mended: items that needed no new link.** In that scenario a builder that has no link to a relay gets its segments by a Have, a Want and a patch, which take 1.4 s under the delay.
