@@ -37,6 +37,7 @@ type Part struct {
 	Title   set.Title
 	Demand  uint16
 	Entries []Entry
+	Links   []set.Link
 }
 
 // Entry is one item of a segment. One that the batch leaves out has no Body,
@@ -48,7 +49,7 @@ type Entry struct {
 
 // NewPart lists a segment's items, with the bodies of those that include wants.
 func NewPart(s *set.Segment, include func(item.ID, item.Body) bool) Part {
-	p := Part{Name: s.Name(), Title: s.Title(), Demand: s.Demand(), Entries: make([]Entry, s.Len())}
+	p := Part{Name: s.Name(), Title: s.Title(), Demand: s.Demand(), Links: s.Links(), Entries: make([]Entry, s.Len())}
 	for i, body := range s.Items() {
 		p.Entries[i].ID = s.ID(i, body)
 		if include(p.Entries[i].ID, body) {
@@ -64,7 +65,7 @@ func (p Part) Stub() *set.Segment {
 	for i, e := range p.Entries {
 		ids[i] = e.ID
 	}
-	return set.Stub(p.Name, set.Digest(p.Name, p.Title, p.Demand, ids))
+	return set.Stub(p.Name, set.Digest(p.Name, p.Title, p.Demand, ids, p.Links...))
 }
 
 // Items yields the items that the batch includes, as the file has them. To execute them, see Ordered.

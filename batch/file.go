@@ -67,7 +67,7 @@ func (b *Batch) encodePart(w *codec.Writer, index int, found func(Entry, int)) {
 		last = b.Parts[index-1].Name.Tick
 	}
 	w.Name(p.Name, &last)
-	w.TitleAndDemand(p.Title, p.Demand)
+	w.Label(p.Title, p.Demand, p.Links)
 	w.Count(len(p.Entries))
 	for i := range p.Entries {
 		e := &p.Entries[i]
@@ -149,7 +149,7 @@ func decode(file []byte, hashed *Batch) (*Batch, error) {
 	for i := 0; i < len(read.Parts) && r.OK(); i++ {
 		p := &read.Parts[i]
 		p.Name = r.Name(&last, anyNetwork.Origins)
-		p.Title, p.Demand = r.TitleAndDemand()
+		p.Title, p.Demand, p.Links = r.Label()
 		p.Entries = make([]Entry, r.Count("entries", anyNetwork.Items, minEntryBytes))
 		for j := range p.Entries {
 			if r.Bool() {

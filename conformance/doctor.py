@@ -2,7 +2,7 @@
 
 import copy
 
-from checks import admission, bundles, chain, delivery, evidence, fates, nodes, replicas, roster, sealing, stories, subscribers, traffic
+from checks import admission, bundles, chain, delivery, evidence, fates, nodes, order, replicas, roster, sealing, stories, subscribers, traffic
 from checks.facts import Facts
 from record import NEVER, Decision, Strike
 from spec.codec import PROOF_BYTES, TICK, Reader, uint
@@ -617,6 +617,12 @@ def a_seat_changed_unasked(record, facts):
 @caught_by(roster.amended_as_asked)
 def a_relay_on_an_old_roster(record, facts):
     _say(record, facts, roster=0)
+
+
+@caught_by(order.a_relays_items_keep_their_order)
+def an_item_that_overtakes(record, facts):
+    first, *_, last = sorted(order.ordered(facts), key=lambda s: order.height(facts, s))
+    _change(record.submissions, facts.sent[first.id][0], relay=last.relay, sent=last.answered + 1, answered=last.answered + 2, waited=0, expiry=last.expiry)
 
 
 @caught_by(roster.removed_keys_are_refused)

@@ -78,6 +78,9 @@ type Genesis struct {
 	PoolItems int `json:"pool_items,omitempty"`
 	// SegmentItems is the most that one relay may accept in a tick; 0 for the lower ceiling of the first networks. See AmpleCeiling.
 	SegmentItems int `json:"segment_items,omitempty"`
+	// Ordered has relays link their segments, so that no batch takes them out of order (set.Link). New networks have it. It is off in
+	// older files, whose provers and verifiers may not read links, and is not in the ID: turn it on once they do. See journal/order.md.
+	Ordered bool `json:"ordered,omitempty"`
 	// Shards is how many meshes the relays are split into; 0 for one.
 	// At 4,000 relays, 16 shards with a fan-in of 4 cut what a relay takes in from 8.3 MB/s to 1.6 (simulated).
 	// They are off because one mesh is 0.3 tick quicker, and its builders take half the cores. Turn them on,

@@ -85,7 +85,7 @@ func (c *circuit) checkInput(in Input) error {
 func (c *circuit) checkOwn() error {
 	segment := c.Own.Segment
 	ids, hashes, err := c.checkParts(c.Own.Parts)
-	c.hashes += hashes + bodyHashes(segment) + SignatureHashes
+	c.hashes += hashes + bodyHashes(segment) + min(1, len(segment.Links())) + SignatureHashes
 	name := segment.Name()
 	origin := c.genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
 	switch {
@@ -95,7 +95,7 @@ func (c *circuit) checkOwn() error {
 		return fmt.Errorf("%w: %d items, at most %d", ErrCeiling, len(ids), c.ceiling(name.Tick))
 	case name.Shard >= c.genesis.ShardCount() || !c.genesis.IsRelay(origin):
 		return fmt.Errorf("%w: %v", ErrNotOrigin, segment.Name())
-	case segment.IsStub() || set.Digest(name, segment.Title(), segment.Demand(), ids) != segment.Digest():
+	case segment.IsStub() || set.Digest(name, segment.Title(), segment.Demand(), ids, segment.Links()...) != segment.Digest():
 		return fmt.Errorf("%w: %v holds other items than were proven", ErrUnproven, name)
 	case segment.Expiry() > c.genesis.Tick().Horizon(name.Tick):
 		return fmt.Errorf("%w: %v expires at %d, at most %d", ErrHorizon, name, segment.Expiry(), c.genesis.Tick().Horizon(name.Tick))

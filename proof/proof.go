@@ -87,12 +87,13 @@ type Source struct {
 	Title  set.Title
 	Demand uint16
 	IDs    []item.ID
+	Links  []set.Link
 }
 
 // Excerpt returns the part that has all of a whole segment, whose row is open in the input.
 func (in Input) Excerpt(s *set.Segment) Part {
 	name, ids := s.Name(), s.IDs()
-	return Part{ids, in.Proof, &Source{in.Cutoff, in.Heads, in.Open.Row(name.Row()), name.Origin, s.Title(), s.Demand(), ids}}
+	return Part{ids, in.Proof, &Source{in.Cutoff, in.Heads, in.Open.Row(name.Row()), name.Origin, s.Title(), s.Demand(), ids, s.Links()}}
 }
 
 // Aggregate is a set with its proof.

@@ -203,7 +203,7 @@ func (s *StandIn) checkParts(parts []Part) (ids []item.ID, hashes int, err error
 func (s *StandIn) checkExcerpt(part Part) error {
 	from := part.From
 	cell := from.Row.Segment(from.Origin)
-	if cell == nil || !slices.Contains(from.Heads, from.Row.Head()) || cell.Digest() != set.Digest(cell.Name(), from.Title, from.Demand, from.IDs) {
+	if cell == nil || len(from.Links) > set.MaxLinks || !slices.Contains(from.Heads, from.Row.Head()) || cell.Digest() != set.Digest(cell.Name(), from.Title, from.Demand, from.IDs, from.Links...) {
 		return fmt.Errorf("%w: its source is not in the statement", ErrUnproven)
 	}
 	left := from.IDs

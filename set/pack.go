@@ -36,7 +36,8 @@ func Pack(segments []*Segment, cadence Cadence) {
 		for i, place := range group {
 			copies[i] = *segments[place]
 			if size := len(parts[i]); size > 0 {
-				copies[i].bodies, copies[i].form, bodies = bodies[:size:size], f, bodies[size:]
+				copies[i].bodies, bodies = bodies[:size:size], bodies[size:]
+				copies[i].setForm(f)
 			}
 			segments[place] = &copies[i]
 		}
@@ -44,7 +45,7 @@ func Pack(segments []*Segment, cadence Cadence) {
 }
 
 // Packed reports whether the segment's bodies share memory with another's, and so keep it.
-func (s *Segment) Packed() bool { return s.form == packed }
+func (s *Segment) Packed() bool { return s.form() == packed }
 
 // Unpacked returns an equal segment that keeps no other's bodies: s itself, if it is not packed.
 func (s *Segment) Unpacked() *Segment {
@@ -52,6 +53,7 @@ func (s *Segment) Unpacked() *Segment {
 		return s
 	}
 	single := *s
-	single.bodies, single.form = bytes.Clone(s.bodies), alone
+	single.bodies = bytes.Clone(s.bodies)
+	single.setForm(alone)
 	return &single
 }

@@ -82,8 +82,8 @@ type Segment struct {
 	count  uint16
 	demand uint16
 	shard  uint8
-	form   form
-	bodies []byte // after the title's key, unless the term is 0
+	layout uint8  // its form, and above that the count of its links
+	bodies []byte // after the title's key, unless the term is 0, and the links
 }
 
 // form is how a segment's bodies lie in memory.
@@ -95,29 +95,35 @@ const (
 	listed      // followed, beyond the slice's length, by their IDs
 )
 
+const formBits = 2
+
+func (s *Segment) form() form { return form(s.layout % (1 << formBits)) }
+
+func (s *Segment) setForm(f form) { s.layout += uint8(f) - uint8(s.form()) }
+
 // NewSegment makes a segment of one or more concatenated bodies, and keeps the
 // slice. Demand is how many items the origin was asked to take in that tick.
-func NewSegment(name Name, demand uint16, bodies []byte) (*Segment, error) {
-	return NewTitledSegment(name, Title{}, demand, bodies)
+func NewSegment(name Name, demand uint16, bodies []byte, links ...Link) (*Segment, error) {
+	return NewTitledSegment(name, Title{}, demand, bodies, links...)
 }
 
 // NewTitledSegment is NewSegment for an origin whose key need not be the one in genesis.
-func NewTitledSegment(name Name, title Title, demand uint16, bodies []byte) (*Segment, error) {
-	return newSegment(name, title, demand, bodies, alone)
+func NewTitledSegment(name Name, title Title, demand uint16, bodies []byte, links ...Link) (*Segment, error) {
+	return newSegment(name, title, demand, bodies, links, alone)
 }
 
 // NewListedSegment is NewTitledSegment for a holder that will want the items' IDs again, as a
 // builder does three times. It copies the bodies, and keeps the IDs with them.
-func NewListedSegment(name Name, title Title, demand uint16, bodies []byte) (*Segment, error) {
-	return newSegment(name, title, demand, bodies, listed)
+func NewListedSegment(name Name, title Title, demand uint16, bodies []byte, links ...Link) (*Segment, error) {
+	return newSegment(name, title, demand, bodies, links, listed)
 }
 
-func newSegment(name Name, title Title, demand uint16, bodies []byte, f form) (*Segment, error) {
+func newSegment(name Name, title Title, demand uint16, bodies []byte, links []Link, f form) (*Segment, error) {
 	if len(bodies) == 0 {
 		return nil, errors.New("a segment needs at least one item")
 	}
 	s := Stub(name, item.Hash{})
-	s.demand, s.bodies, s.form, s.expiry = demand, bodies, f, math.MinInt64
+	s.demand, s.bodies, s.layout, s.expiry = demand, bodies, uint8(len(links))<<formBits|uint8(f), math.MinInt64
 	ids := make([]item.ID, 0, 16)
 	for rest := bodies; len(rest) > 0; {
 		body, after, err := item.Cut(rest)
@@ -127,21 +133,22 @@ func newSegment(name Name, title Title, demand uint16, bodies []byte, f form) (*
 		ids, rest = append(ids, body.ID()), after
 		s.expiry = max(s.expiry, body.Expiry())
 	}
-	if len(ids) > math.MaxUint16 || s.Name() != name || title.Term > MaxTerm {
+	if len(ids) > math.MaxUint16 || s.Name() != name || title.Term > MaxTerm || len(links) > MaxLinks {
 		return nil, fmt.Errorf("segment %v, of %d items, fits no grid", name, len(ids))
 	}
-	s.stamp, s.count, s.digest = s.stamp|int64(title.Term), uint16(len(ids)), Digest(name, title, demand, ids)
-	if key := title.Key[:titleKeyBytes*min(title.Term, 1)]; f == listed {
-		s.bodies = withIDs(key, bodies, ids)
-	} else if len(key) > 0 {
-		s.bodies = slices.Concat(key, bodies)
+	s.stamp, s.count, s.digest = s.stamp|int64(title.Term), uint16(len(ids)), Digest(name, title, demand, ids, links...)
+	prefix := make([]byte, 0, titleKeyBytes+MaxLinks*LinkBytes)
+	if prefix = AppendLinks(append(prefix, title.Key[:s.keyBytes()]...), links); f == listed {
+		s.bodies = withIDs(prefix, bodies, ids)
+	} else if len(prefix) > 0 {
+		s.bodies = append(append(make([]byte, 0, len(prefix)+len(bodies)), prefix...), bodies...)
 	}
 	return s, nil
 }
 
-func withIDs(key, bodies []byte, ids []item.ID) []byte {
-	length := len(key) + len(bodies)
-	b := append(append(make([]byte, 0, length+len(ids)*len(item.ID{})), key...), bodies...)
+func withIDs(prefix, bodies []byte, ids []item.ID) []byte {
+	length := len(prefix) + len(bodies)
+	b := append(append(make([]byte, 0, length+len(ids)*len(item.ID{})), prefix...), bodies...)
 	for i := range ids {
 		b = append(b, ids[i][:]...)
 	}
@@ -153,12 +160,16 @@ func Stub(name Name, digest item.Hash) *Segment {
 	return &Segment{digest: digest, stamp: int64(name.Tick) << termBits, shard: uint8(name.Shard), origin: uint16(name.Origin)}
 }
 
-// Digest binds a segment's name, title and demand, and the IDs of its items in order.
-func Digest(name Name, title Title, demand uint16, ids []item.ID) item.Hash {
+// Digest binds a segment's name, title, demand and links, and the IDs of its items in order.
+func Digest(name Name, title Title, demand uint16, ids []item.ID, links ...Link) item.Hash {
 	b := append(make([]byte, 0, 512), 'S')
 	b = name.Row().append(b)
 	b = binary.BigEndian.AppendUint32(b, uint32(name.Origin))
 	b = binary.BigEndian.AppendUint16(b, demand)
+	if len(links) > 0 {
+		b[0] = 'L'
+		b = AppendLinks(append(b, byte(len(links))), links)
+	}
 	if title.Term != 0 { // the length tells this from an ID
 		b = append(binary.BigEndian.AppendUint32(b, uint32(title.Term)), title.Key[:]...)
 	}
@@ -198,7 +209,14 @@ func (s *Segment) Demand() uint16 { return s.demand }
 func (s *Segment) Expiry() item.Time { return s.expiry }
 
 // Bodies returns the items, concatenated. The caller must not change them.
-func (s *Segment) Bodies() []byte { return slices.Clip(s.bodies[titleKeyBytes*min(s.Term(), 1):]) }
+func (s *Segment) Bodies() []byte { return slices.Clip(s.bodies[s.keyBytes()+s.linkBytes():]) }
+
+// Links returns the segment's links.
+func (s *Segment) Links() []Link { return ParseLinks(s.bodies[s.keyBytes():][:s.linkBytes()]) }
+
+func (s *Segment) keyBytes() int { return titleKeyBytes * int(min(s.Term(), 1)) }
+
+func (s *Segment) linkBytes() int { return LinkBytes * int(s.layout>>formBits) }
 
 // Items yields each item with its position.
 func (s *Segment) Items() iter.Seq2[int, item.Body] {
@@ -215,7 +233,7 @@ func (s *Segment) Items() iter.Seq2[int, item.Body] {
 
 // ID returns that of an item that Items gave. It hashes the body, unless the segment is listed.
 func (s *Segment) ID(position int, body item.Body) item.ID {
-	if s.form != listed {
+	if s.form() != listed {
 		return body.ID()
 	}
 	return item.ID(s.bodies[len(s.bodies)+position*len(item.ID{}) : cap(s.bodies)])
@@ -226,7 +244,7 @@ func (s *Segment) EachID() iter.Seq2[int, item.ID] {
 	return func(yield func(int, item.ID) bool) {
 		for i, rest := 0, s.Bodies(); i < s.Len(); i++ {
 			var body item.Body
-			if s.form != listed {
+			if s.form() != listed {
 				body, rest, _ = item.Cut(rest)
 			}
 			if !yield(i, s.ID(i, body)) {

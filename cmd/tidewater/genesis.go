@@ -92,7 +92,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		return err
 	}
 	g := &genesis.Genesis{
-		Name: c.Name, Seed: mathrand.Uint64(),
+		Name: c.Name, Seed: mathrand.Uint64(), Ordered: true,
 		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
 		ProofSystem: c.ProofSystem, MaxProofBytes: cmp.Or(c.MaxProofBytes, profile.ProofBytes), MinProofBytes: c.MinProofBytes,
 		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn, Engine: c.Engine, NoExitQueue: c.NoExitQueue,

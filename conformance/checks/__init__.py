@@ -1,6 +1,6 @@
 """Judges a timetable's record. A check takes Facts, and yields a line for each violation; its docstring is its promise."""
 
-from . import admission, bundles, chain, delivery, evidence, fates, nodes, replicas, roster, sealing, stories, subscribers, traffic
+from . import admission, bundles, chain, delivery, evidence, fates, nodes, order, replicas, roster, sealing, stories, subscribers, traffic
 from .facts import AMENDMENTS, DAMAGE
 
 
@@ -8,7 +8,7 @@ def applicable(facts):
     record, kinds = facts.record, {fault.kind for fault in facts.record.faults}
     wanted = [
         (True, [check for module in (sealing, stories, delivery, traffic, admission, replicas, nodes, subscribers, evidence) for check in module.CHECKS]),
-        (record.chained, chain.CHAIN_CHECKS + stories.CHAIN_CHECKS),
+        (record.chained, chain.CHAIN_CHECKS + stories.CHAIN_CHECKS + order.CHECKS),
         (record.fates, fates.CHECKS),
         (facts.loss[0], [sealing.no_batch_is_lost, chain.lost_batches_are_accounted_for, stories.stories_end_after_a_loss]),
         (record.bundles, bundles.CHECKS),

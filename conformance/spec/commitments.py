@@ -63,15 +63,18 @@ class Item(NamedTuple):
 
 
 def read_label(reader):
-    """Reads what a whole segment says beside its items. Returns its demand, and its term and key as they are hashed."""
-    term, demand = divmod(reader.uint(), 1 << 16)
-    require(term < 1 << 22, "a term is out of range")
-    return demand, term.to_bytes(4, "big") + reader.raw(16) if term else b""
+    """Reads what a whole segment says beside its items. Returns its demand, and its title and its links as they are hashed."""
+    count, rest = divmod(reader.uint(), 1 << 38)
+    term, demand = divmod(rest, 1 << 16)
+    require(count <= 10, "a segment has too many links")
+    title = term.to_bytes(4, "big") + reader.raw(16) if term else b""
+    return demand, title, bytes([count]) + reader.raw(4 * count) if count else b""
 
 
-def segment_digest(name, ids, demand, title=b""):
+def segment_digest(name, ids, demand, title=b"", links=b""):
     require(ids, "a segment is empty")
-    return sha256(b"S" + _hashed(name[:2]) + name[2].to_bytes(4, "big") + demand.to_bytes(2, "big") + title + b"".join(ids))
+    place = _hashed(name[:2]) + name[2].to_bytes(4, "big")
+    return sha256((b"L" if links else b"S") + place + demand.to_bytes(2, "big") + links + title + b"".join(ids))
 
 
 def row_root(row, digests):

@@ -212,9 +212,9 @@ func (c *chainSeat) closeFiles() error {
 }
 
 // Aggregate implements validator.Pool.
-func (c *chainSeat) Aggregate(ctx context.Context, unavailable int, lead time.Duration) (proof.Aggregate, error) {
+func (c *chainSeat) Aggregate(ctx context.Context, unavailable int, lead time.Duration, had func(set.Name) bool) (proof.Aggregate, error) {
 	proposed, err := c.proposals.ask(ctx, c.node, func(request uint64) core.Event {
-		return core.Propose{Request: request, Unavailable: unavailable, Lead: lead}
+		return core.Propose{Request: request, Unavailable: unavailable, Lead: lead, Had: had}
 	})
 	if proposed.Refusal != nil {
 		err = proposed.Refusal

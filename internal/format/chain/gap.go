@@ -80,7 +80,7 @@ func (l *Ledger) Skip(head Head, notices ...*Notice) {
 	defer l.changing.Unlock()
 	l.dates.note(l.tip, head)
 	l.tip, l.gaps, l.blanks = head, lack{head.Loss()}, lack{head.Loss()}
-	l.recalled, l.live, l.drafted = nil, inclusions{}, nil
+	l.recalled, l.live, l.taken, l.drafted = nil, inclusions{}, taken{unseen: head.Time}, nil
 	for _, n := range notices {
 		l.recall(n)
 	}

@@ -40,6 +40,7 @@ type Ledger struct {
 	gaps, blanks lack       // since it last skipped a batch
 	recalled     []recalled // the batches between its blank and its gap
 	live         inclusions
+	taken        taken
 	dates        dates
 	drafted      *Census // the last draft's, which is most often the next batch's
 }
@@ -180,6 +181,9 @@ func (l *Ledger) measure(seats *roster.Roster, limits Limits, at item.Time, a pr
 		if seats != nil && seats.Lapsed(s, dateOf) {
 			return 0, 0, fmt.Errorf("%w: segment %v is signed by a key that did not have the seat", ErrUnfit, s.Name())
 		}
+		if err := l.checkLinks(s, a.Set, a.Cutoff, limits.Tick); err != nil {
+			return 0, 0, err
+		}
 		if segments, items = segments+1, items+s.Len(); seats != nil && seats.Void(s) {
 			segments++
 		}
@@ -225,6 +229,7 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	l.gaps.bound(head)
 	l.blanks.bound(head)
 	l.dates.note(l.tip, head)
+	l.taken.add(l.tip, head, b)
 	l.tip, l.drafted = head, nil
 	l.live.add(head, b, head)
 	if census.Root() != head.Census {

@@ -31,6 +31,8 @@ type Limits struct {
 	CommitBytes int
 	// BatchBytes holds its file, or its segments in any encoding.
 	BatchBytes int
+	// Tick dates the segments' links.
+	Tick set.Cadence
 }
 
 // LimitsOf gives a block the room that genesis does, but never more than a client will read. A raise of the rating changes none of it.
@@ -44,11 +46,12 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	readable := (batch.MaxFileBytes - frameBytes(min(l.Segments, batch.MaxFileBytes/item.MaxSize))) / (item.MaxSize + 1)
 	l.Items, l.Segments = min(l.Items, readable), min(l.Segments, readable)
 	l.BatchBytes = (item.MaxSize+1)*l.Items + frameBytes(l.Segments)
+	l.Tick = g.Tick()
 	return l
 }
 
 // frameBytes holds all of a batch's file but its items.
-func frameBytes(segments int) int { return 48*segments + 1<<20 }
+func frameBytes(segments int) int { return 80*segments + 1<<20 }
 
 // ForRating scales up a budget that suits 20,000 items a second. A lower rating keeps it, since proofs and commits are no smaller there.
 func ForRating(g *genesis.Genesis, budget int) int {

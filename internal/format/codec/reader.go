@@ -142,15 +142,17 @@ func (r *Reader) Name(last *set.Tick, origins int) set.Name {
 	return name
 }
 
-// TitleAndDemand reads a segment's title and its demand.
-func (r *Reader) TitleAndDemand() (title set.Title, demand uint16) {
+// Label reads what a segment says beside its name and its items.
+func (r *Reader) Label() (title set.Title, demand uint16, links []set.Link) {
 	v := r.Uint()
-	if v>>16 > uint64(set.MaxTerm) {
-		r.Failf("term: %d, at most %d", v>>16, set.MaxTerm)
-	} else if title.Term = set.Term(v >> 16); title.Term != 0 {
+	if v>>linksShift > set.MaxLinks {
+		r.Failf("links: %d, at most %d", v>>linksShift, set.MaxLinks)
+		return title, 0, nil
+	}
+	if title.Term = set.Term(v>>16) & set.MaxTerm; title.Term != 0 {
 		r.Fill(title.Key[:])
 	}
-	return title, uint16(v)
+	return title, uint16(v), set.ParseLinks(r.Bytes(int(v>>linksShift) * set.LinkBytes))
 }
 
 // Proof reads a proof's length and its bytes.
@@ -225,8 +227,8 @@ const minSegmentBytes = 3 + len(item.Hash{})
 // Segments reads a list of segments, and hashes the whole ones. Each gets its
 // own copy of its bodies, so that a small one that lives long pins no more.
 func (r *Reader) Segments(limits SegmentLimits) []*set.Segment {
-	return r.segments(limits, func(name set.Name, title set.Title, demand uint16, bodies []byte) (*set.Segment, error) {
-		return set.NewTitledSegment(name, title, demand, bytes.Clone(bodies))
+	return r.segments(limits, func(name set.Name, title set.Title, demand uint16, bodies []byte, links ...set.Link) (*set.Segment, error) {
+		return set.NewTitledSegment(name, title, demand, bytes.Clone(bodies), links...)
 	})
 }
 
@@ -242,7 +244,7 @@ func (r *Reader) PackedSegments(limits SegmentLimits, cadence set.Cadence) []*se
 	return segments
 }
 
-type segmentMaker func(name set.Name, title set.Title, demand uint16, bodies []byte) (*set.Segment, error)
+type segmentMaker func(name set.Name, title set.Title, demand uint16, bodies []byte, links ...set.Link) (*set.Segment, error)
 
 func (r *Reader) segments(limits SegmentLimits, newSegment segmentMaker) []*set.Segment {
 	count := r.Count("segments", cmp.Or(limits.Count, limits.Bytes/len(item.Hash{})), minSegmentBytes)
@@ -269,8 +271,8 @@ func (r *Reader) segment(name set.Name, size, ceiling int, newSegment segmentMak
 	if size == 0 {
 		return set.Stub(name, r.Hash())
 	}
-	title, demand := r.TitleAndDemand()
-	s, err := newSegment(name, title, demand, r.Bytes(size))
+	title, demand, links := r.Label()
+	s, err := newSegment(name, title, demand, r.Bytes(size), links...)
 	if err != nil {
 		r.Failf("%w", err)
 	} else if s.Len() > ceiling {

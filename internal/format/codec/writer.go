@@ -84,10 +84,16 @@ func (w *Writer) Name(name set.Name, last *set.Tick) {
 	w.Count(name.Shard*set.MaxOrigins + name.Origin)
 }
 
-// TitleAndDemand writes the term and the demand as one number, so that term 0 takes no room, and then any key.
-func (w *Writer) TitleAndDemand(title set.Title, demand uint16) {
-	if w.Uint(uint64(title.Term)<<16 | uint64(demand)); title.Term != 0 {
+// linksShift is the bits of a term and a demand.
+const linksShift = 22 + 16
+
+// Label writes the count of links, the term and the demand as one number, so that zeros take no room. Any key and the links follow.
+func (w *Writer) Label(title set.Title, demand uint16, links []set.Link) {
+	if w.Uint(uint64(len(links))<<linksShift | uint64(title.Term)<<16 | uint64(demand)); title.Term != 0 {
 		w.Bytes(title.Key[:])
+	}
+	for i := range links {
+		w.Bytes(links[i][:])
 	}
 }
 
@@ -154,7 +160,7 @@ func (w *Writer) Segments(segments []*set.Segment) {
 			digest := s.Digest()
 			w.Bytes(digest[:])
 		} else {
-			w.TitleAndDemand(s.Title(), s.Demand())
+			w.Label(s.Title(), s.Demand(), s.Links())
 			w.Bytes(s.Bodies())
 		}
 	}

@@ -38,6 +38,7 @@ func (a *audit) checkBatches() {
 	for _, b := range final {
 		a.checkFinal(b)
 	}
+	a.checkOrder(final)
 	a.checkNothingGivenUp(final)
 	for _, c := range a.seen.SpotChecks {
 		a.checkSpot(c)

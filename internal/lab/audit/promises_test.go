@@ -216,13 +216,13 @@ func TestInAShortage99PercentKeepSixTicksAndAllTwenty(t *testing.T) {
 }
 
 func TestNoHonestItemIsGivenUp(t *testing.T) {
-	// An item that is due at 8 s is left out of the first so many blocks.
+	// An item that is due at 8 s is left out of the first so many blocks, with its relay's later ones.
 	leftOut := func(blocks int, at []record.Time, tables ...string) *run {
 		r := flawless(t, "2s", tables...)
 		s := r.accepted(1, 5*second)
 		for i, at := range at {
 			if i < blocks {
-				r.sealDue(uint64(i+1), at, s)
+				r.sealDue(uint64(i+1), at, r.atRelayOf(s, func(seq int32) bool { return seq == s.Seq || r.Answers[seq].Sent > 5*second })...)
 			} else {
 				r.sealDue(uint64(i+1), at)
 			}
@@ -282,7 +282,7 @@ func TestInclusionIsOnceAndToldTruly(t *testing.T) {
 	told := func(stories ...record.Story) func(*run) {
 		return func(r *run) {
 			s := r.accepted(0, second)
-			r.seal(1, 5*second, s)
+			r.seal(1, 5*second, r.atRelayOf(s, func(seq int32) bool { return seq <= s.Seq })...)
 			r.sealDue(2, 7*second)
 			for i, story := range stories {
 				story.Seq, story.Asked = s.Seq, 40*second+record.Time(i)
@@ -293,13 +293,13 @@ func TestInclusionIsOnceAndToldTruly(t *testing.T) {
 	truth := record.Story{State: record.Included, Final: true, Height: 1}
 	r := flawless(t, "2s")
 	told(record.Story{State: record.Pending}, truth, truth)(r)
-	if result := r.passes(); result.Included != 1+len(r.Batches[1].Items) || result.Accepted != result.Included+result.Expired+result.Undecided {
+	if result := r.passes(); result.Included != len(r.Batches[0].Items)+len(r.Batches[1].Items) || result.Accepted != result.Included+result.Expired+result.Undecided {
 		t.Errorf("fates: %+v", result)
 	}
 	catches(t, Inclusion, "2s", []doctoring{
 		{"included twice", func(r *run) {
 			s := r.accepted(0, second)
-			r.seal(1, 5*second, s)
+			r.seal(1, 5*second, r.atRelayOf(s, func(seq int32) bool { return seq <= s.Seq })...)
 			b := r.sealDue(2, 7*second)
 			b.Items = append(b.Items, s.Item)
 		}},

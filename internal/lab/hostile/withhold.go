@@ -94,7 +94,7 @@ func substitute(_ *traitor, _ *link, m *wire.Segments) wire.Message {
 	for _, s := range m.Segments {
 		if bodies := slices.Clone(s.Bodies()); len(bodies) > 0 {
 			bodies[len(bodies)-1] ^= 1
-			if altered, err := set.NewTitledSegment(s.Name(), s.Title(), s.Demand(), bodies); err == nil {
+			if altered, err := set.NewTitledSegment(s.Name(), s.Title(), s.Demand(), bodies, s.Links()...); err == nil {
 				s = altered
 			}
 		}

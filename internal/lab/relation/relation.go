@@ -135,7 +135,11 @@ func (w *world) segment(relay int, t set.Tick, nonces ...int) *set.Segment {
 	for _, nonce := range nonces {
 		bodies = append(bodies, w.body(nonce)...)
 	}
-	return must(set.NewSegment(w.cell(relay, t), 0, bodies))
+	var links []set.Link
+	if w.g.Ordered {
+		links = append(links, set.NewLink(t, t-1, w.now(), w.g.Tick()))
+	}
+	return must(set.NewSegment(w.cell(relay, t), 0, bodies, links...))
 }
 
 // prepared notes the error of a step that leads up to a case.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -115,7 +116,7 @@ func (c *consensus) askForProposal() {
 	if reached && c.told[c.turn] == c.ledger.Tip().Height {
 		c.post(proposer.actor, 0, func() {
 			if p := proposer.process; p != nil {
-				p.proposeBy(due, core.Propose{Request: attempt, Lead: lead})
+				p.proposeBy(due, core.Propose{Request: attempt, Lead: lead, Had: func(name set.Name) bool { return c.ledger.Had(name, c.genesis.Tick()) }})
 			}
 		})
 	}

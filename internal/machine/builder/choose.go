@@ -111,7 +111,7 @@ func complete(b *batch.Batch, taken []candidate, inputs []proof.Input, system pr
 				list[i].ID = id
 			}
 			entries[c.from], segments = list, append(segments, s)
-			b.Parts = append(b.Parts, batch.Part{Name: s.Name(), Title: s.Title(), Demand: s.Demand(), Entries: list})
+			b.Parts = append(b.Parts, batch.Part{Name: s.Name(), Title: s.Title(), Demand: s.Demand(), Links: s.Links(), Entries: list})
 		}
 		entries[c.from][c.position].Body = c.body
 	}

@@ -67,17 +67,15 @@ func (b *Builder) propose(e core.Propose) {
 	limits := chain.LimitsOf(b.cfg.Genesis)
 	ripe := b.cfg.Genesis.Tick().At(b.mesh.Time()) - ripeTicks
 	next := b.mesh.Time().Add(e.Lead + chain.Stride(b.cfg.Genesis))
+	urgent := b.urgent(ripe, next)
 	live := b.snapshot(func(r *pool.Row) set.Bitmap {
-		if r.ID.Tick <= ripe {
+		switch {
+		case r.ID.Tick <= ripe:
 			return r.Live
+		case e.Unavailable > 0:
+			return nil
 		}
-		var urgent set.Bitmap
-		for _, s := range r.Pick(r.Live) {
-			if e.Unavailable == 0 && expiresBy(s, next) {
-				urgent.Add(s.Name().Origin)
-			}
-		}
-		return urgent
+		return urgent[r.ID]
 	})
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
 	c := caution{ripe: ripe, available: b.will.Available(), had: b.will.Had(), unavailable: e.Unavailable, ration: int(b.ration)}
@@ -102,7 +100,8 @@ func (b *Builder) propose(e core.Propose) {
 		for _, o := range orphans {
 			candidates = append(candidates, pending{Segment: o.Segment, late: true, inherited: !o.Own(), secondhand: o.Secondhand})
 		}
-		waiting := c.choose(candidates, limits)
+		q := sequence{tick: b.cfg.Genesis.Tick(), now: now, had: e.Had}
+		waiting := inSequence(q, c.choose(inSequence(q, candidates), limits))
 		result := selected{request: e.Request, lead: e.Lead, inputs: gathering.Inputs}
 		for _, s := range waiting {
 			result.drafting += time.Duration(s.Len()) * perItem
@@ -111,6 +110,23 @@ func (b *Builder) propose(e core.Propose) {
 		result.inputs = append(result.inputs, inputsOf(orphans, result.Set)...)
 		return result
 	}})
+}
+
+// urgent returns the cells after a tick that have an item which expires by some time, and the earlier ones of their origins.
+func (b *Builder) urgent(after set.Tick, by item.Time) map[set.RowID]set.Bitmap {
+	cells, origins := map[set.RowID]set.Bitmap{}, make([]set.Bitmap, len(b.shards))
+	for _, r := range slices.Backward(b.mesh.Pool().Rows()) {
+		if r.ID.Tick <= after {
+			break
+		}
+		for _, s := range r.Pick(r.Live) {
+			if expiresBy(s, by) {
+				origins[r.ID.Shard].Add(s.Name().Origin)
+			}
+		}
+		cells[r.ID] = r.Live.And(origins[r.ID.Shard])
+	}
+	return cells
 }
 
 // inputsOf returns the proofs of those orphans that a set has.

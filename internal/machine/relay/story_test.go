@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // A saga is three relays, and a builder whose proposals the real ledger finalizes.
@@ -41,7 +42,7 @@ func sagaOf(t *testing.T, n *fixture.Network) *saga {
 func (s *saga) blocks(n int) {
 	for range n {
 		s.Nodes[sagaBuilder].Effects = nil
-		s.Post(sagaBuilder, core.Propose{Request: 1})
+		s.Post(sagaBuilder, core.Propose{Request: 1, Had: func(name set.Name) bool { return s.ledger.Had(name, s.Genesis.Tick()) }})
 		s.Ticks(1)
 		if p := stage.Effects[core.Proposed](s.Nodes[sagaBuilder])[0]; p.Refusal == nil {
 			d := fixture.Must(s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate))

@@ -51,6 +51,7 @@ type Outbox struct {
 	status    boundary.Progress
 	owner     Owner
 	ownItems  int // in live segments of this relay's column
+	column    column
 
 	crowdedUntil time.Duration // see Inputs
 
@@ -93,6 +94,7 @@ func (o *Outbox) Handle(event core.Event) bool {
 // Proven takes a segment of the relay's column that has become live. It reports whether an earlier life of this key made it.
 func (o *Outbox) Proven(s *set.Segment) (returned bool) {
 	o.ownItems += s.Len()
+	o.column.add(s, s.Name() == o.closedName)
 	o.lastName = max(o.lastName, s.Name().Tick) // peers remember what a lost disk forgot
 	if returned = s.Name() != o.closedName && s.Term() == o.cfg.Term; returned {
 		o.noteUnvouched(s.Name(), true)
@@ -101,7 +103,10 @@ func (o *Outbox) Proven(s *set.Segment) (returned bool) {
 }
 
 // Dropped takes a segment of the relay's column that has ceased to be live.
-func (o *Outbox) Dropped(s *set.Segment) { o.ownItems -= s.Len() }
+func (o *Outbox) Dropped(s *set.Segment) {
+	o.ownItems -= s.Len()
+	o.column.remove(s)
+}
 
 // Delivered reports whether a builder has had the last of the relay's live segments.
 func (o *Outbox) Delivered() bool {

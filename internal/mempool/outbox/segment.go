@@ -199,7 +199,7 @@ func (o *Outbox) closeSegment() *proof.Own {
 
 func (o *Outbox) sign(name set.Name, demand uint16, parts []proof.Part, bodies []item.Body) *proof.Own {
 	title := set.TitleOf(o.cfg.Term, o.mesh.Roster().Title(o.cfg.Self, o.cfg.Term))
-	segment, err := set.NewTitledSegment(name, title, demand, slices.Concat(bodies...))
+	segment, err := set.NewTitledSegment(name, title, demand, slices.Concat(bodies...), o.links(name.Tick, bodies)...)
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}

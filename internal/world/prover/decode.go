@@ -132,7 +132,7 @@ func (d *decoder) source(s *pb.Source) *proof.Source {
 	}
 	title := set.Title{Term: set.Term(s.Term)}
 	d.require(copy(title.Key[:], s.Key) == len(s.Key) && s.Origin < set.MaxOrigins && s.Demand <= math.MaxUint16, "a source's title, origin or demand is out of range")
-	return &proof.Source{Cutoff: item.Time(s.Cutoff), Heads: d.heads(s.Heads), Row: d.row(s.Row, nil), Origin: int(s.Origin), Title: title, Demand: uint16(s.Demand), IDs: d.ids(s.Ids)}
+	return &proof.Source{Cutoff: item.Time(s.Cutoff), Heads: d.heads(s.Heads), Row: d.row(s.Row, nil), Origin: int(s.Origin), Title: title, Demand: uint16(s.Demand), IDs: d.ids(s.Ids), Links: set.ParseLinks(s.Links)}
 }
 
 func (d *decoder) own(o *pb.Own) *proof.Own {
@@ -147,7 +147,7 @@ func (d *decoder) own(o *pb.Own) *proof.Own {
 		title = set.TitleOf(title.Term, own.Signature.Key.Hash())
 	}
 	var err error
-	own.Segment, err = set.NewTitledSegment(d.rowID(o.Tick, o.Shard).Cell(int(o.Origin)), title, uint16(o.Demand), o.Bodies)
+	own.Segment, err = set.NewTitledSegment(d.rowID(o.Tick, o.Shard).Cell(int(o.Origin)), title, uint16(o.Demand), o.Bodies, set.ParseLinks(o.Links)...)
 	d.fail(proof.ErrUnproven, err)
 	return own
 }

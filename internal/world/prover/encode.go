@@ -119,7 +119,7 @@ func encodeParts(parts []proof.Part) []*pb.Part {
 		if from := part.From; from != nil {
 			encoded[i].Source = &pb.Source{
 				Cutoff: int64(from.Cutoff), Heads: encodeHeads(from.Heads), Row: encodeRow(from.Row, nil), Origin: uint32(from.Origin),
-				Term: uint32(from.Title.Term), Key: from.Title.Key[:], Demand: uint32(from.Demand), Ids: encodeIDs(from.IDs),
+				Term: uint32(from.Title.Term), Key: from.Title.Key[:], Demand: uint32(from.Demand), Ids: encodeIDs(from.IDs), Links: set.AppendLinks(nil, from.Links),
 			}
 		}
 	}
@@ -141,6 +141,7 @@ func encodeOwn(own *proof.Own) *pb.Own {
 	encoded := &pb.Own{
 		Tick: int64(name.Tick), Shard: uint32(name.Shard), Origin: uint32(name.Origin), Demand: uint32(own.Segment.Demand()),
 		Bodies: own.Segment.Bodies(), Parts: encodeParts(own.Parts), Signature: own.Signature.Bytes, Term: uint32(own.Segment.Term()),
+		Links: set.AppendLinks(nil, own.Segment.Links()),
 	}
 	if key := own.Signature.Key; key != nil {
 		encoded.PublicKey = key[:]

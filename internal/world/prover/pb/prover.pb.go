@@ -527,7 +527,9 @@ type Source struct {
 	Key    []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	Demand uint32 `protobuf:"varint,7,opt,name=demand,proto3" json:"demand,omitempty"`
 	// All of the segment's, 32 bytes each.
-	Ids           []byte `protobuf:"bytes,8,opt,name=ids,proto3" json:"ids,omitempty"`
+	Ids []byte `protobuf:"bytes,8,opt,name=ids,proto3" json:"ids,omitempty"`
+	// The segment's, as in Own.
+	Links         []byte `protobuf:"bytes,9,opt,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +616,13 @@ func (x *Source) GetDemand() uint32 {
 func (x *Source) GetIds() []byte {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *Source) GetLinks() []byte {
+	if x != nil {
+		return x.Links
 	}
 	return nil
 }
@@ -949,8 +958,10 @@ type Own struct {
 	Signature []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
 	// How many keys the seat has had since genesis. Above 0 the key needs a title, which the
 	// amendments to the roster show. They are sent, from the first on, only after VERDICT_UNKNOWN_BASE.
-	Term          uint32   `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
-	Amendments    [][]byte `protobuf:"bytes,10,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	Term       uint32   `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	Amendments [][]byte `protobuf:"bytes,10,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	// Up to 10, of 4 bytes each. They are in the digest. There are none unless genesis has "ordered".
+	Links         []byte `protobuf:"bytes,11,opt,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1055,6 +1066,13 @@ func (x *Own) GetAmendments() [][]byte {
 	return nil
 }
 
+func (x *Own) GetLinks() []byte {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 var File_prover_proto protoreflect.FileDescriptor
 
 const file_prover_proto_rawDesc = "" +
@@ -1089,7 +1107,7 @@ const file_prover_proto_rawDesc = "" +
 	"\x04Part\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x123\n" +
-	"\x06source\x18\x03 \x01(\v2\x1b.tidewater.prover.v1.SourceR\x06source\"\xe5\x01\n" +
+	"\x06source\x18\x03 \x01(\v2\x1b.tidewater.prover.v1.SourceR\x06source\"\xfb\x01\n" +
 	"\x06Source\x12\x16\n" +
 	"\x06cutoff\x18\x01 \x01(\x03R\x06cutoff\x12/\n" +
 	"\x05heads\x18\x02 \x03(\v2\x19.tidewater.prover.v1.HeadR\x05heads\x12*\n" +
@@ -1098,7 +1116,8 @@ const file_prover_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\rR\x04term\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\fR\x03key\x12\x16\n" +
 	"\x06demand\x18\a \x01(\rR\x06demand\x12\x10\n" +
-	"\x03ids\x18\b \x01(\fR\x03ids\"\x82\x02\n" +
+	"\x03ids\x18\b \x01(\fR\x03ids\x12\x14\n" +
+	"\x05links\x18\t \x01(\fR\x05links\"\x82\x02\n" +
 	"\vFoldRequest\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x122\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x1a.tidewater.prover.v1.InputR\x06inputs\x12*\n" +
@@ -1122,7 +1141,7 @@ const file_prover_proto_rawDesc = "" +
 	"\x04keep\x18\x04 \x01(\bR\x04keep\x12\x18\n" +
 	"\aremoved\x18\x05 \x01(\fR\aremoved\x12\x14\n" +
 	"\x05added\x18\x06 \x01(\fR\x05added\x12\x18\n" +
-	"\adigests\x18\a \x01(\fR\adigests\"\x99\x02\n" +
+	"\adigests\x18\a \x01(\fR\adigests\"\xaf\x02\n" +
 	"\x03Own\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x03R\x04tick\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1137,7 +1156,8 @@ const file_prover_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\n" +
 	" \x03(\fR\n" +
-	"amendments*d\n" +
+	"amendments\x12\x14\n" +
+	"\x05links\x18\v \x01(\fR\x05links*d\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVERDICT_VALID\x10\x01\x12\x13\n" +

@@ -1,0 +1,73 @@
+package chain
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A relay's items must reach the chain in the order of its log, whoever proposes. So its segments have links (set.Link), and voters heed them.
+//
+// Invariant: while a link binds, no batch has its segment before the one that it names.
+
+// aheadTicks is how far a segment's tick can be after the date of an honest quorum's batch: 2 for the row, 2 for the batch's age, and 1 for clocks.
+const aheadTicks = 5
+
+// LastCall is how long before its expiry an item stops waiting for a segment that could be lost: two blocks, and a round that fails.
+func LastCall(g *genesis.Genesis) time.Duration { return g.BlockInterval() + Stride(g) }
+
+// taken is the names that recent batches had.
+type taken struct {
+	rows map[set.RowID]*takenRow
+	// unseen is the time of the last batch that the ledger has not applied.
+	unseen item.Time
+}
+
+type takenRow struct {
+	origins set.Bitmap
+	date    item.Time // of the last batch that had any
+}
+
+func (t *taken) add(last, head Head, b *batch.Batch) {
+	if head.Height != last.Height+1 {
+		t.unseen = head.Previous
+	}
+	if t.rows == nil {
+		t.rows = map[set.RowID]*takenRow{}
+	}
+	maps.DeleteFunc(t.rows, func(_ set.RowID, r *takenRow) bool { return r.date.Add(Horizon) < head.Cleared() })
+	for i := range b.Parts {
+		name := b.Parts[i].Name
+		r := t.rows[name.Row()]
+		if r == nil {
+			r = new(takenRow)
+			t.rows[name.Row()] = r
+		}
+		r.origins.Add(name.Origin)
+		r.date = max(r.date, head.Date())
+	}
+}
+
+// Had reports whether a batch has had a segment of a name. It says so too if one that the ledger
+// lacks may have, since a lost batch must hold up nothing. Like Includes, it may be called at any time.
+func (l *Ledger) Had(name set.Name, tick set.Cadence) bool {
+	l.changing.RLock()
+	defer l.changing.RUnlock()
+	r := l.taken.rows[name.Row()]
+	return r != nil && r.origins.Has(name.Origin) || tick.Start(name.Tick-aheadTicks) <= l.taken.unseen
+}
+
+// checkLinks is for one segment of a batch that has a set and a date.
+func (l *Ledger) checkLinks(s *set.Segment, all set.Set, date item.Time, tick set.Cadence) error {
+	for _, link := range s.Links() {
+		if earlier, until := link.Target(s.Name(), tick); date < until && all.Segment(earlier) == nil && !l.Had(earlier, tick) {
+			return fmt.Errorf("%w: segment %v would overtake %v", ErrUnfit, s.Name(), earlier)
+		}
+	}
+	return nil
+}

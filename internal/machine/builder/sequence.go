@@ -1,0 +1,47 @@
+package builder
+
+import (
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// sequence keeps a proposal to what its segments' links allow: see set.Link.
+type sequence struct {
+	tick set.Cadence
+	now  item.Time // no later than the block's date
+	had  func(set.Name) bool
+}
+
+type linked interface {
+	Name() set.Name
+	Links() []set.Link
+}
+
+// inSequence leaves out each segment that must wait for one which is neither in the list nor in a batch. It keeps
+// the order of the rest, but moves a segment up before any that links to it, so that a full block takes them in turn.
+func inSequence[S linked](q sequence, segments []S) []S {
+	const unseen, waits, placed = 0, 1, 2
+	places, states, result := make(map[set.Name]int, len(segments)), make([]uint8, len(segments)), make([]S, 0, len(segments))
+	for i, s := range segments {
+		places[s.Name()] = i
+	}
+	var place func(int) bool
+	place = func(i int) bool {
+		if states[i] != unseen {
+			return states[i] == placed
+		}
+		states[i] = waits
+		for _, link := range segments[i].Links() {
+			earlier, until := link.Target(segments[i].Name(), q.tick)
+			if j, listed := places[earlier]; !(listed && place(j)) && q.now < until && q.had != nil && !q.had(earlier) {
+				return false
+			}
+		}
+		states[i], result = placed, append(result, segments[i])
+		return true
+	}
+	for i := range segments {
+		place(i)
+	}
+	return result
+}
