@@ -23,6 +23,9 @@ type Problem struct {
 	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
 	// Item is the item of a bundle for which all of it was turned down, if there is such a one.
 	Item item.ID `json:"item,omitzero"`
+	// MinFee and SuggestedFee come with fee_too_low, and are as in [Fees].
+	MinFee       uint64 `json:"min_fee,string,omitempty"`
+	SuggestedFee uint64 `json:"suggested_fee,string,omitempty"`
 	// Searched comes with a 404 for an item.
 	Searched *Searched `json:"searched,omitempty"`
 }
@@ -38,7 +41,7 @@ const problemType = "urn:tidewater:problem:"
 var notAccepted = []string{
 	"truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
 	"bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined", "out_of_order", "order_broken",
-	"over_rating", "over_quota", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
+	"over_rating", "fee_too_low", "over_quota", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
 }
 
 // Conclusive reports whether the problem is a relay's word that it did not take the item from this request.

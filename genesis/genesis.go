@@ -81,6 +81,9 @@ type Genesis struct {
 	// Ordered has relays link their segments, so that no batch takes them out of order (set.Link). New networks have it. It is off in
 	// older files, whose provers and verifiers may not read links, and is not in the ID: turn it on once they do. See journal/order.md.
 	Ordered bool `json:"ordered,omitempty"`
+	// FeeMarket gives an overloaded relay's credit to the items that offer the highest fees. It is off since a fee is only a claim, and false ones would shut
+	// everybody out. Turn it on, at every node, if the relays' applications check that senders can pay. It is not in the ID. See journal/fees.md.
+	FeeMarket bool `json:"fee_market,omitempty"`
 	// Shards is how many meshes the relays are split into; 0 for one.
 	// At 4,000 relays, 16 shards with a fan-in of 4 cut what a relay takes in from 8.3 MB/s to 1.6 (simulated).
 	// They are off because one mesh is 0.3 tick quicker, and its builders take half the cores. Turn them on,

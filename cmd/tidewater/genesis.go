@@ -38,11 +38,12 @@ type genesisCmd struct {
 	Tick          time.Duration `default:"500ms" help:"The period at which every node folds and sends, from 500ms to 3s. A slow prover needs a long one."`
 	BlockInterval time.Duration `default:"2s" help:"Time between blocks; 0s for no chain."`
 	Engine        string        `placeholder:"NAME" help:"The chain's engine, if it is not CometBFT. Its nodes are then run by a program of your own, and the roster never changes. See docs/adopting.md."`
-	// Shards, FanIn, Lockstep and Fold are off by default. genesis.Genesis says why, and when to set each.
-	Shards   int           `default:"1" help:"How many meshes to split the relays into. A relay carries only its own shard's items."`
-	FanIn    int           `default:"8" help:"How many of its 8 peers a relay takes proofs from, 4 to 8. The others are standbys."`
-	Lockstep bool          `help:"Have all relays tick together: better for a prover over four times slower than rated, and worse for a faster one."`
-	Fold     time.Duration `help:"The longest that a relay plans its fold to take; 0s for the default. 170ms suits a prover three or four times slower than rated."`
+	// FeeMarket, Shards, FanIn, Lockstep and Fold are off by default. genesis.Genesis says why, and when to set each.
+	FeeMarket bool          `help:"In an overload, admit the items that offer the highest fees. Set it only if each relay's application checks that senders can pay."`
+	Shards    int           `default:"1" help:"How many meshes to split the relays into. A relay carries only its own shard's items."`
+	FanIn     int           `default:"8" help:"How many of its 8 peers a relay takes proofs from, 4 to 8. The others are standbys."`
+	Lockstep  bool          `help:"Have all relays tick together: better for a prover over four times slower than rated, and worse for a faster one."`
+	Fold      time.Duration `help:"The longest that a relay plans its fold to take; 0s for the default. 170ms suits a prover three or four times slower than rated."`
 
 	TrustingPeriod time.Duration `default:"336h" help:"How long a node may be away, or the genesis file serve a new one, before it needs a checkpoint. Builders who leave are trusted for so long not to mislead those who haven't heard of it."`
 	// NoExitQueue is off by default. genesis.Genesis says why, and when to set it.
@@ -92,7 +93,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		return err
 	}
 	g := &genesis.Genesis{
-		Name: c.Name, Seed: mathrand.Uint64(), Ordered: true,
+		Name: c.Name, Seed: mathrand.Uint64(), Ordered: true, FeeMarket: c.FeeMarket,
 		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
 		ProofSystem: c.ProofSystem, MaxProofBytes: cmp.Or(c.MaxProofBytes, profile.ProofBytes), MinProofBytes: c.MinProofBytes,
 		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn, Engine: c.Engine, NoExitQueue: c.NoExitQueue,

@@ -14,7 +14,7 @@ const attempts = 10;
 const notAccepted: Problem["code"][] = [
   "truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
   "bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined", "out_of_order", "order_broken",
-  "over_rating", "over_quota", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
+  "over_rating", "fee_too_low", "over_quota", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
 ];
 
 /** A node's own error. A gateway's is a plain Error, whatever its JSON says. */

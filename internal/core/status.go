@@ -43,6 +43,8 @@ type Status struct {
 	Chain *ChainStatus `json:"chain,omitempty"` // filled in by the node, if there is a chain
 	Disk  *DiskStatus  `json:"disk,omitempty"`
 	Slow  string       `json:"slow,omitempty"` // how its own disk or line holds it back
+
+	Fees Fees `json:"-"` // a relay's
 }
 
 // ChainStatus is what may be wrong with a node's part in the chain.
@@ -135,10 +137,11 @@ const (
 	CodeDeclined     Code = "declined"     // by the relay's application, as things stand
 )
 
-// Codes for refusals, which may be retried. The first four are about load (HTTP
+// Codes for refusals, which may be retried. The first five are about load (HTTP
 // 429), and the others about this node (503).
 const (
 	CodeOverRating Code = "over_rating"
+	CodeFeeTooLow  Code = "fee_too_low"
 	CodeNoCredit   Code = "no_credit"
 	CodeRelayBusy  Code = "relay_busy"
 	CodeProverBusy Code = "prover_busy"
@@ -152,12 +155,19 @@ const (
 	CodeRemoved Code = "removed"
 )
 
+// OfOverload reports whether a refusal says that the whole network is offered more than its rating.
+func (c Code) OfOverload() bool { return c == CodeOverRating || c == CodeFeeTooLow }
+
+// Fees are the least that an item must offer at a relay now, and what is likely to be enough.
+type Fees struct{ Min, Suggested uint64 }
+
 // Refusal turns a request down.
 type Refusal struct {
 	Code       Code
 	Detail     string        // a sentence that says what to change
 	RetryAfter time.Duration // 0 for bad input
 	Item       item.ID       // of a bundle, if that item alone is the cause
+	Fees       Fees          // with CodeFeeTooLow
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Code, r.Detail) }

@@ -131,6 +131,7 @@ func (a audit) judge(records []*record.Record, machines []machine, spells []spel
 	a.checkBuildersLeft(machines)
 	a.checkProofRates()
 	a.checkOverloads()
+	a.checkFees()
 	a.checkTarget()
 	a.checkMeters()
 	a.checkSetEncoding()

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
@@ -134,8 +133,8 @@ func (d *demand) checkRefusalsEnded(from, next record.Time) {
 			!(s.turnedDown() && d.conceded(s))
 	}
 	for i := range d.ledger.sends {
-		if s := &d.ledger.sends[i]; s.code == core.CodeOverRating && judged(s) {
-			d.found.add(NeverDrop, what, "relay %d at %v: over_rating", s.relay, s.sent)
+		if s := &d.ledger.sends[i]; s.code.OfOverload() && judged(s) {
+			d.found.add(NeverDrop, what, "relay %d at %v: %s", s.relay, s.sent, s.code)
 		}
 	}
 	if share := d.refusedShare(func(s *send) bool { return judged(s) && d.world.mustAccept(s) }); share > ratedRefusals {

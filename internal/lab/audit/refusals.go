@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
@@ -31,7 +30,7 @@ func (a *audit) refusedWithinRating() float64 {
 // excusable reports whether a relay's own trouble can explain an answer. It explains
 // no rejection, and not the claim that the network is over its rating.
 func (s *send) excusable() bool {
-	return !s.turnedDown() || s.outcome == record.Refused && s.code != core.CodeOverRating
+	return !s.turnedDown() || s.outcome == record.Refused && !s.code.OfOverload()
 }
 
 // answerable reports whether a submission counts towards the share refused. Those that

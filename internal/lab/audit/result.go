@@ -78,6 +78,7 @@ type Result struct {
 
 	ShortMachines ShortMachines `json:"short_machines"`
 	Bundles       Bundles       `json:"bundles,omitzero"`
+	Fees          Fees          `json:"fees,omitzero"`
 	// GatewayWaitTicks is of the pairs whose items went to gateways.
 	GatewayWaitTicks Spread `json:"gateway_wait_ticks,omitzero"`
 

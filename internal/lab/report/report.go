@@ -132,6 +132,9 @@ func figures(r *audit.Result) []figure {
 		list = append(list, figure{"bundles", fmt.Sprintf("%s items came in %s; before any wait, a client's core folds one for p50 %s, worst %s",
 			count(b.Items), count(b.Sent), ms(b.FoldMs.P50), ms(b.FoldMs.Max))})
 	}
+	if f := r.Fees; f.OfBestPossible > 0 {
+		list = append(list, figure{"fees", fmt.Sprintf("%.2f%% of the best-paying quarter refused; %.1f%% of the best possible accepted", 100*f.BestQuarterRefused, 100*f.OfBestPossible)})
+	}
 	if w := r.GatewayWaitTicks; w.Max > 0 {
 		list = append(list, figure{"gateways", fmt.Sprintf("their items waited p50 %s, p99 %s ticks", ticks(w.P50), ticks(w.P99))})
 	}

@@ -136,6 +136,7 @@ func (c *checker) checkLoad(key string, l Load) {
 	within(c, key+".invalid_share", l.InvalidShare, 0, maxSends)
 	within(c, key+".bundle_share", l.BundleShare, 0, 1)
 	within(c, key+".most_singles_per_s", l.MostSinglesPerS, 0, maxSends)
+	c.require(l.Fees == nil || len(l.Fees) == 2 && 1 <= l.Fees[0] && l.Fees[0] <= l.Fees[1], key+".fees", "is %v, want the least and the most, from 1", l.Fees)
 	sizes := l.BundleItems
 	c.require(len(sizes) == 2 && 2 <= sizes[0] && sizes[0] <= sizes[1] && sizes[1] <= item.MaxBundle,
 		key+".bundle_items", "is %v, want the least and the most, from 2 to %d", sizes, item.MaxBundle)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -138,7 +139,7 @@ func (it *Items) contents(s Send, start item.Time) item.Item {
 		Expiry:  start.Add(s.Expiry),
 		Sender:  it.sender(s.Sender),
 		Nonce:   uint64(s.Item),
-		Fee:     1 + random.Uint64()%1000,
+		Fee:     cmp.Or(s.Fee, 1+random.Uint64()%1000),
 		Amount:  1 + random.Uint64()%1_000_000,
 		Payload: make([]byte, random.Uint64()%(2*(meanItemSize-item.HeaderSize)+1)),
 	}

@@ -92,6 +92,11 @@ func (s *Scenario) ProofSizes() genesis.Sizes {
 	return genesis.Sizes{Least: profile.ProofBytes, Most: profile.ProofBytes}
 }
 
+// HasFees reports whether any load names its fees. The network then has a fee market.
+func (s *Scenario) HasFees() bool {
+	return slices.ContainsFunc(s.Loads, func(l Load) bool { return l.Fees != nil })
+}
+
 // HasChain reports whether the builders finalize batches.
 func (n Network) HasChain() bool { return n.BlockInterval.Duration > 0 }
 
@@ -112,6 +117,7 @@ type Load struct {
 	Resend         bool       `toml:"resend"`
 	BundleShare    float64    `toml:"bundle_share"` // of the items
 	BundleItems    []int      `toml:"bundle_items"` // least and most
+	Fees           []uint64   `toml:"fees"`         // least and most
 	// MostSinglesPerS is what one relay is offered singly at most, if there are bundles. The rest comes in those.
 	MostSinglesPerS float64 `toml:"most_singles_per_s"`
 }

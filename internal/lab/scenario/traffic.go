@@ -21,6 +21,7 @@ type Send struct {
 	Sender    int32
 	At        time.Duration // when the client means to send it
 	Expiry    time.Duration // whole milliseconds; before At for an Expired send
+	Fee       uint64        // or 0, if its load names none
 	Defect    Defect
 	Ack       core.Ack
 	Blob      bool // a blob root, not a transaction
@@ -205,6 +206,9 @@ func (s *source) drawItem(send *Send) {
 		send.Expiry = (send.At + least + time.Duration(s.rng.Int64N(int64(most-least)+1))).Truncate(time.Millisecond)
 	}
 	send.Blob = s.rng.Float64() < s.load.BlobShare
+	if fees := s.load.Fees; fees != nil { // log-uniform
+		send.Fee = min(fees[1], uint64(float64(fees[0])*math.Pow((float64(fees[1])+1)/float64(fees[0]), s.rng.Float64())))
+	}
 }
 
 // zipf holds the running totals of the weights 1/rank^exponent. The standard

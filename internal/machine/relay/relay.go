@@ -165,6 +165,7 @@ var errStarting = core.Refuse(core.CodeNotReady, "this relay is starting; try ag
 func (r *Relay) Status() core.Status {
 	s := r.mesh.Status(r.notReady())
 	s.Role, s.Index, s.Shard = "relay", r.cfg.Self, new(r.seat.Shard)
+	s.Fees = r.ingress.Fees(1)
 	s.Allowance, s.Damage, s.Lost = r.ingress.Gate().Allowance(), r.custody.Damage(), r.status.LostItems()
 	s.Included, s.Expired = r.status.Endings()
 	return s

@@ -190,12 +190,14 @@ func (b *Budget) level() float64 {
 	_, shortfall := b.balance(max(b.onset, b.began), b.now)
 	correction := max(0, shortfall-borneShortfall*b.rating) - max(0, debt-b.troughs-smallDebt*b.rating)
 	var demands []float64
+	budget := max(floor*b.rating, target*b.rating+correction/fresh)
 	for _, l := range b.ledgers {
-		for _, d := range l.demands {
-			demands = append(demands, min(d, l.capped))
+		for i, d := range l.demands {
+			bonus := l.accounts[i].bonus
+			demands, budget = append(demands, min(d-bonus, l.capped)), budget-bonus
 		}
 	}
-	return fairLevel(demands, max(floor*b.rating, target*b.rating+correction/fresh))
+	return fairLevel(demands, budget)
 }
 
 // spent is the part of the leeway that is gone, in the rows that promise 5 judges. The row that is being closed is not trusted to repay any.

@@ -21,7 +21,7 @@ func (l *Ledger) fullBalance(a *account) float64 {
 // bundleSavings is what an origin may save up for bundles. Unless the shard is very large, that pays for any bundle, however quiet the origin was.
 func (l *Ledger) bundleSavings() float64 {
 	bundle := min(weigh(item.MaxBundle, item.MaxBundle*item.MaxSize), l.ceiling, burstBytes/itemBytes/(l.origins()/10))
-	if l.sharded { // a relay with a larger share often gets two within a few ticks, and a shard's lines have room for that
+	if l.sharded() { // a relay with a larger share often gets two within a few ticks, and a shard's lines have room for that
 		bundle = max(bundle, min(2*item.MaxBundle, l.ceiling, 5*savedTicks*l.share()))
 	}
 	return bundle

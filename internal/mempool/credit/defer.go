@@ -76,7 +76,7 @@ type stock struct {
 func (l *Ledger) openQueue(g *genesis.Genesis, builder bool) {
 	l.earned = math.Inf(1)
 	l.slack, l.fullReserve = relaySlack, reserveBytes/itemBytes
-	if l.sharded {
+	if l.sharded() {
 		l.fullReserve /= 2
 	}
 	if builder {
@@ -280,7 +280,7 @@ func (l *Ledger) refill() {
 // earn adds a tick's credit to an origin's balance, and returns what that has no room for.
 // An allowance rises no sooner than a gate can, and falls slowly, since the gate may hear of an overload later.
 func (l *Ledger) earn(a *account, level float64) (unused float64) {
-	credit := min(level, max(l.share(), l.claim(a, l.heard(a)-fresh, fresh, mostAsked))+l.calmSpare()/2)
+	credit := min(level+a.bonus, max(l.share(), l.claim(a, l.heard(a)-fresh, fresh, mostAsked))+l.calmSpare()/2)
 	a.rate = max(credit, a.rate*(1-1.0/maxLag))
 	pay := l.slack * a.weigh(a.rate)
 	earned := a.balance + pay

@@ -61,6 +61,8 @@ type account struct {
 	trust   float64 // the benefit of what it has used, less the room that was left to it
 	doubted int     // ticks for which that has been negative
 
+	bonus float64 // what it may accept in a tick beyond the level: see market.go
+
 	overdrawnUntil set.Tick // it has lately leapt beyond its savings
 
 	allowance
@@ -214,7 +216,7 @@ func (l *Ledger) estimate() {
 // at its gate, that is the level only if the others had by then had time to hear of such a demand.
 func (l *Ledger) lease(a *account, t set.Tick) float64 {
 	if level := l.levels[uint64(t)%history]; !math.IsInf(level, 1) {
-		return min(level, max(target*l.share(), l.claim(a, min(t-set.Tick(l.lag)-1, l.heard(a)), fresh, mostAsked)))
+		return min(level+a.bonus, max(target*l.share(), l.claim(a, min(t-set.Tick(l.lag)-1, l.heard(a)), fresh, mostAsked)))
 	}
 	return a.usual
 }
@@ -257,7 +259,7 @@ func (l *Ledger) trend(rows int) (since [span]float64) {
 func (l *Ledger) reviewClaims() {
 	for i := range l.accounts {
 		a := &l.accounts[i]
-		room := min(l.claim(a, l.heard(a), fresh, mostAsked), l.terms.Level, l.mostItems)
+		room := min(l.claim(a, l.heard(a), fresh, mostAsked), l.terms.Level+a.bonus, l.mostItems)
 		a.doubted++
 		if a.trust = min(max(a.trust, -maxLag*room), maxLag*max(room, 1)) - room; a.trust >= 0 || room == 0 {
 			a.doubted = 0

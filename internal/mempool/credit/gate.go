@@ -119,7 +119,7 @@ func (g *Gate) lease(renew bool) {
 // narrow holds the lease to the level, with just the depth that chance needs there. A relay that
 // is near the level gives up its spare at once. Those that have less than an item a tick take turns.
 func (g *Gate) narrow(first bool) {
-	level := g.terms.Level
+	level := g.terms.Level + g.ledger.own.bonus
 	chance := math.Sqrt(level)
 	g.unspent = 0
 	g.rate, g.depth = min(level, max(g.rate, target*g.ledger.share(), chance/2)), min(g.depth, leastDepth+likely*chance)

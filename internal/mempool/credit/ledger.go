@@ -65,7 +65,6 @@ type Ledger struct {
 	rating          float64 // the whole network's
 	ceiling         float64 // the weight of the largest segment
 	mostItems       float64 // in a segment
-	sharded         bool
 
 	now       set.Tick // never falls: rows are counted here as if the node's clock had not been set back
 	setBack   set.Tick // by which it has been, in all
@@ -81,6 +80,8 @@ type Ledger struct {
 	terms  Terms
 	levels [history]float64 // that were in force, by row
 
+	bonuses []float64 // that the origins would like; nil with no fee market
+
 	counsel counsel
 	queue
 }
@@ -88,16 +89,18 @@ type Ledger struct {
 // NewLedger returns a ledger that has heard nothing, and is catching up until its first Tick.
 // A builder's has more slack, so that it takes all that honest relays pass on.
 func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
-	size, shards := g.ShardSize(shard), float64(g.ShardCount())
+	size := g.ShardSize(shard)
 	l := &Ledger{
 		cadence:   g.Tick(),
-		sharded:   shards > 1,
 		situation: Situation{CatchingUp: true},
 		accounts:  make([]account, size),
 		survey:    survey{demands: make([]float64, size), lag: fresh, rows: 1},
 		capped:    math.Inf(1),
 	}
 	l.setLimits(g)
+	if g.FeeMarket {
+		l.bonuses = make([]float64, size)
+	}
 	l.alone = NewBudget(l)
 	l.terms = l.alone.terms
 	l.openQueue(g, builder)
@@ -129,8 +132,9 @@ func (l *Ledger) Tick(row set.Tick, s Situation) {
 	l.levels[uint64(row)%history] = l.terms.Level
 	if !l.skipped {
 		l.estimate()
+		l.award()
 		l.alone.Tick()
-		if l.capped = math.Inf(1); l.sharded && l.total > l.limit() {
+		if l.capped = math.Inf(1); l.sharded() && l.total > l.limit() {
 			l.capped = fairLevel(l.demands, l.limit())
 		}
 		if !l.counsel.heeded {
@@ -152,6 +156,7 @@ func (l *Ledger) charged(t set.Tick) float64 {
 func (l *Ledger) origins() float64 { return float64(len(l.accounts)) }
 func (l *Ledger) share() float64   { return l.equalPart / l.origins() }
 func (l *Ledger) noisy() bool      { return l.rating < noisyRating }
+func (l *Ledger) sharded() bool    { return l.equalPart < l.rating }
 func (l *Ledger) behind() bool     { return l.skipped || l.situation.CatchingUp && l.now != 0 }
 
 // judged is how many ticks make promise 5's window, which is 10 s however long they are.

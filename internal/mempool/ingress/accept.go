@@ -213,6 +213,9 @@ func (in *Ingress) take(q *request) {
 	}
 	in.window.take(len(q.ids))
 	in.shares.Note(q.Source, len(q.ids), true)
+	if in.cfg.Genesis.FeeMarket {
+		in.paid.note(meanFee(q.Bodies), len(q.ids))
+	}
 	seq := in.outbox.Reserve(len(q.ids))
 	in.gate.Holding(in.outbox.Backlog().Unclosed)
 	in.logging[seq] = entry{core.Log{Seq: seq, Bodies: q.Bodies, Proof: q.Proof}, q}

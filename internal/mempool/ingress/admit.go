@@ -44,10 +44,11 @@ func (l *lobby) dueForALook(now time.Duration) bool {
 type need struct {
 	from  fair.Source
 	items int
-	lent  bool // a builder has lent all the credit for it
+	fee   uint64 // that it offers for each
+	lent  bool   // a builder has lent all the credit for it
 }
 
-func (q *request) need() need { return need{q.Source, len(q.ids), q.lent} }
+func (q *request) need() need { return need{q.Source, len(q.ids), meanFee(q.Bodies), q.lent} }
 
 // hasRoom reports whether a client may have one more of some places. The last quarter is
 // kept from those above their share, so that a greedy one can't shut out the rest.
@@ -62,6 +63,8 @@ func (in *Ingress) mayWait(n need, obstacle core.Code) bool {
 	switch lasting := in.mesh.Steady() < in.shortUntil || in.window.short > ShortageOver; {
 	case obstacle == core.CodeNotReady, obstacle == core.CodeDisk: // a slow disk needs all of an item's time
 		return false
+	case obstacle == core.CodeFeeTooLow:
+		return false
 	case obstacle == core.CodeOverRating:
 		return !in.gate.Hopeless(in.heldItems()+n.items-1) && in.hasRoom(n.from, filled, places)
 	case obstacle == core.CodeNoCredit:
@@ -71,7 +74,7 @@ func (in *Ingress) mayWait(n need, obstacle core.Code) bool {
 	return in.hasRoom(n.from, filled, places)
 }
 
-func ofCredit(c core.Code) bool { return c == core.CodeNoCredit || c == core.CodeOverRating }
+func ofCredit(c core.Code) bool { return c == core.CodeNoCredit || c.OfOverload() }
 
 // admit takes a submission whose proof is good, holds it, or refuses it. An item's demand counts now, or a lobby
 // that empties would look like a surge. A bundle's counts when it leaves, so that the segment which has it also declares it.
@@ -120,7 +123,7 @@ func (in *Ingress) release() {
 		switch {
 		case q.obstacle == "":
 			in.take(q)
-		case q.obstacle == core.CodeOverRating && in.gate.Hopeless(ahead+len(q.ids)-1):
+		case q.obstacle == core.CodeFeeTooLow, q.obstacle == core.CodeOverRating && in.gate.Hopeless(ahead+len(q.ids)-1):
 			in.answer(q, in.refuse(q.need(), q.obstacle))
 		case q.isBundle():
 			ahead += len(q.ids)
@@ -183,6 +186,8 @@ func (in *Ingress) refuse(n need, obstacle core.Code) *core.Refusal {
 		return core.Refuse(obstacle, "this relay's disk is slow, and could not sync the item in time, with %d ahead of it"+elsewhere, len(in.logging))
 	case core.CodeRelayBusy:
 		return core.Refuse(obstacle, "this relay's items are reaching its builders late"+elsewhere)
+	case core.CodeFeeTooLow:
+		return in.refuseFee(n)
 	case core.CodeOverRating:
 		return core.Refuse(obstacle, "the network is offered more than its %d items a second; this relay may take %.1f, and your address has had its share; try again", g.RatedItemsPerS, in.gate.Allowance())
 	}

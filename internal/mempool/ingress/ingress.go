@@ -66,6 +66,7 @@ type Ingress struct {
 
 	gate     *credit.Gate
 	shares   fair.Shares // of the gate's room
+	paid     paid
 	window   window
 	logPace  logPace
 	stalls   stalls

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"math"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -19,7 +20,7 @@ func (in *Ingress) Screen(from fair.Source, sent item.Time, bodies []item.Body) 
 
 // ScreenUnseen is Screen for a client that has yet to send its items, which are taken to be new.
 func (in *Ingress) ScreenUnseen(from fair.Source, items int) *core.Refusal {
-	n := need{from: from, items: items}
+	n := need{from: from, items: items, fee: math.MaxUint64}
 	return in.turnAwayUnlessWaiting(n, in.obstacle(n))
 }
 
@@ -114,6 +115,8 @@ func (in *Ingress) obstacle(n need) core.Code {
 		return in.window.cause
 	}
 	switch {
+	case !n.lent && in.charges():
+		return in.outpriced(n)
 	case n.lent, in.shares.Admits(from, in.gate.Room(in.mesh.Steady())-(n.items-1), in.gate.Depth()/2):
 		return ""
 	case in.gate.Overloaded():

@@ -41,7 +41,7 @@ func statusOf(r *core.Refusal) int {
 		return http.StatusMethodNotAllowed
 	case codeOversized:
 		return http.StatusRequestEntityTooLarge
-	case codeOverQuota, core.CodeOverRating, core.CodeNoCredit, core.CodeRelayBusy, core.CodeProverBusy, codeOutOfOrder:
+	case codeOverQuota, core.CodeOverRating, core.CodeFeeTooLow, core.CodeNoCredit, core.CodeRelayBusy, core.CodeProverBusy, codeOutOfOrder:
 		return http.StatusTooManyRequests
 	case codeInternal:
 		return http.StatusInternalServerError
@@ -72,6 +72,8 @@ func problemOf(err error) *client.Problem {
 		Detail:       refusal.Detail,
 		RetryAfterMs: refusal.RetryAfter.Milliseconds(),
 		Item:         refusal.Item,
+		MinFee:       refusal.Fees.Min,
+		SuggestedFee: refusal.Fees.Suggested,
 		Searched:     missed.searched,
 	}
 }

@@ -176,6 +176,7 @@ func (s *Server) routes() map[string]handler {
 		"POST /v1/items":                      relay(s.postItem),
 		"POST /v1/bundles":                    relay(s.postBundle),
 		"POST /v1/fates":                      s.postFates,
+		"GET /v1/fees":                        relay(s.getFees),
 		"GET /v1/items/{id}":                  s.getStory,
 		"GET /v1/items":                       builder(s.getItems),
 		"GET /v1/items/{id}/stream":           relay(s.getStoryStream),

@@ -1,0 +1,57 @@
+"""A spammer and paying clients share one address, in a network with a fee market."""
+
+from record import now
+from rig.clients import Prover
+from spec.codec import Reader
+from spec.commitments import Item
+
+from .play import play, together
+from .roster import expect_included
+
+RATING, START, PRICED, END = 50, 2, 8, 34
+
+
+async def bidder(n, prover, name, start, per_second, choose_fee):
+    """Sends at a steady rate, whatever the answers. Returns each fee with its answer."""
+    async def send(i):
+        await n.at(start + i / per_second)
+        fee = await choose_fee(i)
+        request = await prover.prove(payload=f"{name} {i}".encode().hex(), fee=fee, expiry_ms=int(now() + 60_000))
+        n.record.offered.add(Item.read(Reader(request)).id.hex())
+        return fee, await n.hostile[0].api.call("/v1/items?ack=logged", request)
+
+    return await together(*(send(i) for i in range(int((END - start) * per_second))))
+
+
+@play(genesis=["--fee-market"], hostile=[5], rating=RATING, loads=[(2, 20, 0.5)], asking=0.3, lifetime=(15, 30), cores=2)
+async def paying_gets_in(n):
+    """A spammer sends three times the rating with low fees. One client pays far more, and one what is suggested, while a builder and another relay restart."""
+    async def fail():
+        await n.at(16)
+        await n.bounce([n.relays[1], n.builders[0]], 2)
+
+    async def little(i):
+        return i * 37 % 100
+
+    async def much(_):
+        return 10**9
+
+    async def suggested(_):
+        return int((await n.hostile[0].api.call("/v1/fees")).json()["suggested_fee"])
+
+    prover = await Prover.start(n.binary, n.folder / "genesis.json")
+    spam, rich, advised, _ = await together(bidder(n, prover, "spam", START, 3 * RATING, little), bidder(n, prover, "rich", PRICED, 4.3, much),
+                                            bidder(n, prover, "advised", PRICED, 4.7, suggested), fail())
+    await prover.close()
+    taken = [sum(reply.status == 202 for _, reply in bids) for bids in (spam, rich, advised)]
+    outpriced = [(fee, reply) for fee, reply in spam + rich + advised if reply.json().get("code") == "fee_too_low"]
+    assert len(outpriced) > len(spam) / 3, "so nothing would be tried"
+    n.note(f"{taken} were accepted of {[len(spam), len(rich), len(advised)]}")
+    n.expect(76, taken[1] >= 0.99 * len(rich), f"{taken[1]} of the {len(rich)} items that paid most were accepted")
+    n.expect(77, taken[2] >= 0.9 * len(advised), f"{taken[2]} of the {len(advised)} items with the suggested fee were accepted")
+    for fee, reply in outpriced:
+        said = reply.json()
+        n.expect(77, reply.status == 429 and "retry-after" in reply.headers and fee < int(said["min_fee"]) <= int(said["suggested_fee"]), f"a fee of {fee} gets {said}")
+    await expect_included(n, [reply.json()["id"] for _, reply in spam + rich + advised if reply.status == 202])
+    after = (await n.hostile[0].api.call("/v1/fees")).json()
+    n.expect(77, after == {"market": True, "min_fee": "0", "suggested_fee": "0"}, f"after the overload the estimate is {after}")
