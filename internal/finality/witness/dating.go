@@ -102,6 +102,7 @@ func (t *Tally) noteAgreement(l *link, b *wire.Beat) {
 // countAgreements is for each tick of a builder.
 func (t *Tally) countAgreements() {
 	own := zero(t.clock)
+	t.agreedBefore = t.agreed
 	var times []time.Duration
 	for _, builder := range t.builders() {
 		if l := t.links[builder]; l != nil && l.agreed.zero.Sub(own).Abs() <= slewed {
@@ -148,13 +149,21 @@ func (b *bracket) narrow(by bracket) {
 	}
 }
 
+func (a agreement) answers(q question) bool { return q.life != 0 && a.zero != 0 && a.asOf >= q.heardAt }
+
+// firstAnswers reports whether this is the first tick in which a builder can answer a relay.
+func (t *Tally) firstAnswers(relay genesis.Node) bool {
+	q := t.words.of(relay).question
+	return t.agreed.answers(q) && !t.agreedBefore.answers(q)
+}
+
 // dating is for a pledge to a node.
 func (t *Tally) dating(to genesis.Node) wire.Dating {
 	if t.asking {
 		return wire.Dating{Life: t.life, Age: t.clock.Steady().Truncate(time.Millisecond)}
 	}
 	q := t.words.of(to).question
-	if q.life == 0 || t.agreed.zero == 0 || t.agreed.asOf < q.heardAt {
+	if !t.agreed.answers(q) {
 		return wire.Dating{}
 	}
 	steady := t.clock.Steady()

@@ -245,11 +245,11 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	}
 }
 
-// pledge names a notice to some nodes by way of a link, if that is due. A builder's new feeds don't wait for the rest.
+// pledge names a notice to some nodes by way of a link, if that is due. A builder's new feeds don't wait for the rest, and nor does a starting relay for the time.
 func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, date func(genesis.Node) (life, clock uint64)) (pledges []wire.Pledge) {
 	due := m != l.pledged || t.ticks >= l.dueAt
 	if !due {
-		to = l.newFeeds
+		to = slices.DeleteFunc(slices.Clone(to), func(n genesis.Node) bool { return !t.firstAnswers(n) && !slices.Contains(l.newFeeds, n) })
 	}
 	l.newFeeds = nil
 	for _, n := range to {
