@@ -46,9 +46,13 @@ type consensus struct {
 
 	finalized []core.Finalized // within the horizon
 	told      []uint64         // by builder: the height that it has been given
-	// batches is kept only in a run where a node restarts, and so has builders search, since it takes much memory.
+	// batches is kept only in a run where relays have builders search, since it takes much memory. They do after a restart,
+	// and for items that they took within datedAfter of the launch.
 	batches map[uint64]*batch.Batch
 }
+
+// datedAfter is the ticks in which a launch has its keys, and builders tell relays the time.
+const datedAfter = 8
 
 func (w *world) commits() chaintest.Commits {
 	return chaintest.Commits{Secret: w.secret("commits"), Builders: w.plan.Network.Builders}
@@ -56,7 +60,7 @@ func (w *world) commits() chaintest.Commits {
 
 func (w *world) startChain(a *actor) {
 	w.consensus = &consensus{world: w, actor: a, due: a.now, told: make([]uint64, w.plan.Network.Builders)}
-	if slices.ContainsFunc(w.plan.Outages, func(o scenario.Outage) bool { return o.Kind.Kills() }) {
+	if slices.ContainsFunc(w.plan.Outages, func(o scenario.Outage) bool { return o.Kind.Kills() }) || w.plan.Tick().Of(datedAfter) > BootTime {
 		w.consensus.batches = make(map[uint64]*batch.Batch)
 	}
 	w.consensus.planErrands()
