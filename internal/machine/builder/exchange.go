@@ -41,14 +41,16 @@ type exchange struct {
 
 	line     line
 	partners map[*peers.Peer]*partner
-	pressing bool          // a patch could not reach all that was wanted
-	patching time.Duration // the price of the patches begun, less the time that past ticks had for them
+	last     proof.Aggregate // the newest export
+	pressing bool            // a patch could not reach all that was wanted
+	patching time.Duration   // the price of the patches begun, less the time that past ticks had for them
 }
 
 // partner is a peer, in the exchange. Its limits outlive its links.
 type partner struct {
 	nextProof time.Duration // when it may be sent one
 	proving   bool          // a patch for it
+	missed    bool          // the newest export
 	patchedAt time.Duration // when it last had one of its own
 	spent     int           // inputs
 }
@@ -90,6 +92,7 @@ func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
 			x.backfill.Owe(p, export.Set)
 		}
 	}
+	due = x.makeUp(export, builders, due)
 	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(x.partner(p).patchedAt, x.partner(q).patchedAt) })
 	var askers, sharing []asker
 	for _, p := range due {
@@ -112,6 +115,34 @@ func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
 	if export.Proof != nil {
 		x.send(slices.DeleteFunc(due, func(p *peers.Peer) bool { return x.partner(p).proving }), export)
 	}
+}
+
+// makeUp joins the last export to this one, for those who are due and missed it. It returns the others that are due.
+// That is two inputs however many they are, so it needs none of the time for patches, which is scarce just when exports are late.
+// A builder that is short of time leaves it to patches all the same: its exports are always late.
+func (x *exchange) makeUp(export proof.Aggregate, builders, due []*peers.Peer) []*peers.Peer {
+	if export.Proof == nil {
+		return due
+	}
+	missed := slices.DeleteFunc(slices.Clone(due), func(p *peers.Peer) bool { return !x.partner(p).missed })
+	for _, p := range builders {
+		x.partner(p).missed = !slices.Contains(due, p)
+	}
+	last := x.last
+	if x.last = export; len(missed) == 0 || x.relief.shed > 0 || weigh(last.Set)+weigh(export.Set) > wire.MaxExportBytes(x.cfg.Genesis) {
+		return due
+	}
+	e := fold.All(last)
+	e.Segments = slices.DeleteFunc(e.Segments, func(s *set.Segment) bool { return export.Set.Segment(s.Name()) != nil })
+	x.prove(e.Join(fold.All(export)), missed...)
+	return slices.DeleteFunc(due, func(p *peers.Peer) bool { return x.partner(p).proving })
+}
+
+func weigh(s set.Set) (weight int) {
+	for segment := range s.Segments() {
+		weight += wire.Weight(segment)
+	}
+	return weight
 }
 
 // asker is a builder, and what it is waiting for beyond an export.
@@ -219,10 +250,7 @@ func (x *exchange) patch(export proof.Aggregate, askers []asker, cells []wire.Ce
 	if most = min(most, folder.Within(g.Tick().Of(0.25))); len(cells) == 0 || most < patchInputs || x.patching >= x.patchTime() {
 		return 0
 	}
-	weight := wire.MaxExportBytes(g)
-	for s := range export.Set.Segments() {
-		weight -= wire.Weight(s)
-	}
+	weight := wire.MaxExportBytes(g) - weigh(export.Set)
 	e, leftOut := folder.Extract(cells, x.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(g)))
 	if x.pressing = x.pressing || leftOut; len(e.Segments) == 0 {
 		return 0
