@@ -152,3 +152,19 @@ func TestOnlyABuilderWithCoresToSpareAligns(t *testing.T) {
 		}
 	}
 }
+
+func TestPartsAreWideWhileManyProofsAreToCome(t *testing.T) {
+	b := newAligned(4)
+	b.at(0, 0)
+	var segments []*set.Segment
+	for feed := range feeds {
+		segments = append(segments, b.offer(feed, 0))
+	}
+	for feed, s := range segments {
+		b.add(feed, s)
+		b.prove()
+	}
+	if b.at(0, export.FirstCut); !slices.Equal(b.sizes(), []int{feeds}) || b.inputs > feeds*5/4 {
+		t.Errorf("the exports had %v segments, for %d inputs", b.sizes(), b.inputs)
+	}
+}

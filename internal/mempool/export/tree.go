@@ -12,6 +12,8 @@ const (
 	foldTime set.Ticks = 0.3
 	// Each part is one more input later. Parts of quickPart make about the quickest tree, and a builder with no cores to spare makes a part of thriftyPart at least.
 	quickPart, thriftyPart = 4, 8
+	// While many proofs are still to come, a part waits for earlyPart of them.
+	earlyPart = 6
 	// widestPart bounds an aligned builder's folds. To bound them by time would make a slow machine's narrow, and so add to its work.
 	widestPart = 16
 	// keptCores are left to an aligned builder's loop and checks, unless it would have under two for its export.
@@ -76,11 +78,12 @@ func (x *Exporter) width(most int) int {
 	case x.stage == open: // these have missed the last cut, and the next is far off
 		want = max(want, thriftyPart)
 	}
-	// Each worker takes its share of a backlog. So the further behind the builder is, the wider its parts, and the less work they are.
-	if want = min(max(want, inputs/x.workers), most); inputs < want {
+	// Each worker takes its share of all that is left, landed or not. So the further behind the builder is, the wider its parts, and the less work they are.
+	share := (inputs + x.running + len(x.cut.coming)) / x.workers
+	if inputs < max(want, min(share, earlyPart)) {
 		return 0
 	}
-	return want
+	return min(max(want, share), inputs, most)
 }
 
 // gather takes so many inputs for a part: feeds' proofs, and then parts. Unless the builder aligns, each part takes in an earlier one, so that there are few to join.
