@@ -11,16 +11,18 @@ import (
 // A builder that has the cores to fold all of its feeds at once asks them to align. Each then closes its segment
 // so that its proof lands in a slot shortly before the builder's export, and the builder exports as soon as all have landed.
 const (
-	// LandBy is how long after the builder's tick the last slot is.
-	LandBy set.Ticks = 0.32
-	// An aligned feed closes at the builder's tick, or up to MostAdvance sooner. Its own tick is at the soonest, and its fold must end before the next.
+	// LandBy is how long after the feeds' closing time the last slot is.
+	LandBy set.Ticks = 0.26
+	// An aligned feed closes at that time, or up to MostAdvance sooner. Its own tick is at the soonest, and its fold must end before the next.
 	MostAdvance set.Ticks = 0.4
+	// The builder ticks Lead before the closing time, since a tick's step is long, and would hold up the first proofs to land.
+	Lead set.Ticks = 0.15
 )
 
 // clearOfEnds keeps relays' phases from a tick's ends, where a small correction of the clock would change a segment's row.
 const clearOfEnds set.Ticks = 0.05
 
-// Aligned returns how long after a row's start the feeds of a builder that aligns them tick, and when that builder then does.
+// Aligned returns how long after a row's start the feeds of a builder that aligns them tick, and their closing time.
 // The golden ratio spreads any run of seats evenly over the tick, so that relays that share a machine don't fold at once.
 func Aligned(g *genesis.Genesis, builder genesis.Node) (feeds, closes time.Duration) {
 	_, part := math.Modf(float64(builder-len(g.Relays)) * math.Phi)

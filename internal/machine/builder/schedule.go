@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// Slots are slotGap apart, and closer if they would take over window. A hundred proofs then fill half of a line of 1 Gbit/s, so other builders' exports get by.
-	slotGap, window set.Ticks = 0.0045, 0.45
+	// Slots are slotGap apart, and closer if they would take over window. A hundred proofs then fill three fifths of a line of 1 Gbit/s, so other builders' exports get by.
+	slotGap, window set.Ticks = 0.0045, 0.36
 	// Each item in a feed's usual segment counts as itemWorth of distance. It lengthens the feed's fold, and is one more that would wait.
 	itemWorth set.Ticks = 0.03
 	// usualOver is the ticks over which a feed's items are averaged.

@@ -141,7 +141,7 @@ func (b *Backfill) wait(peer *peers.Peer, pace Pace) (wait time.Duration, now bo
 	var held time.Duration
 	if peer.Beat != nil && peer.Beat.Aligns { // its cut comes when its feeds have landed
 		_, closes := overlay.Aligned(b.g, peer.Node)
-		arrives, held = b.time.Add(way-closes-tick.Of(overlay.LandBy)), tick.Of(export.LastCut-overlay.LandBy)
+		arrives, held = b.time.Add(way-closes-tick.Of(overlay.LandBy)), tick.Of(export.LastCut-overlay.Lead-overlay.LandBy)
 	}
 	ahead := tick.Start(tick.At(arrives) + 1).Sub(arrives)
 	return way + ahead + held, !pace.Exports || ahead <= tick.Of(askAhead)

@@ -14,11 +14,11 @@ import (
 // A proof that misses the cut waits a whole tick, and to hold the others up for a moment costs far less.
 const (
 	// By FirstCut the offers have come, since they leave before the folds begin.
-	FirstCut set.Ticks = 0.25
+	FirstCut = overlay.Lead + 0.25
 	// Any feed is waited for until usualCut. Feeds that have a share of the export's items are waited for longer, by that share of shareWorth.
-	usualCut, shareWorth set.Ticks = overlay.LandBy + 0.1, 3
+	usualCut, shareWorth set.Ticks = overlay.Lead + overlay.LandBy + 0.1, 3
 	// LastCut leaves an export the time to reach every builder within a tick.
-	LastCut set.Ticks = 0.7
+	LastCut = overlay.Lead + 0.7
 )
 
 // latePlaces is how many inputs may join an export after its cut, while its last parts are being folded.
