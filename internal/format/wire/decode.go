@@ -143,7 +143,7 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 			return time.Duration(r.Index(what, int(MaxLanded.Milliseconds())+1)) * time.Millisecond
 		}
 		m.Report = &Report{
-			Reached: r.Tick(new(set.Tick)), Landed: milliseconds("landed"), Slot: milliseconds("slot"),
+			Reached: r.Tick(new(set.Tick)), Landed: milliseconds("landed"), Slot: milliseconds("slot"), Strays: r.Bool(),
 			Level: uint32(r.Index("level", Unlimited+1)), Spare: uint32(r.Index("spare", Unlimited+1)),
 		}
 	}

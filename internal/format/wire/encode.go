@@ -171,6 +171,7 @@ func (m *Beat) encode(w *codec.Writer) {
 		w.Tick(m.Report.Reached, new(set.Tick))
 		w.Uint(uint64(m.Report.Landed.Milliseconds()))
 		w.Uint(uint64(m.Report.Slot.Milliseconds()))
+		w.Bool(m.Report.Strays)
 		w.Uint(uint64(m.Report.Level))
 		w.Uint(uint64(m.Report.Spare))
 	}

@@ -26,6 +26,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 		terms := b.budget.Terms()
 		beat.Report = &wire.Report{Reached: b.mesh.Reached(b.cfg.Genesis.Seat(p.Node)), Level: wire.Thousandths(terms.Level), Spare: wire.Thousandths(terms.Spare)}
 		b.schedule.tell(p.Node, beat.Report)
+		beat.Report.Strays = b.needsMesh(p)
 	}
 }
 

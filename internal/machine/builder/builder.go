@@ -85,7 +85,7 @@ func New(cfg core.Config) *Builder {
 	b := &Builder{cfg: cfg}
 	b.sealer = newSealer()
 	for index := range g.ShardCount() {
-		b.ledgers, b.shards = append(b.ledgers, credit.NewLedger(g, index, true)), append(b.shards, shard{exported: map[set.Tick]exported{}})
+		b.ledgers, b.shards = append(b.ledgers, credit.NewLedger(g, index, true)), append(b.shards, shard{exported: map[set.Tick]exported{}, passedOn: map[set.Tick]set.Bitmap{}})
 	}
 	b.budget = credit.NewBudget(b.ledgers...)
 	b.lender = credit.NewLender(b.budget)

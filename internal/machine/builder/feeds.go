@@ -30,9 +30,10 @@ const (
 
 // shard is what a builder knows of how one shard's segments come.
 type shard struct {
-	feeds    []*peers.Peer         // as of this tick
-	exported map[set.Tick]exported // in rows that have not been judged
-	judged   set.Tick              // the newest row whose exports have had their time
+	feeds    []*peers.Peer           // as of this tick
+	exported map[set.Tick]exported   // in rows that have not been judged
+	passedOn map[set.Tick]set.Bitmap // in fresh rows: see notePassedOn
+	judged   set.Tick                // the newest row whose exports have had their time
 	// strays is the origins whose last segments came in no export from a builder that they feed. Theirs are taken from the mesh at once.
 	strays set.Bitmap
 	// served is the origins whose last segments came in an export from a nearer builder that they feed.
@@ -48,7 +49,7 @@ func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
 		return true
 	}
 	news := b.mesh.Pool().Find(id).News(origins)
-	return news.Has(b.cfg.Genesis.Seat(feed).Origin) || news.Common(b.shards[id.Shard].strays) > 0 || b.exporter.Awaits(feed, id)
+	return news.Has(b.cfg.Genesis.Seat(feed).Origin) || news.Common(b.shards[id.Shard].strays) > 0 || b.exporter.Awaits(feed, id) || b.overdue(feed, id, news) != nil
 }
 
 func (b role) Imported(from genesis.Node, exported proof.Aggregate) {
@@ -62,6 +63,7 @@ func (b role) Imported(from genesis.Node, exported proof.Aggregate) {
 func (b *Builder) noteExported(exported set.Set, by genesis.Node, feeds []genesis.Node) {
 	for _, r := range exported.Rows() {
 		s := &b.shards[r.ID().Shard]
+		b.notePassedOn(r.Segments())
 		if r.Tick() <= s.judged || !b.mesh.Pool().Current(r.ID()) {
 			continue
 		}
@@ -95,6 +97,7 @@ func (b *Builder) judgeRows() {
 		s.judged, s.strays = id.Tick, s.strays.Or(live).Minus(came.byAny)
 		s.served = s.served.Minus(live).Or(came.byNearer)
 		maps.DeleteFunc(s.exported, func(t set.Tick, _ exported) bool { return t < s.judged })
+		maps.DeleteFunc(s.passedOn, func(t set.Tick, _ set.Bitmap) bool { return !b.mesh.Pool().Fresh(set.RowID{Tick: t}) })
 		for _, p := range s.feeds {
 			if origin := b.cfg.Genesis.Seat(p.Node).Origin; p.Link != nil && b.exports() && live.Has(origin) {
 				p.Need(!s.served.Has(origin))
@@ -127,7 +130,10 @@ func (b *Builder) route(c fold.Claim, segments []*set.Segment) {
 		}
 	}
 	if exporting {
-		b.exporter.Add(c, feeds, strays, b.ride(c.Peer(), feeds))
+		b.notePassedOn(slices.Concat(feeds, strays))
+		overdue := b.deputise(c)
+		b.notePassedOn(overdue)
+		b.exporter.Add(c, feeds, append(overdue, strays...), b.ride(c.Peer(), feeds))
 	}
 }
 

@@ -245,7 +245,11 @@ func (x *Exporter) fits(feed genesis.Node, s *set.Segment) bool {
 }
 
 func (x *Exporter) hasSpare(feed genesis.Node, other *set.Segment) bool {
-	return x.usage(feed).inputs < feedInputs && x.others+wire.Weight(other) <= min(spareBytes, x.room/3)
+	spare := x.room / 3
+	if x.aligned { // its feeds are at any phases to their peers, so more of it goes to segments that other builders export too
+		spare = x.room * 2 / 3
+	}
+	return x.usage(feed).inputs < feedInputs && x.others+wire.Weight(other) <= min(spareBytes, spare)
 }
 
 // take removes the pieces that have waited longest, up to so many inputs. What doesn't fit of one waits on.
