@@ -39,7 +39,7 @@ type counting struct {
 	surveyEnded bool   // once, in this life
 	surveyedTip uint64 // its tip then: no earlier life has served more
 
-	agreed, agreedBefore agreement // the latest of a quorum, and as of the last tick
+	agreed agreement // the latest of a quorum
 
 	layout *overlay.Layout
 	latest jury

@@ -41,10 +41,11 @@ type agreement struct {
 
 // A question is a relay's, at a builder.
 type question struct {
-	life    uint64        // the relay's, or 0 if it does not ask
-	rank    uint64        // the builder's clock in that pledge, so that an older one, replayed, takes nothing's place
-	lead    time.Duration // of the builder's steady clock over the relay's, at most
-	heardAt time.Duration
+	life       uint64        // the relay's, or 0 if it does not ask
+	rank       uint64        // the builder's clock in that pledge, so that an older one, replayed, takes nothing's place
+	lead       time.Duration // of the builder's steady clock over the relay's, at most
+	heardAt    time.Duration
+	answeredAt uint64 // in the builder's ticks: when it first could, or 0
 }
 
 // A bracket has the true time at a relay's steady clock's zero, if the builder that gave it is honest.
@@ -102,7 +103,6 @@ func (t *Tally) noteAgreement(l *link, b *wire.Beat) {
 // countAgreements is for each tick of a builder.
 func (t *Tally) countAgreements() {
 	own := zero(t.clock)
-	t.agreedBefore = t.agreed
 	var times []time.Duration
 	for _, builder := range t.builders() {
 		if l := t.links[builder]; l != nil && l.agreed.zero.Sub(own).Abs() <= slewed {
@@ -153,8 +153,11 @@ func (a agreement) answers(q question) bool { return q.life != 0 && a.zero != 0 
 
 // firstAnswers reports whether this is the first tick in which a builder can answer a relay.
 func (t *Tally) firstAnswers(relay genesis.Node) bool {
-	q := t.words.of(relay).question
-	return t.agreed.answers(q) && !t.agreedBefore.answers(q)
+	q := &t.words.of(relay).question
+	if q.answeredAt == 0 && t.agreed.answers(*q) {
+		q.answeredAt = t.ticks
+	}
+	return q.answeredAt != 0 && q.answeredAt == t.ticks
 }
 
 // dating is for a pledge to a node.

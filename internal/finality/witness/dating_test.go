@@ -174,3 +174,22 @@ func TestABatchIsFinalAtARelayOnlyOnAQuorumsWord(t *testing.T) {
 		c.wantWitnessed(t, 1, 0)
 	}
 }
+
+// The question and the answer each take a tick through the relay's builder, and the builders take one to agree.
+func TestAStartingRelayIsToldTheTimeAsSoonWheneverPledgesAreDue(t *testing.T) {
+	var waits []int
+	for phase := range roundTicks {
+		c := newTimedCourt(0, 0, 0, 0)
+		c.nodes[0].down = true
+		c.tick(2*roundTicks + phase)
+		c.start(0).down = false
+		wait := 0
+		for ; wait < 2*roundTicks && c.nodes[0].Latest(0) == 0; wait++ {
+			c.tick(1)
+		}
+		waits = append(waits, wait)
+	}
+	if slices.Max(waits) > 4 {
+		t.Errorf("it waited %v ticks", waits)
+	}
+}

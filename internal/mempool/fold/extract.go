@@ -23,11 +23,15 @@ type Extract struct {
 func (f *Folder) Extract(wanted []wire.Cells, claims []Claim, most, weight int) (_ Extract, leftOut bool) {
 	wanted = f.urgent(wanted, weight)
 	g := f.Gather(wanted, claims, most)
+	return f.reached(g, wanted), g.LeftOut()
+}
+
+func (f *Folder) reached(g *Gathering, wanted []wire.Cells) Extract {
 	e := Extract{Inputs: g.Inputs}
 	for _, cells := range wanted {
 		e.Segments = append(e.Segments, f.pool.Find(cells.RowID).Pick(g.reach[cells.RowID])...)
 	}
-	return e, g.LeftOut()
+	return e
 }
 
 // urgent takes the fresh segments from the smallest, so that a flood crowds out nobody, and then the others

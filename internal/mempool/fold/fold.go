@@ -44,6 +44,7 @@ type Folder struct {
 	ticks   uint64
 	folding bool
 	pace    pace
+	prefold prefold
 
 	// Of the latest fold.
 	began, took time.Duration
@@ -131,7 +132,8 @@ func (f *Folder) Start(now time.Duration, plan Plan) (next func() proof.Aggregat
 		parts = len(own.Parts)
 		g.supply(own.Segment.Name())
 	}
-	f.gather(g, plan.Claims, plan.Usual, plan.Most, f.turns)
+	joined := f.takePrefold(g)
+	f.gather(g, plan.Claims, plan.Usual-joined, plan.Most-joined, f.turns)
 	rows, changed := f.pick(rows, wanted, g)
 	if last := f.aggregate; last.Proof != nil && last.Cutoff <= plan.Cutoff && len(changed) == 0 && len(rows) == len(last.Set.Rows()) {
 		f.took = 0

@@ -214,10 +214,12 @@ func (m *Mesh) keepPhase() {
 func (m *Mesh) StartAt(phase time.Duration) { m.phase = phase }
 
 // Aim is for a role's Tick. It moves the node's phase a step towards another, by lengthening this tick. The step is too short for peers to miss a beat.
-func (m *Mesh) Aim(phase time.Duration) {
+// It returns how much longer the step could have been.
+func (m *Mesh) Aim(phase time.Duration) (spare time.Duration) {
 	tick := m.cadence.Length()
 	step := min((phase-m.phase+tick)%tick, tick/4)
 	m.phase, m.tickAt = (m.phase+step)%tick, m.tickAt+step
+	return tick/4 - step
 }
 
 // Handle takes any event that is not the role's own.

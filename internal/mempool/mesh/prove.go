@@ -43,6 +43,14 @@ func (m *Mesh) Fold(plan fold.Plan) (next func() proof.Aggregate, leftOut bool) 
 	return next, leftOut
 }
 
+// Prefold starts to join peers' proofs for the next Fold. The role must pass the outcome to the Folder.
+func (m *Mesh) Prefold(plan fold.Plan) {
+	plan.Cutoff, plan.Claims = m.Time(), m.Claims()
+	if task := m.folder.Prefold(m.now.Steady, plan); task != nil {
+		m.Emit(*task)
+	}
+}
+
 func (m *Mesh) folded(e fold.Folded) {
 	m.folder.Folded(m.now.Steady, e)
 	m.provenAt = m.now.Steady

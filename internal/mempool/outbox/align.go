@@ -9,8 +9,8 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// easing is how much a relay forgets of a slow way with each proof that is quicker. A slower proof counts at once.
-const easing set.Ticks = 0.02
+// Each proof moves the allowance for a slow way down by easing at most, or up by tightening. One stall would otherwise have many segments close early.
+const easing, tightening set.Ticks = 0.02, 0.1
 
 // Each change of phase lengthens a few ticks. A relay makes one in moveEvery ticks, after a burst of moveBurst.
 const moveEvery, moveBurst = 16, 3
@@ -18,16 +18,22 @@ const moveEvery, moveBurst = 16, 3
 // alignment has the relay's proof land just before its builder's export, if that builder asks for it.
 //
 // Invariant: genesis gives the phase, and a builder's word moves the closing of a segment by overlay.MostAdvance at most.
-// Whatever builders say, no tick is shortened, and each has one fold.
+// Whatever builders say, no tick is shortened, and each has one fold. A change of phase puts a closing off by a quarter of a tick at most.
 type alignment struct {
-	home   *peers.Peer // the builder that it is aligned with, or nil
-	moves  peers.Bucket
-	way    time.Duration // the longest that recent proofs took to land, beyond the likely times of their folds
-	slot   time.Duration // see wire.Report
-	heeded set.Tick      // the newest segment by whose landing it has steered
+	home     *peers.Peer // the builder that it is aligned with, or nil
+	moves    peers.Bucket
+	steering steering
 
+	wait     time.Duration // from its tick until closesBy
 	due      bool          // this tick's fold is yet to begin
-	closesBy time.Duration // when it should at the latest, by the steady clock: at its builder's tick
+	closesBy time.Duration // when it should at the latest, by the steady clock: see overlay.Aligned
+}
+
+// steering is what the builder has said. A proof's way is how long it took to land, beyond the likely time of its fold.
+type steering struct {
+	usual, slow time.Duration // ways, of recent proofs
+	slot        time.Duration // see wire.Report
+	heeded      set.Tick      // the newest segment whose landing has counted
 }
 
 // Tick plans this tick's fold, and begins it unless the relay is aligned and has time to spare.
@@ -42,8 +48,9 @@ func (o *Outbox) Tick() {
 		o.steer()
 		wait = closes - phase
 	}
-	o.mesh.Aim(phase)
-	if o.due { // it was held up past its last closing, and those items have waited long enough
+	o.planPrefold()
+	o.wait = min(wait, o.wait+o.mesh.Aim(phase))
+	if wait = o.wait; o.due { // it was held up past its last closing, and those items have waited long enough
 		wait = 0
 	}
 	o.due, o.closesBy = true, o.mesh.Steady()+o.mesh.UntilTick()-o.cfg.Genesis.Tick().Length()+wait
@@ -61,6 +68,8 @@ func (o *Outbox) closeInTime() {
 	if o.foldIfDue() {
 		o.Bundle()
 	} else if o.due {
+		o.bundleInTime()
+		o.prefoldInTime()
 		o.mesh.WakeBy(o.closesAt() + o.grace())
 	}
 }
@@ -115,17 +124,21 @@ func (o *Outbox) chooseHome() {
 	}
 }
 
-// closesAt is sooner than the builder's tick if the fold, as large as it is by now, would land after its slot.
+// closesAt is sooner than closesBy if the fold, as large as it is by now, would land after its slot.
+// To miss a slot costs nothing, and to miss the cut a tick. So the usual way is aimed at the slot, and a slow one at the last slot.
 func (o *Outbox) closesAt() time.Duration {
 	if o.home == nil {
 		return o.closesBy
 	}
 	tick, parts := o.cfg.Genesis.Tick(), min(len(o.waiting), o.mostParts())
-	late := o.likelyFold(parts) + o.way + o.slot - tick.Of(overlay.LandBy)
+	late := o.likelyFold(parts) + max(o.steering.slow, o.steering.usual+o.steering.slot) - tick.Of(overlay.LandBy)
 	return o.closesBy - min(max(late, 0), tick.Of(overlay.MostAdvance))
 }
 
 func (o *Outbox) likelyFold(parts int) time.Duration {
+	if o.prefold.planned {
+		return o.mesh.FoldTime(2 + parts)
+	}
 	return o.mesh.FoldTime(1 + o.Inputs() + parts)
 }
 
@@ -135,11 +148,13 @@ func (o *Outbox) steer() {
 		return
 	}
 	tick, report := o.cfg.Genesis.Tick(), o.home.Beat.Report
-	o.slot = report.Slot
+	o.steering.slot = report.Slot
 	i := slices.IndexFunc(o.sent, func(s sent) bool { return s.name.Tick == report.Reached })
-	if i < 0 || report.Reached == o.heeded || report.Landed == 0 {
+	if i < 0 || report.Reached == o.steering.heeded || report.Landed == 0 {
 		return
 	}
 	way := tick.Start(report.Reached).Add(report.Landed).Sub(o.mesh.Clock().At(o.sent[i].at + o.sent[i].likely))
-	o.heeded, o.way = report.Reached, min(max(way, o.way-tick.Of(easing), 0), tick.Of(overlay.LandBy+overlay.MostAdvance))
+	s := &o.steering
+	way = min(max(way, 0), s.slow+tick.Of(tightening), tick.Of(overlay.LandBy+overlay.MostAdvance))
+	s.heeded, s.usual, s.slow = report.Reached, s.usual+(way-s.usual)/4, max(way, s.slow-tick.Of(easing))
 }

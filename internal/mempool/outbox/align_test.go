@@ -165,3 +165,29 @@ func TestARelayWhoseBuilderDiesAlignsWithTheNext(t *testing.T) {
 		t.Errorf("it closes %v before its new builder's tick", early)
 	}
 }
+
+func TestAChangeOfPhasePutsNoClosingOffForLong(t *testing.T) {
+	w := newWatch()
+	w.lie = func(b *wire.Beat) { b.Aligns = w.items > 8 }
+	early := w.load(20)
+	for i := 1; i < len(early); i++ {
+		if later := (early[i-1] - early[i] + 2*set.DefaultTick) % set.DefaultTick; i > 8 && later > set.DefaultTick/4+5*time.Millisecond {
+			t.Errorf("segment %d was closed a tick and %v after the one before", i, later)
+		}
+	}
+	if last := early[len(early)-1]; !w.aligned(last) {
+		t.Errorf("it closes %v before its time", last)
+	}
+}
+
+func TestOneSlowLandingMovesFewClosings(t *testing.T) {
+	w := newWatch()
+	w.lie = func(b *wire.Beat) {
+		if b.Report != nil && b.Report.Landed != 0 && w.items == 4 {
+			b.Report.Landed += set.DefaultTick
+		}
+	}
+	if early := w.load(12); slices.Max(early) > 5*time.Millisecond {
+		t.Errorf("a near relay closed its segments so early: %v", early)
+	}
+}

@@ -63,6 +63,24 @@ func (o *Outbox) Bundle() {
 	}
 }
 
+// bundleInTime has an aligned relay bundle even a few runs, at the last moment that leaves the time for it.
+func (o *Outbox) bundleInTime() {
+	first := len(o.waiting)
+	for first > 0 && o.waiting[first-1].job == nil {
+		first--
+	}
+	width := min(len(o.waiting)-first, usualWidth)
+	if width < leastWidth || o.bundlers == o.maxBundlers() || !o.prefold.planned {
+		return
+	}
+	if spare := o.untilClosing() - o.mesh.FoldTime(width)*5/4; spare > 0 {
+		o.mesh.WakeBy(o.mesh.Steady() + spare)
+	} else if width = min(width, o.mesh.Folder().Within(o.untilClosing())); width >= leastWidth {
+		o.setAsideEarly(o.mesh.Row() + 1)
+		o.bundleFrom(0, width, width)
+	}
+}
+
 // keptForClosing counts the first runs that are better left to a closing which is near.
 func (o *Outbox) keptForClosing() (kept int) {
 	ahead := 0

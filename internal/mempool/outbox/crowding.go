@@ -29,6 +29,9 @@ func (o *Outbox) peersToFold(inputs int) int {
 		o.crowdedUntil = o.mesh.Steady() + g.Tick().Of(crowdedFor)
 		inputs = min(inputs, int(float64(g.Inputs())*crowdedAt/slowdown))
 	}
+	if o.prefold.planned {
+		inputs = min(inputs, o.Inputs()-1)
+	}
 	least, _ := o.inputShares()
 	if g.ShardCount() > 1 && o.mesh.ShortOfCPU() {
 		return min(least, 1)

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
+	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/publish"
@@ -61,6 +62,7 @@ type Outbox struct {
 	delivery
 	pursuit
 	alignment
+	prefold prefolding
 }
 
 // New returns an outbox that carries on from what the disk held. Recover follows, once the disk's proofs have been checked.
@@ -79,6 +81,8 @@ func (o *Outbox) Handle(event core.Event) bool {
 		o.tookRelogged(e)
 	case bundled:
 		o.bundled(e)
+	case fold.Prefolded:
+		o.prefolded(e)
 	case closedAhead:
 		o.closedAhead(e)
 	case columnExported:

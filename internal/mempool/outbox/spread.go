@@ -55,16 +55,21 @@ func (o *Outbox) foldAndOffer(own *proof.Own) {
 		o.mesh.Pool().Row(segment.Name().Row()).Prove(segment)
 		o.Proven(segment)
 	}
-	// It changes no more rows than one offer can describe, so no peer falls behind its offers.
-	var ours set.Bitmap
-	ours.Add(o.seat.Origin)
-	rewrites := o.mesh.Folder().Ration(wire.SetBudget(o.cfg.Genesis)*5/8, ours, func(_ *pool.Row, added, dropped set.Bitmap) int {
-		return wire.ChangeBytes + wire.RowBytes(added, dropped)
-	})
-	inputs = o.peersToFold(inputs)
-	next, _ := o.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: rewrites})
+	if inputs = o.peersToFold(inputs); o.mesh.Folder().Prefolding() {
+		inputs = min(inputs, 1) // the prefold, or one peer's proof if that is late
+	}
+	next, _ := o.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: o.rewrites()})
 	o.publisher.Publish(next(), segment, o.mesh.Peers().Linked())
 	o.exportColumns()
+}
+
+// rewrites has a fold change no more rows than one offer can describe, so no peer falls behind the relay's offers.
+func (o *Outbox) rewrites() func(set.RowID) bool {
+	var ours set.Bitmap
+	ours.Add(o.seat.Origin)
+	return o.mesh.Folder().Ration(wire.SetBudget(o.cfg.Genesis)*5/8, ours, func(_ *pool.Row, added, dropped set.Bitmap) int {
+		return wire.ChangeBytes + wire.RowBytes(added, dropped)
+	})
 }
 
 // Folded sends the proof of the fold that has just ended.

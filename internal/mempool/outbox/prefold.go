@@ -1,0 +1,50 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
+)
+
+// prefolding has an aligned relay join its peers' proofs shortly before it closes its segment. Every item waits for the
+// fold that follows the closing, and that fold then has one input for all the peers. See journal/short-critical-path.md.
+//
+// Invariant: a tick has no more inputs for it, since the prefold takes the place of one peer's proof. That slows the mesh,
+// so a relay prefolds only while exports carry its shard's segments, and no item waits for the mesh.
+type prefolding struct {
+	planned bool          // in this tick
+	due     bool          // and has yet to begin
+	longest time.Duration // the longest that recent ones took
+}
+
+// planPrefold is for each tick. A builder could hide that the mesh is needed, so the relay also goes by its own segments' vouchers.
+func (o *Outbox) planPrefold() {
+	const onTheirWay = 2 // segments, when all is well
+	_, behind := o.mesh.Behind()
+	exported := o.home != nil && o.home.Live() && o.home.Beat.Report != nil && !o.home.Beat.Report.Strays && len(o.unvouched) <= onTheirWay
+	o.prefold.planned = exported && !behind && o.Inputs() > fewPeers
+	o.prefold.due = o.prefold.planned
+}
+
+// prefoldsAt is as late as may be, since a peer's proof that comes afterwards waits a tick.
+func (o *Outbox) prefoldsAt() time.Duration {
+	const lateWake = 0.02 // of a tick
+	return o.closesAt() - max(o.prefold.longest, o.mesh.FoldTime(o.Inputs()), o.cfg.Genesis.Tick().Of(lateWake))*5/4
+}
+
+// prefoldInTime makes no prefold for a tick that has no items yet.
+func (o *Outbox) prefoldInTime() {
+	if !o.prefold.due {
+		return
+	}
+	if at := o.prefoldsAt(); o.mesh.Steady() < at {
+		o.mesh.WakeBy(at)
+	} else if o.prefold.due = false; len(o.waiting) > 0 && !o.mesh.Folder().Folding() {
+		inputs := o.peersToFold(o.mesh.InputBudget())
+		o.mesh.Prefold(fold.Plan{Usual: inputs, Most: inputs, Rewrites: o.rewrites()})
+	}
+}
+
+func (o *Outbox) prefolded(e fold.Prefolded) {
+	o.prefold.longest = max(o.mesh.Folder().Prefolded(o.mesh.Steady(), e), o.prefold.longest*7/8)
+}
