@@ -80,6 +80,9 @@ type Offence struct {
 
 // Fetcher is one node's inbound side. Times are of the steady clock.
 type Fetcher struct {
+	// Unhurried says that no item waits for the mesh, so that honest peers pass rows on more slowly. See Judge.
+	Unhurried bool
+
 	g     *genesis.Genesis
 	pool  *pool.Pool
 	owner Owner

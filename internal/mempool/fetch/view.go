@@ -380,11 +380,14 @@ func (f *Fetcher) Level(peer genesis.Node) bool {
 const judgedFrom, judgedUntil = 5, pool.FreshTicks
 
 // Judge says whether a peer is behind, having proven nothing, or under half of what we hold of the rows
-// that everybody should have by now; and whether it has been late more than once.
+// that everybody should have by now, or a quarter if the mesh is unhurried; and whether it has been late more than once.
 func (f *Fetcher) Judge(peer genesis.Node, now set.Tick) (behind, late bool) {
 	const leastCells = 4 // fewer prove nothing
 	s := f.source(peer)
-	ours, theirs := 0, 0
+	ours, theirs, part := 0, 0, 2
+	if f.Unhurried {
+		part = 4
+	}
 	for age := judgedFrom; age <= judgedUntil; age++ {
 		id := set.RowID{Tick: now - set.Tick(age), Shard: s.seat.Shard}
 		live := f.pool.Find(id).Live
@@ -392,5 +395,5 @@ func (f *Fetcher) Judge(peer genesis.Node, now set.Tick) (behind, late bool) {
 			theirs += s.view.proven[id.Tick].Common(live)
 		}
 	}
-	return f.newestUsable(s) == nil || ours >= leastCells && 2*theirs < ours, s.strikes > 1 && f.ticks < s.distrustUntil
+	return f.newestUsable(s) == nil || ours >= leastCells && part*theirs < ours, s.strikes > 1 && f.ticks < s.distrustUntil
 }

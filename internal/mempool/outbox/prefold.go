@@ -22,8 +22,9 @@ func (o *Outbox) planPrefold() {
 	const onTheirWay = 2 // segments, when all is well
 	_, behind := o.mesh.Behind()
 	exported := o.home != nil && o.home.Live() && o.home.Beat.Report != nil && !o.home.Beat.Report.Strays && len(o.unvouched) <= onTheirWay
-	o.prefold.planned = exported && !behind && o.Inputs() > fewPeers
-	o.prefold.due = o.prefold.planned
+	unhurried := exported && !behind && o.Inputs() > fewPeers
+	o.prefold.planned, o.prefold.due = unhurried, unhurried
+	o.publisher.Unhurried, o.mesh.Fetcher().Unhurried = unhurried, unhurried
 }
 
 // prefoldsAt is as late as may be, since a peer's proof that comes afterwards waits a tick.

@@ -33,6 +33,9 @@ const (
 
 // Publisher is what a node is telling its peers.
 type Publisher struct {
+	// Unhurried says that no item waits for the mesh. Relays are then pushed as little as builders, since several peers may push the same bodies.
+	Unhurried bool
+
 	g       *genesis.Genesis
 	seat    genesis.Seat
 	pool    *pool.Pool
@@ -165,7 +168,7 @@ func (p *Publisher) send(peer *peers.Peer, a proof.Aggregate, own *set.Segment, 
 	}
 	o.before, o.cutoff = o.sender.last, a.Cutoff
 	offer := o.sender.Offer(a.Set, a.Cutoff, room, func(shard int) set.Bitmap { return p.pool.Shard(shard).Equivocators })
-	offer.Pushed = Pushed(offer, a.Set, own, PushBytes(peer.IsRelay()), p.offered(peer.Node))
+	offer.Pushed = Pushed(offer, a.Set, own, PushBytes(peer.IsRelay() && !p.Unhurried), p.offered(peer.Node))
 	peer.Send(offer)
 	o.offers, o.owedProof = o.offers+1, o.sender.Current(a.Set) // part of a set has no proof
 	if !peer.IsRelay() {
