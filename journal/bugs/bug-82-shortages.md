@@ -37,3 +37,5 @@ Muting for 8 ticks only: each return to exports fills the line again, and shows 
 **Since then,** with faster vouchers and [tries](../repair-budget.md), `builders-short-upwards-for-longer` passes on 8 seeds and `starved-relays-are-a-little-late` on 13. Both are in `scenarios/regressions`. Relays no longer leave their builders in either, which is the likely cause; we did not trace it. The two thin lines still fail.
 
 **Both thin lines are mended** by [flow control for proofs](../full-lines.md), and are in `scenarios/regressions`. One seed in nine of each still has up to five late pairs, at the moment that the line fills. `scenarios/open/a-full-line-shows-late.toml` is one of those.
+
+**Rarer, and with no mark.** After [the short critical path](../short-critical-path.md), `a-full-line-shows-late` passes, and is a regression. One other seed of 30 was late, at 6.34 ticks, and an unrelated change ended that too. Nothing that we did addresses the cause.
