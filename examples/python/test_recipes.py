@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import socket
+import sqlite3
 import subprocess
 import sys
 import time
@@ -112,6 +113,19 @@ def test_a_payer_that_is_killed_again_and_again_pays_once(net, proxy):
             subprocess.run(command, timeout=seconds, check=True)
     with killed(net, Node(proxy.relay).status()["index"]):
         subprocess.run(command, timeout=PATIENCE_S, check=True)
+    assert chain(net, shop) == [17]
+
+
+@pytest.mark.parametrize("proxy", ["round-robin"], indirect=True)
+def test_a_payer_signs_again_for_an_item_that_reached_no_relay(net, proxy):
+    shop = os.urandom(32).hex()
+    subprocess.run(["tidewater", "keygen", "sender"], check=True)
+    unsent = CommandProver("genesis.json", "sender.key").prove(Payment(nonce=17, target=shop), lifetime=0)
+    with sqlite3.connect("payments.db") as db:
+        db.execute("CREATE TABLE signed (invoice INTEGER, attempt INTEGER, bundle BLOB, PRIMARY KEY (invoice, attempt))")
+        db.execute("INSERT INTO signed VALUES (17, 0, ?)", [bytes(unsent)])
+    subprocess.run([sys.executable, HERE / "pay_once.py", proxy.relay, "17", shop, "250"], timeout=PATIENCE_S, check=True)
+    assert [fate.state for fate in Wallet(proxy.relay).wait(unsent)] == ["never"]
     assert chain(net, shop) == [17]
 
 

@@ -11,3 +11,5 @@
 **Tests.** `TestAPageOnAnAllowedOriginPaysOnceForADoubleClickAndNeedsNoBuilder` and `TestThePythonWalletOutwaitsARelayThatRestarts` failed before.
 
 **Attacked** by a tester who did not write it. The first cases were played again in Chromium and with wallet.py, and none shows: a double click and five clicks pay once, an absent builder gives no `Failed`, and wallet.py outwaits a restarted or wiped relay. But the page ignores a changed fee, sticks on a declined or dead item, and pays again after it has said that a resend is safe and then that the item is final; and wallet.py fails if its builder restarts (bug 175).
+
+The Python wallet has since become [a package](../clients.md#python), which has its tests.

@@ -12,3 +12,5 @@
 **Tests.** `TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave` and `TestThePythonWalletSaysThatItemsWhichNoBuilderAnnouncedMayBeIncluded` failed before.
 
 **Attacked** by a tester who did not write it. The first cases were played again in Chromium, and each payment was made once, at the fee in the form; the Python wallet ended with 0 when its builder or its relay restarted. But the page never forgot an item that its relay called `expired` after its stream had closed. That was mended, and the same case then paid once.
+
+The Python wallet has since become [a package](../clients.md#python), which has its tests.

@@ -11,3 +11,5 @@
 **Test.** `TestThePythonWalletSaysThatItemsWhichNoBuilderAnnouncedMayBeIncluded` has a new case, which fails without it.
 
 **Attacked** by a tester who did not write it. The first case was run once. The wallet ended by itself in under 45 s, and said that the item may be included.
+
+The Python wallet has since become [a package](../clients.md#python), which has its tests.

@@ -13,3 +13,5 @@
 **Cost.** Once a page has sent a payment, it signs no equal one until that has ended. It forgets when it is reloaded; a real wallet would save the item.
 
 **Attacked** by someone who did not write it. The Python wallet still took `timeout` and `internal` for a plain no, though the item may be accepted after either. It now doubts the same three codes as the Go client, and its test tries each. By reading, the page errs on the safe side after a rejection: it offers the same bytes for that payment until it is reloaded.
+
+The Python wallet has since become [a package](../clients.md#python), which has its tests.

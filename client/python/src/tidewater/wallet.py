@@ -183,6 +183,8 @@ class Wallet:
                         pause, hopeful = MIN_PAUSE, True
                     elif error.status in ITEM_AT_FAULT:
                         raise
+                    elif error.code == "out_of_order":  # each try costs an upload, and any relay will do once the earlier item is final
+                        hopeful = True
                     elif error.status >= 429:
                         pause, hopeful = min(pause, max(MIN_PAUSE, error.retry_after)), True
                     log.info("%s failed: %s", relay.name, error)
