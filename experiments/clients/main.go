@@ -51,6 +51,7 @@ func calls(ctx context.Context) {
 	var seed [32]byte
 	rand.Read(seed[:])
 	wallet := fixture.Must(client.NewWallet(fixture.Must(relay.Genesis(ctx)), item.NewKey(seed), relay))
+	median("fees", 21, func() { fixture.Must(relay.Fees(ctx)) })
 	var bundles []client.Bundle
 	for _, count := range []int{1, 5000} {
 		items := make([]item.Item, count)

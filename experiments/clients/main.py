@@ -58,6 +58,7 @@ if sys.argv[1:] == ["pool"]:
 elif sys.argv[1:]:
     follow(float(sys.argv[1]))
 else:
+    median("fees", 21, RELAY.fees)
     for bundle in send(1)[0], send(5000)[0]:
         median(f"fates at a builder, {len(bundle.bodies)}", 21, partial(BUILDER.fates, bundle.bodies))
         median(f"unknown fates at a relay, {len(bundle.bodies)}", 7, partial(ask_unknown, bundle))
