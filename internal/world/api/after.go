@@ -30,8 +30,13 @@ func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 	switch story, err := s.Node.Story(ctx, after); {
 	case err != nil:
 	case story.State == core.StateCovered && story.Segment == set.Name{}: // by builders, from another relay
-	case story.State == core.StateAccepted, story.State == core.StateCovered, story.State == core.StateIncluded:
+	case story.State == core.StateIncluded:
 		return nil
+	case story.State == core.StateAccepted, story.State == core.StateCovered:
+		if s.Genesis.Ordered {
+			return nil
+		}
+		return core.Refuse(codeOutOfOrder, "item %v is pending, and this network's genesis promises no order; send this again once that item is final", after)
 	case story.State == core.StateExpired:
 		return core.Reject(codeOrderBroken, "item %v has expired without being included, so nothing can come after it", after)
 	}

@@ -35,3 +35,15 @@ func TestASubmissionIsTakenOnlyAfterTheItemThatItNames(t *testing.T) {
 	resp, answer := r.send("POST", "/v1/items?after=12", bytes.NewReader(append(body, proofOf(body)...)))
 	wantAnswer(t, resp, answer, 400, codeBadRequest)
 }
+
+func TestWithNoPromiseOfOrderASubmissionWaitsForTheEarlierItemsBatch(t *testing.T) {
+	unordered := *testGenesis()
+	unordered.Ordered = false
+	r := newRig(t, func(s *Server) { s.Genesis = &unordered })
+	earlier, later := newBody(), newBody()
+	must(r.client.Submit(t.Context(), earlier, proofOf(earlier)))(t)
+	_, err := r.client.After(earlier.ID()).Submit(t.Context(), later, proofOf(later))
+	wantProblem(t, err, 429, codeOutOfOrder)
+	r.change(func() { r.stories[earlier.ID()] = core.Story{State: core.StateIncluded} })
+	must(r.client.After(earlier.ID()).Submit(t.Context(), later, proofOf(later)))(t)
+}
