@@ -75,6 +75,8 @@ type Mempool interface {
 	Clock
 	// Emit adds an effect to the current step.
 	Emit(core.Effect)
+	// WakeBy has the node woken no later than a steady time.
+	WakeBy(time.Duration)
 	// Committed has the segments dropped that a new notice settles.
 	Committed(*chain.Notice)
 	// Reseat has the links follow the roster, which may have changed.

@@ -17,6 +17,10 @@ const (
 	maxWaiting = 8 * chain.MaxQuestions
 	// maxShrunk leaves a search 15 questions.
 	maxShrunk = 6
+	// A builder begins 32 searches in a tick, and any more would wait for its next. So after a burst, searches are spread over the tick.
+	searchBurst, searchesPerTick = 8, 24
+	// A small search that is late goes by so many other ways at once. A third of those may be hostile too, and there is no time for another try.
+	hedges = 3
 	// maxRemembered final fates, and up to as many again, take 3 MB.
 	maxRemembered = 1 << 14
 )
@@ -30,8 +34,9 @@ type fates struct {
 	waiting *fair.Queue[*call] // those with questions that are in no search yet
 
 	asking  bool
-	askedAt uint64 // in the follower's ticks
-	shrunk  int    // a search is halved so many times, since builders that are asked too much serve the smallest first
+	askedAt uint64        // in the follower's ticks
+	pacedAt time.Duration // no search goes sooner
+	shrunk  int           // a search is halved so many times, since builders that are asked too much serve the smallest first
 
 	// Builders witness a batch at different moments, so the next to be asked may not know yet what the last have said.
 	remembered, older map[item.ID]chain.Fate
@@ -119,22 +124,34 @@ func (t *Tracker) settled(c *call) bool {
 	return c.answered
 }
 
-// askBuilders is for each tick, call and answer. A search that is late goes by another way too.
+// Wake is for each of the relay's wakes, after any tick.
+func (t *Tracker) Wake() { t.askBuilders() }
+
+// askBuilders is for each wake, call and answer. A search that is late goes by another way too.
 func (t *Tracker) askBuilders() {
 	f := &t.fates
+	ways := 1
 	if f.asking && t.follower.Ticks()-f.askedAt >= follower.HedgeTicks {
-		f.asking, f.shrunk = false, min(maxShrunk, f.shrunk+1)
+		f.asking, f.shrunk, ways = false, min(maxShrunk, f.shrunk+1), hedges
 	}
 	if f.calls = slices.DeleteFunc(f.calls, t.settled); len(f.calls) == 0 || f.asking || !t.follower.Asker().CanAskFates() {
 		return
 	}
+	now, gap := t.mempool.Steady(), t.cadence.Length()/searchesPerTick
+	if now < f.pacedAt {
+		t.mempool.WakeBy(f.pacedAt)
+		return
+	}
+	f.pacedAt = max(f.pacedAt, now-(searchBurst-1)*gap) + gap
 	for _, c := range f.calls {
 		if c.next = 0; c.place == nil && !c.answered {
 			t.enqueue(c)
 		}
 	}
 	if questions := t.nextQuestions(chain.MaxQuestions >> f.shrunk); len(questions) > 0 {
-		t.follower.Asker().AskFates(questions)
+		for ; ways > 0 && t.follower.Asker().CanAskFates(); ways -= 1 + len(questions)/chain.MaxInquiry {
+			t.follower.Asker().AskFates(questions)
+		}
 		f.asking, f.askedAt = true, t.follower.Ticks()
 	}
 }

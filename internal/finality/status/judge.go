@@ -39,7 +39,6 @@ func (t byChain) tick() {
 }
 
 func (t byChain) ask() {
-	t.askBuilders()
 	t.search()
 	t.follower.Asker().AskFurther(t.unsearched)
 }

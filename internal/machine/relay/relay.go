@@ -104,6 +104,7 @@ func (r *Relay) handle(event core.Event) {
 		r.mesh.Handle(e)
 		r.outbox.Wake()
 		r.ingress.Wake()
+		r.status.Wake()
 	default:
 		r.mesh.Handle(e)
 	}
