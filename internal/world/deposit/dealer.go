@@ -146,13 +146,21 @@ func (d *Dealer) Withdraw(ctx context.Context, height uint64, fits func(notice, 
 
 // Below returns a height under one, such that none in between can be withdrawn; or 0.
 func (d *Dealer) Below(ctx context.Context, height uint64) uint64 {
+	below, _ := d.Survey(ctx, height)
+	return below
+}
+
+// Survey is Below, and fails if fewer relays have answered than a deal needs. Their silence says nothing of their pieces.
+func (d *Dealer) Survey(ctx context.Context, height uint64) (below uint64, err error) {
 	holders := d.holders()
 	if len(holders) == 0 || height <= 1 {
-		return 0
+		return 0, nil
 	}
-	heights, highest, enough := []uint64(nil), 0, fewest(len(holders), d.overlap)
+	heights, highest, heard, enough := []uint64(nil), 0, 0, fewest(len(holders), d.overlap)
 	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height - 1} }) {
-		heights = append(heights, min(answer.height, height-1))
+		if heights = append(heights, min(answer.height, height-1)); answer.came {
+			heard++
+		}
 		if answer.height >= height-1 {
 			highest++
 		}
@@ -160,10 +168,13 @@ func (d *Dealer) Below(ctx context.Context, height uint64) uint64 {
 			break
 		}
 	}
-	if slices.Sort(heights); len(heights) < enough {
-		return 0
+	if highest < enough && heard < half(len(holders)) {
+		err = fmt.Errorf("%d of %d relays have said which pieces they keep", heard, len(holders))
 	}
-	return heights[len(heights)-enough]
+	if slices.Sort(heights); len(heights) < enough {
+		return 0, err
+	}
+	return heights[len(heights)-enough], err
 }
 
 // InReach reports whether so many relays have a height's pieces, or so many lack them, that those which are away can't matter.

@@ -409,3 +409,16 @@ func BenchmarkCutARatedBatch(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(pieces[0])), "piece-B")
 }
+
+func TestASurveyFailsJustWhenADealWould(t *testing.T) {
+	inBank(t, func(b *bank) {
+		for _, relay := range b.dealer(dealerNode).group(dealerNode) {
+			b.stop(relay)
+			notice, file := contents(5, 10)
+			_, surveyed := b.dealer(dealerNode).Survey(b.t.Context(), 3)
+			if dealt := b.dealer(dealerNode).Deal(b.t.Context(), 5, notice, file); (surveyed == nil) != (dealt == nil) {
+				b.t.Errorf("with the relays up to %d away, a survey gives %v, and a deal %v", relay, surveyed, dealt)
+			}
+		}
+	})
+}

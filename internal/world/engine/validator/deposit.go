@@ -24,6 +24,7 @@ type Deposits interface {
 	Mending() func(_ context.Context, height uint64, notice, file []byte) (more bool)
 	Withdraw(_ context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte)
 	Below(_ context.Context, height uint64) uint64
+	Survey(_ context.Context, height uint64) (below uint64, _ error)
 	InReach(_ context.Context, height uint64) bool
 	Heads(_ context.Context, top uint64, helps func(trail []byte) bool) bool
 }
@@ -75,19 +76,23 @@ func (v *Validator) deal(ctx context.Context) {
 }
 
 // awaitRebuilding waits while relays have pieces at or below the history's hole, for one whole pass of the backfill at most. It returns the hole that is left.
-func (v *Validator) awaitRebuilding(ctx context.Context) uint64 {
+// It fails if the relays are away, since they may be back in time for the deal.
+func (v *Validator) awaitRebuilding(ctx context.Context) (uint64, error) {
 	for asked := false; ctx.Err() == nil; wait.For(ctx, retryPause/4) {
 		h := v.History()
 		hole := h.Hole()
-		if hole == 0 || (asked || hole == v.dealing.sought) && !v.backfilling() || v.Deposits.Below(ctx, hole+1) < max(1, h.Wanted) {
-			return hole
+		if hole == 0 || (asked || hole == v.dealing.sought) && !v.backfilling() {
+			return hole, nil
+		}
+		if below, err := v.Deposits.Survey(ctx, hole+1); below < max(1, h.Wanted) {
+			return hole, err
 		}
 		if !asked { // a pass that is under way may have begun before the relays were in reach
 			v.refill(hole)
 			asked = true
 		}
 	}
-	return 0
+	return 0, ctx.Err()
 }
 
 // backfilling reports whether a pass for a new gap has yet to end.
@@ -159,8 +164,10 @@ func (v *Validator) insist(ctx context.Context, u undealt) bool {
 		if witnessed && (u.late || !v.Batches.Has(height) || inherited && v.Deposits.Below(ctx, height+1) == height) {
 			return false
 		}
-		hole := v.awaitRebuilding(ctx)
-		_, err := v.dealOnce(ctx, height, inherited)
+		hole, err := v.awaitRebuilding(ctx)
+		if err == nil {
+			_, err = v.dealOnce(ctx, height, inherited)
+		}
 		if err == nil { // so the relays were in reach
 			v.dealing.sought = hole
 		}

@@ -78,6 +78,13 @@ func (g *group) Below(_ context.Context, height uint64) (below uint64) {
 	return below
 }
 
+func (g *group) Survey(ctx context.Context, height uint64) (uint64, error) {
+	if time.Now().Before(g.awayUntil) {
+		return 0, errors.New("they are away")
+	}
+	return g.Below(ctx, height), nil
+}
+
 func (g *group) Heads(_ context.Context, top uint64, helps func([]byte) bool) bool {
 	return !time.Now().Before(g.awayUntil) && helps(headsOf(g.heads).Down(top, 3, headsBytes))
 }
@@ -301,5 +308,40 @@ func TestTheBackfillKeepsTryingForWhatTheKeeperHasSkipped(t *testing.T) {
 			t.Error("it lacks batch 1, and is content")
 		}
 		time.Sleep(2 * holdOut)
+	})
+}
+
+// A patient group's deal waits out the end of a cut, as a dial does.
+type patient struct{ *group }
+
+func (p patient) Deal(ctx context.Context, height uint64, notice, file []byte) error {
+	if left := time.Until(p.awayUntil); left < 3*time.Second {
+		time.Sleep(left)
+	}
+	return p.group.Deal(ctx, height, notice, file)
+}
+
+func (p patient) Restore(ctx context.Context, height uint64, notice, file []byte) (full bool, _ error) {
+	return false, p.Deal(ctx, height, notice, file)
+}
+
+func TestRelaysThatReturnDuringADealKeepTheOnlyPiecesOfABatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.longAfter()
+		g := r.group(r.chain[1 : tipHeight+1]...)
+		r.v.Deposits, r.v.Relays, g.awayUntil = patient{g}, nil, time.Now().Add(20*time.Second)
+		r.store(t, r.chain[tipHeight+1:]...)
+		r.hasHeads(1, r.chain[1:]...)
+		r.restart()
+		g.dealing = func(height uint64) {
+			if !r.v.Batches.Has(1) {
+				t.Errorf("it deals batch %d, which may push out the only pieces of batch 1", height)
+			}
+		}
+		defer r.run(t)()
+		if time.Sleep(time.Minute); r.v.Dealt() != uint64(len(r.chain)-1) {
+			t.Errorf("it has dealt up to %d, and has %v", r.v.Dealt(), r.v.Batches.Heights())
+		}
 	})
 }
