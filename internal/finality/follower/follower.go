@@ -52,7 +52,7 @@ type Follower struct {
 	commits chain.Verifier // to be used under the trusted roster
 	self    genesis.Node
 	relay   bool // a builder settles by the chain itself, and not by what it pulls
-	arrived bool // see Arrive
+	arrival arrival
 	emit    func(core.Effect)
 	keys    boundary.Keys
 

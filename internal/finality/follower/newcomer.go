@@ -42,10 +42,17 @@ type comparing struct {
 	withheld []uint64
 }
 
-// Arrive says that the node has started with no checkpoint, and with no witnessed batch on its disk.
-func (h *Follower) Arrive() { h.arrived = true }
+// arrival is the node's own part.
+type arrival struct {
+	arrived     bool              // see Arrive
+	otherChange *roster.Amendment // the earliest change of builders in a history that is not its own, or nil
+	shownBy     genesis.Node
+}
 
-func (h *Follower) newcomer() bool { return h.arrived && h.age() < newFor }
+// Arrive says that the node has started with no checkpoint, and with no witnessed batch on its disk.
+func (h *Follower) Arrive() { h.arrival.arrived = true }
+
+func (h *Follower) newcomer() bool { return h.arrival.arrived && h.age() < newFor }
 
 func (h *Follower) age() time.Duration { return h.genesis.Tick().Of(set.Ticks(h.ticks)) }
 
@@ -68,8 +75,18 @@ func (h *Follower) suspect(p *peer) bool {
 	return p.suspected && !p.compared
 }
 
+// judgeOtherChange is for each tick too, since a slow clock makes the node's start seem early until it is mended.
+func (h *Follower) judgeOtherChange() {
+	if a := h.arrival.otherChange; a != nil && a.Time < h.now.Add(-h.age()) && h.fork == "" {
+		h.Halt(fmt.Sprintf("%v: %s has one in which batch %d (%v) changed the builders", ErrTwoHistories, h.genesis.Describe(h.arrival.shownBy), a.Height, a.Head))
+	}
+}
+
 // compare asks each suspected peer for its next amendment, from the first.
 func (h *Follower) compare() {
+	if h.newcomer() {
+		h.judgeOtherChange()
+	}
 	for _, p := range h.peers {
 		if !p.suspected || p.compared || p.pulled != 0 || h.ticks < p.askAt {
 			continue
@@ -124,8 +141,9 @@ func (h *Follower) compareAmendment(p *peer, r *roster.Roster) bool {
 		}
 	}
 	ofBuilder := func(g roster.Grant) bool { return !h.genesis.IsRelay(g.Node) }
-	if p.theirs, p.empties = r, 0; p.parted && a.Time < h.now.Add(-h.age()) && slices.ContainsFunc(a.Grants, ofBuilder) && h.fork == "" {
-		h.Halt(fmt.Sprintf("%v: %s has one in which batch %d (%v) changed the builders", ErrTwoHistories, h.genesis.Describe(p.node), a.Height, a.Head))
+	if p.theirs, p.empties = r, 0; p.parted && slices.ContainsFunc(a.Grants, ofBuilder) && (h.arrival.otherChange == nil || a.Time < h.arrival.otherChange.Time) {
+		h.arrival.otherChange, h.arrival.shownBy = a, p.node
+		h.judgeOtherChange()
 	}
 	h.compare()
 	return true

@@ -116,3 +116,30 @@ func TestANewNodeShowsNoNoticeToAPeerWhoseAmendmentsItAwaits(t *testing.T) {
 		}
 	}
 }
+
+// By its slow clock the builders changed after it had started. It hears an honest peer within three seconds, and its clock is mended within half a minute.
+func TestANewNodeWithASlowClockThatHearsTwoHistoriesAsksForACheckpoint(t *testing.T) {
+	const honest = 2
+	for _, clock := range []item.Time{later, fixture.Now} {
+		town := newTown([2]int{victim, liar})
+		town.tell(honest, fixture.Now, past{30, map[uint64]genesis.Node{5: builder}})
+		town.tell(liar, fixture.Now+1, past{20, map[uint64]genesis.Node{3: builder}})
+		n, tip := town.nodes[victim], town.nodes[honest].Tip().Head
+		n.Arrive()
+		town.now = clock
+		town.tick(5)
+		town.links = [][2]int{{victim, liar}, {victim, honest}}
+		hash := tip.Hash()
+		for tick := range 120 {
+			if town.now = town.now.Add(network.Genesis.Tick().Length()); tick == 50 {
+				town.now += later - clock
+			}
+			n.Heard(honest, tip.Height)
+			n.Named(honest, wire.Mark{Height: tip.Height, Time: tip.Time, Hash: [wire.MarkBytes]byte(hash[:])})
+			town.tick(1)
+		}
+		if said := n.NotReady(); !strings.Contains(said, "--checkpoint") {
+			t.Errorf("its clock was %v slow; it follows the forgery at height %d, and says %q", later.Sub(clock), n.Tip().Height(), said)
+		}
+	}
+}
