@@ -3,6 +3,7 @@ package validator
 import (
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,4 +71,45 @@ func TestOlderBatchesComeAtHalfOfTheLinesRate(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The liar has a whole branch with good commits, and answers first. The builder's old disk has some of that branch too.
+func TestFetchingAheadServesNothingOfAnotherBranch(t *testing.T) {
+	const heights = 4 * runHeights
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		var branches [2][]*chain.Draft
+		for i, delay := range []time.Duration{300 * time.Millisecond, 0} {
+			holder, ledger := newRuin(), new(chain.Ledger)
+			for height := range heights {
+				d := r.draft(ledger, r.Segment(r.v.Tick.At(max(fixture.Now, ledger.Tip().Time)), 0, 30_000+1000*height+i))
+				ledger.Apply(d.Head, d.Batch)
+				branches[i] = append(branches[i], d)
+			}
+			holder.store(t, branches[i]...)
+			for service, serve := range holder.services[2] {
+				r.services[3+i][service] = func(_ genesis.Node, conn net.Conn) {
+					time.Sleep(delay)
+					serve(3+i, conn)
+				}
+			}
+		}
+		tip := branches[0][heights-1]
+		r.store(t, append(branches[1][30:40:40], tip)...)
+		r.restart()
+		r.v.ledger, r.v.applied, r.v.Now = new(chain.Ledger), heights, func() item.Time { return tip.Head.Time }
+		r.v.ledger.Apply(tip.Head, tip.Batch)
+		r.v.holes.fillFrom(1)
+		defer r.run(t)()
+		for began := time.Now(); len(r.v.History().Heights) < heights; {
+			if time.Sleep(200 * time.Millisecond); time.Since(began) > 5*time.Minute {
+				t.Fatalf("it has only %v", r.v.History().Heights)
+			}
+			for _, height := range r.v.History().Heights {
+				if file, err := r.v.File(height); err == nil && !slices.Equal(file, fixture.Must(branches[0][height-1].Batch.MarshalBinary())) {
+					t.Fatalf("it serves the other branch's batch %d", height)
+				}
+			}
+		}
+	})
 }
