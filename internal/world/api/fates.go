@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,7 +38,11 @@ type question struct {
 	Body   string    `json:"body"`
 }
 
-func (q question) parse() (chain.Question, error) {
+func parseQuestion(entry []byte, network item.Network) (chain.Question, error) {
+	var q question
+	if err := decodeOne(bytes.NewReader(entry), &q); err != nil {
+		return chain.Question{}, err
+	}
 	switch {
 	case q.Body != "" && q.ID == nil && q.Expiry == 0:
 		encoded, err := text.Hex(q.Body)
@@ -47,6 +52,9 @@ func (q question) parse() (chain.Question, error) {
 		body, err := item.Parse(encoded)
 		if err != nil {
 			return chain.Question{}, err
+		}
+		if of := body.Decode().Network; of != network { // it would be told `never`
+			return chain.Question{}, fmt.Errorf("the item is for network %v, and this is %v", of, network)
 		}
 		return chain.Question{ID: body.ID(), Expiry: max(0, body.Expiry())}, nil
 	case q.Body != "" || q.ID == nil:
@@ -62,27 +70,30 @@ func (s *Server) readQuestions(w http.ResponseWriter, r *http.Request) ([]chain.
 	c, size := callerOf(r), int(min(uint64(r.ContentLength), maxQuestionsBytes))
 	defer s.uploads.Enter(c.source(), 1+size/proof.Size, s.hangUp(c, "upload")).Leave()
 	var request struct {
-		Items []question `json:"items"`
+		Items [chain.MaxQuestions + 1]json.RawMessage `json:"items"` // a slice would grow with every two bytes of a hostile list
 	}
 	if err := readJSON(http.MaxBytesReader(w, r.Body, maxQuestionsBytes), &request); err != nil {
 		return nil, core.Reject(codeBadRequest, `want {"items": [{"id": …, "expiry_ms": …}, …]}: %.200v`, err)
 	}
-	if n := len(request.Items); n == 0 || n > chain.MaxQuestions {
-		return nil, core.Reject(codeBadRequest, "items has %d entries; want 1 to %d", n, chain.MaxQuestions)
+	n := slices.IndexFunc(request.Items[:], func(entry json.RawMessage) bool { return entry == nil })
+	if n <= 0 {
+		return nil, core.Reject(codeBadRequest, "items: want 1 to %d entries", chain.MaxQuestions)
 	}
-	questions := make([]chain.Question, len(request.Items))
-	for i, q := range request.Items {
+	questions := make([]chain.Question, n)
+	for i, entry := range request.Items[:n] {
 		var err error
-		if questions[i], err = q.parse(); err != nil {
-			return nil, core.Reject(codeBadRequest, "items[%d]: %v", i, err)
+		if questions[i], err = parseQuestion(entry, s.network()); err != nil {
+			return nil, core.Reject(codeBadRequest, "items[%d]: %.200v", i, err)
 		}
 	}
 	return questions, nil
 }
 
 // readJSON takes exactly one value, with no unknown field. It returns io.EOF for an empty body.
-func readJSON(body io.Reader, value any) error {
-	decoder := json.NewDecoder(text.Reader(body))
+func readJSON(body io.Reader, value any) error { return decodeOne(text.Reader(body), value) }
+
+func decodeOne(utf8 io.Reader, value any) error {
+	decoder := json.NewDecoder(utf8)
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(value)
 	if _, more := decoder.Token(); err == nil && !errors.Is(more, io.EOF) {

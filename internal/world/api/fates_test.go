@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -55,7 +56,9 @@ func TestEitherRoleTellsFatesInOrderOrNone(t *testing.T) {
 }
 
 func TestAQuestionIsAnIDWithItsExpiryOrElseABody(t *testing.T) {
-	r, body := newRig(t), newBody()
+	r, it := newRig(t), newBody().Decode()
+	it.Network = testGenesis().Network()
+	body := must(it.Encode())(t)
 	_, answer := r.send("POST", "/v1/fates", strings.NewReader(fmt.Sprintf(`{"items":[{"body":"%x"}]}`, []byte(body))))
 	var fates client.Fates
 	if must(0, json.Unmarshal(answer, &fates))(t); fates.Items[0].ID != body.ID() || fates.Items[0].Expiry != body.Expiry() {
@@ -80,4 +83,23 @@ func TestARelayGivesEvidenceOnlyOfTheBatchThatIsAskedFor(t *testing.T) {
 	wantProblem(t, err, 404, codeNotFound)
 	_, err = r.client.Inclusion(t.Context(), 12, item.ID{byte(chain.Pending)})
 	wantProblem(t, err, 503, core.CodeNotReady)
+}
+
+func TestAListOfEmptyQuestionsTakesLittleMoreMemoryThanItsBytes(t *testing.T) {
+	r, request := newRig(t), `{"items":[`+strings.Repeat(`0,`, maxQuestionsBytes/2-10)+`0]}`
+	took := fixture.Allocated(func() {
+		resp, answer := r.send("POST", "/v1/fates", strings.NewReader(request))
+		wantAnswer(t, resp, answer, 400, codeBadRequest)
+	})
+	if took > 5*maxQuestionsBytes {
+		t.Errorf("a request of %d bytes took %d", len(request), took)
+	}
+}
+
+// It would be told `never`, though its own network may have included it.
+func TestNoFateIsToldOfAnotherNetworksItem(t *testing.T) {
+	r, it := newRig(t), newBody().Decode()
+	it.Network[0]++
+	resp, answer := r.send("POST", "/v1/fates", strings.NewReader(fmt.Sprintf(`{"items":[{"body":"%x"}]}`, []byte(must(it.Encode())(t)))))
+	wantAnswer(t, resp, answer, 400, codeBadRequest)
 }
