@@ -52,5 +52,6 @@ Two things that I changed at first had to go back, since fault tests failed:
 `no_exit_queue` in genesis takes the other sound choice: changes at once, and always a quorum. The tests of the handover itself use it.
 
 **Tests.** `TestNoBuildersSeatChangesHandsWithinTheExitDelay` and, on whole nodes, `TestABuilderKeepsItsSeatForTheExitDelay` are the chain's half. `internal/machine/relay/former_test.go` and `TestABatchIsFinalAtARelayOnlyOnAQuorumsWord` are the relay's.
+On real processes with a default genesis, `roster submit` seated a fifth builder in 260 s (one run).
 
 **What is left** is the fault model's edge: liars, former and present, that together are a quorum of a roster which the node trusts. They can sign batches too.

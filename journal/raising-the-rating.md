@@ -36,7 +36,8 @@ Each is one run. `scenarios/raise.toml` offers 300 items a second, and raises th
 | run | result |
 | --- | --- |
 | `raise.toml`, simulated | Every promise kept; 16,015 items accepted. |
-| The same on processes, with the `free` prover | Every promise kept; 15,519 accepted. |
+| 64 relays in 4 shards, from 100 to 3,000, with a cut and kills across the tick, and then an overload; simulated | Every promise kept. |
+| `raise.toml` on processes, with the `free` prover | Every promise kept; 15,519 accepted. |
 | The same with the `rated` prover, on 3 shared cores where the lab asks for 4.4 | Only verdicts on timing failed: the cores were 98% busy, and 5,181 items were refused as `prover_busy`. |
 | The outside check's `rating-is-raised`, on processes | An overload was accepted at 105 to 112% of 100 before the stated time, and at 105 to 111% of 180 after it. |
 
