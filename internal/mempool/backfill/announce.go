@@ -148,12 +148,23 @@ func (b *Backfill) backlog() []set.RowID {
 // Want adds to what a builder has asked for.
 func (b *Backfill) Want(peer *peers.Peer, want *wire.Want) {
 	m := b.member(peer)
-	if len(m.wants) > wire.MaxRows || b.now-m.wantsAt > b.g.Tick().Of(wantsLast) {
+	if b.forgetWants(m); len(m.wantsAt) > wire.MaxRows {
 		clear(m.wants)
+		clear(m.wantsAt)
 	}
-	m.wantsAt = b.now
 	for _, row := range want.Rows {
 		m.wants.add(row.RowID, row.Origins)
+		m.wantsAt[row.RowID] = b.now
+	}
+}
+
+// forgetWants goes row by row. Under attack a builder wants something in every tick, and has long had most of what it wanted before.
+func (b *Backfill) forgetWants(m *member) {
+	for id, at := range m.wantsAt {
+		if m.wants[id] == nil || b.now-at > b.g.Tick().Of(wantsLast) {
+			delete(m.wants, id)
+			delete(m.wantsAt, id)
+		}
 	}
 }
 
@@ -169,9 +180,7 @@ func (b *Backfill) Owe(peer *peers.Peer, unsent set.Set) {
 // Wanted lists, in order, the live cells that a builder is waiting for.
 func (b *Backfill) Wanted(peer *peers.Peer) []wire.Cells {
 	m := b.member(peer)
-	if b.now-m.wantsAt > b.g.Tick().Of(wantsLast) {
-		clear(m.wants)
-	}
+	b.forgetWants(m)
 	for id, origins := range m.wants {
 		if gone := origins.Minus(b.pool.Find(id).Live); gone != nil {
 			m.gone.add(id, gone)

@@ -67,8 +67,8 @@ type link struct {
 	told    bool        // we have sent a Have
 	backlog []set.RowID // that were announced before the link came up, and that it is yet to be told of
 	wants   cells
-	wantsAt time.Duration
-	gone    cells // that it wants, and that we no longer have
+	wantsAt map[set.RowID]time.Duration // when it last asked in each of those rows
+	gone    cells                       // that it wants, and that we no longer have
 
 	fresh, old cells      // that it has, and that we may lack
 	described  set.Bitmap // the shards that it has told us all of
@@ -91,7 +91,7 @@ func (b *Backfill) member(peer *peers.Peer) *member {
 		b.members[peer] = m
 	}
 	if m.link == nil {
-		m.link = &link{wants: cells{}, gone: cells{}, fresh: cells{}, old: cells{}}
+		m.link = &link{wants: cells{}, wantsAt: map[set.RowID]time.Duration{}, gone: cells{}, fresh: cells{}, old: cells{}}
 	}
 	return m
 }

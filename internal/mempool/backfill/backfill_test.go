@@ -466,3 +466,18 @@ func TestARationedOriginIsAskedForNoFasterThanItCanPay(t *testing.T) {
 		t.Errorf("with credit for one segment it asked %v", asked)
 	}
 }
+
+func TestAWantIsForgottenThoughItsBuilderGoesOnWantingOtherCells(t *testing.T) {
+	b, first, later := newBuilder(0), network.Segment(fixture.Tick-20, 1, 0), network.Segment(fixture.Tick-10, 1, 1)
+	b.prove(first)
+	b.prove(later)
+	asker := b.link(1)
+	b.Want(asker, &wire.Want{Rows: have(first.Name()).Rows})
+	for range 5 * set.DefaultTick / step {
+		b.wake()
+		b.Want(asker, &wire.Want{Rows: have(later.Name()).Rows})
+	}
+	if wanted := b.Wanted(asker); len(wanted) != 1 || wanted[0].RowID != later.Name().Row() {
+		t.Errorf("five ticks after it last asked for %v, it would be sent %v", first.Name(), wanted)
+	}
+}
