@@ -169,13 +169,13 @@ func (x *exchange) asker(p *peers.Peer, export set.Set) asker {
 // wantsMuch reports whether a shared patch would not do for one of some askers.
 func (x *exchange) wantsMuch(a asker, askers []asker) bool {
 	return a.cells > smallWant || slices.ContainsFunc(a.wanted, func(cells wire.Cells) bool {
-		return slices.ContainsFunc(x.mesh.Pool().Find(cells.RowID).Pick(cells.Origins), func(s *set.Segment) bool { return burdens(s, askers) })
+		return slices.ContainsFunc(x.mesh.Pool().Find(cells.RowID).Pick(cells.Origins), func(s *set.Segment) bool { return x.burdens(s, askers) })
 	})
 }
 
-// burdens reports whether a segment is larger than a shared patch, and most of some askers don't want it.
-// A hostile relay can give every builder a megabyte that only one other wants.
-func burdens(s *set.Segment, askers []asker) bool {
+// burdens reports whether a segment is larger than a shared patch, and either most of some askers don't want it or its copies would hold up
+// the next export. A hostile relay can give every builder a megabyte that only one other wants.
+func (x *exchange) burdens(s *set.Segment, askers []asker) bool {
 	if wire.Weight(s) <= sharedBytes {
 		return false
 	}
@@ -185,7 +185,7 @@ func burdens(s *set.Segment, askers []asker) bool {
 			others++
 		}
 	}
-	return 2*others > len(askers)
+	return 2*others > len(askers) || float64(wire.Weight(s)*len(askers)) > x.line.uplink*x.cfg.Genesis.Tick().Of(patchShare).Seconds()
 }
 
 // union lists what a shared patch should have. The askers choose in turn, each by rank, so neither a flood nor a backlog crowds out anybody.
@@ -206,7 +206,7 @@ func (x *exchange) union(askers []asker) []wire.Cells {
 			if turn >= len(choice) || weight >= sharedBytes {
 				continue
 			}
-			if name := choice[turn].Name(); !chosen[name.Row()].Has(name.Origin) && !burdens(choice[turn], askers) {
+			if name := choice[turn].Name(); !chosen[name.Row()].Has(name.Origin) && !x.burdens(choice[turn], askers) {
 				origins := chosen[name.Row()]
 				origins.Add(name.Origin)
 				chosen[name.Row()], weight = origins, weight+wire.Weight(choice[turn])
