@@ -72,16 +72,17 @@ func (b *Builder) aggregate() {
 
 // lagging reports whether the aggregate lacks more of the fresh rows that it has begun than a hostile tenth could fill. Then the feeds
 // are no help, and to keep proposals whole it must take each export, once and for all shards.
+// A row's settled cells count too: what a block leaves of it is mostly hostile relays'.
 func (b *Builder) lagging() bool {
-	live, folded := 0, 0
+	known, lacking := 0, 0
 	for _, r := range slices.Backward(b.mesh.Aggregate().Set.Rows()) {
 		if !b.mesh.Pool().Fresh(r.ID()) {
 			break
 		}
-		cells := b.mesh.Pool().Find(r.ID()).Live
-		live, folded = live+cells.Len(), folded+cells.Common(r.Origins())
+		row := b.mesh.Pool().Find(r.ID())
+		known, lacking = known+row.Known.Len(), lacking+row.Live.Len()-row.Live.Common(r.Origins())
 	}
-	return 8*folded < 7*live
+	return 8*lacking > known
 }
 
 // askRecaps has each other builder in turn prove again, all at once, what only its own exports have. A hostile
