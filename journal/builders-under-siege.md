@@ -90,3 +90,4 @@ None of these has been tried.
 
 1. What fills a builder's heap under attack? 2. On crowded machines, does a lower priority for folds leave fewer pairs late, and does dropping synced pages make logs cheaper?
 One machine can't say: it has no stolen time, and its free pages are warm. A quarter on 26 machines, in place of 32, makes every one crowded.
+3. With floods held to their credit, does the attack still leave pairs late at the target's density? Patches and bequests grow with the builders, so this takes half of the size: 64 machines.
