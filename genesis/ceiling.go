@@ -9,8 +9,6 @@ const (
 	SmallCeiling = 1024
 	// gatewayItemsPerS is the single submissions that one machine's cores and disk can take.
 	gatewayItemsPerS = 4000
-	largeNetwork     = 300    // relays
-	ratedLoad        = 20_000 // items a second
 )
 
 // SegmentCeiling is the most items that a segment may hold. It is part of the proof's relation, and rises only with the rating: see Raised.
@@ -25,14 +23,7 @@ func (g *Genesis) SegmentCeiling() int {
 
 // AmpleCeiling is the SegmentItems for a new network: high enough that credit alone limits an honest relay. A relay may
 // take the whole rating, as far as one machine can, or a sixth of it. And it may take a full bundle, up to 5 s of the rating.
-//
-// It is 0 for a large network with one mesh, or with no more than the rated load. There a high ceiling would let gateways and full bundles in,
-// but hostile relays' floods then had 4.6% of honest items refused, in place of 1.7 to 3% (simulated). Set segment_items
-// before the launch if the network needs gateways more. See journal/the-ceiling.md.
 func (g *Genesis) AmpleCeiling() int {
-	if len(g.Relays) > largeNetwork && (g.ShardCount() == 1 || g.RatedItemsPerS <= ratedLoad) {
-		return 0
-	}
 	perSecond := max(1.25*float64(min(g.RatedItemsPerS, gatewayItemsPerS)), float64(g.RatedItemsPerS)/6)
 	bundle := min(SmallCeiling, 5*g.RatedItemsPerS)
 	return min(max(int(perSecond*g.Tick().Length().Seconds()), bundle, leastCeiling), mostCeiling)

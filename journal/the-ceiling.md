@@ -37,6 +37,8 @@ A heat at full size, with a ceiling of 2,500, was stopped unfinished after thirt
 So `tidewater genesis` leaves the old ceiling and the old savings to a network of over 300 relays, unless it has shards and more than the rated load.
 **At the rated load on 4,000 relays, a relay is therefore still held to 320 items a second, and a quiet one to bundles of about 100.** Hostile relays at 100,000 items a second are untested, as is a gateway with several seats.
 
+**That exception never applied, and is gone.** Both callers chose the ceiling before they had listed the relays. So every new network had the high ceiling, and so did the lab's, from the day that it was written. [Builders under siege](builders-under-siege.md) has what that cost, and the cure.
+
 ## On real processes one flooder still passed for bundles
 
 `hostile.toml` refused 0.4% in the simulator, and at most 1.5% on eight seeds. On real processes at 4cefad0 it refused 25%, and failed its `min_accepted`. We did not find why the two differ.
