@@ -135,7 +135,10 @@ func (l *Ledger) carry(name set.Name, weight float64, e entry) bool {
 	}
 	if a.largest = max(a.largest, weight); carried && !l.flooding.Has(name.Origin) { // so a flood takes no credit from the others
 		l.believe(a, name.Tick, float64(min(e.used, 2*e.asked+leastDepth)))
-		l.note(a, afforded, e)
+		asked := a.asked
+		if l.note(a, afforded, e); l.apart(name.Tick) || l.inArrears(a, name.Tick) { // or one old segment would open the young reserve
+			a.asked = min(a.asked, max(asked, a.due/span))
+		}
 	}
 	return carried
 }

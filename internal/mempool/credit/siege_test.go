@@ -100,3 +100,13 @@ func TestWhatIsOrderedOfARationedOriginIsCarried(t *testing.T) {
 		t.Error("nothing was ever ordered")
 	}
 }
+
+func TestOneOldSegmentOpensNoReserveToYoungOnes(t *testing.T) {
+	n := newShardedBuilder()[0]
+	for range 4 {
+		n.hear(cell{n.row - 100, 0, gatewayItems})
+	}
+	if n.hear(cell{n.row, 0, gatewayItems}) {
+		t.Error("an origin of two items a tick had a full young segment carried")
+	}
+}
