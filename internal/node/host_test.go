@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -83,6 +84,7 @@ func TestWithFewDescriptorsANodeCutsIdleClientsOff(t *testing.T) {
 		conn := fixture.Must(virtual.Dial(t.Context(), strings.TrimPrefix(relay.URL(), "http://")))
 		defer conn.Close()
 		go hold(conn)
+		time.Sleep(time.Millisecond) // a full backlog refuses a dial
 	}
 	w.eventually("room for the disk", func(ctx context.Context) error {
 		if open.Load() > spare {
