@@ -86,7 +86,7 @@ func (d *desk) deny(c *consultation) bool {
 
 // addTraced speaks only as far as the chain is witnessed, since that ends stories. But it always says how far the tags reach.
 func (d *desk) addTraced(denial *wire.Denial, t chain.Traced, asked *wire.Inquiry) {
-	if denial.After = t.After; len(t.Untagged)+len(t.Tagged) == 0 || d.follower.jury == nil {
+	if denial.After = t.After; len(t.Untagged)+len(t.Tagged) == 0 || d.follower.jury == nil || asked.Sift {
 		return
 	}
 	firm := d.follower.jury.Witnessed()
@@ -104,9 +104,14 @@ func (d *desk) addTraced(denial *wire.Denial, t chain.Traced, asked *wire.Inquir
 	}
 }
 
+// bitsOf has a bit for each group whose IDs are all among some.
 func bitsOf(some []item.ID, asked *wire.Inquiry) (bits uint64) {
-	for i, id := range asked.IDs {
-		if slices.Contains(some, id) {
+	among := make(map[item.ID]bool, len(some))
+	for _, id := range some {
+		among[id] = true
+	}
+	for i, group := range asked.Groups() {
+		if !slices.ContainsFunc(group, func(id item.ID) bool { return !among[id] }) {
 			bits |= 1 << i
 		}
 	}
@@ -142,7 +147,7 @@ func (d *desk) poll() {
 // agreeing counts the denials that have the same fates as this builder's.
 func (c *consultation) agreeing() (count int) {
 	for _, d := range c.reply.Denials {
-		if slices.Equal(d.Fates, c.fates) {
+		if slices.Equal(d.Fates, c.fates) && d.Absent == c.reply.Denials[0].Absent {
 			count++
 		}
 	}
@@ -215,9 +220,9 @@ func absence(asked *wire.Inquiry, valid []wire.Denial, needed int) *chain.Absenc
 	}
 	slices.SortStableFunc(valid, func(a, b wire.Denial) int { return cmp.Compare(a.Through, b.Through) })
 	a := &chain.Absence{Through: valid[needed-1].Through}
-	for i, id := range asked.IDs {
+	for i, group := range asked.Groups() {
 		if of := slices.DeleteFunc(slices.Clone(valid), func(d wire.Denial) bool { return d.Absent>>i&1 == 0 }); len(of) >= needed {
-			a.Absent, a.Through = append(a.Absent, id), max(a.Through, of[needed-1].Through)
+			a.Absent, a.Through = append(a.Absent, group...), max(a.Through, of[needed-1].Through)
 			slices.SortFunc(of, func(a, b wire.Denial) int { return cmp.Compare(a.After, b.After) })
 			if after := of[needed-1].After; after >= asked.Expiry {
 				a.Untold = max(a.Untold, after)

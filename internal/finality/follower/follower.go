@@ -411,6 +411,7 @@ type Outcome struct {
 	// Offence is why Offender's link should end: honest peers pass on only notices that they have checked.
 	Offence  error
 	Offender genesis.Node
+	Sifted   []item.ID // all that was asked about, if the findings are those of a sift
 }
 
 // Checked takes a task's result.

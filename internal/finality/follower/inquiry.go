@@ -137,6 +137,9 @@ func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 
 // checked takes the answer to an inquiry of the relay's own.
 func (a *Asker) checked(c Checked) Outcome {
+	if c.inquiry.search != nil && c.inquiry.search.Sift {
+		return a.sifted(c.inquiry, c.denials)
+	}
 	if c.inquiry.search != nil && c.inquiry.search.ForFates() {
 		return Outcome{Told: a.told(c.inquiry, c.denials)}
 	}

@@ -43,14 +43,19 @@ func (a *Asker) sendSearch(p *peer, m *wire.Inquiry) {
 	a.follower.send(p, m)
 }
 
+// upToDate keeps the denials of builders that had all the batches which the relay knew of.
+func (a *Asker) upToDate(q *inquiry, denials []wire.Denial) []wire.Denial {
+	if a.follower.ticks-q.askedAt > lateTicks { // it may have been held back until it was no longer true
+		q.tip = a.follower.tip.Height()
+	}
+	return slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Through < max(q.tip, a.follower.relied.Height) })
+}
+
 // searched keeps of a peer's findings the batches that were asked for and are the chain's. Builders take turns, so that
 // one which doles its answers out is not the only one asked. Relays, which pass a search on, come after a failure.
 func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *chain.Findings {
 	if f == nil {
 		f = new(chain.Findings)
-	}
-	if a.follower.ticks-q.askedAt > lateTicks { // it may have been held back until it was no longer true
-		q.tip = a.follower.tip.Height()
 	}
 	denials = a.follower.valid(q.search, denials)
 	for _, d := range denials {
@@ -63,7 +68,7 @@ func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *
 	case a.way == q.by:
 		a.way = nil
 	}
-	denials = slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Through < max(q.tip, a.follower.relied.Height) })
+	denials = a.upToDate(q, denials)
 	if sure := absence(q.search, denials, a.follower.deniers()); sure != nil {
 		f.Absence, f.Current, f.Fate = *sure, true, a.follower.fate(q.search, denials)
 	} else {

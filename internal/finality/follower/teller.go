@@ -12,6 +12,7 @@ import (
 
 const (
 	// lookupsPerSecond is what clients of all relays together may ask of each builder. It is under a fifth of a core.
+	// Sifts count too. It grows with the rating, so that they can keep up when nearly a third of the load comes to relays that have just started.
 	lookupsPerSecond = 6000
 	// searchLookups is what a search's messages and tag cost, beside its items.
 	searchLookups = 3
@@ -31,10 +32,11 @@ type teller struct {
 	spent, begun int // lookups that ticks have yet to pay for: all, and those for its own relays
 }
 
-func costOf(c *consultation) int { return searchLookups + len(c.asked.Questions) }
+func costOf(c *consultation) int { return searchLookups + len(c.asked.Questions) + len(c.asked.IDs) }
 
 func (t *teller) perTick() int {
-	return int(lookupsPerSecond * t.desk.follower.genesis.Tick().Length().Seconds())
+	g := t.desk.follower.genesis
+	return int(float64(chain.ForRating(g, lookupsPerSecond)) * g.Tick().Length().Seconds())
 }
 
 func (t *teller) forRelay(c *consultation) bool { return t.desk.follower.genesis.IsRelay(c.from.node) }
@@ -93,12 +95,12 @@ func (t *teller) next() *consultation {
 func (t *teller) work() {
 	var taken []*consultation
 	var questions []chain.Question
-	for !t.busy && len(questions) < chain.MaxQuestions/2 {
+	for sifted := 0; !t.busy && len(questions)+sifted < chain.MaxQuestions/2; {
 		c := t.next()
 		if c == nil {
 			break
 		}
-		taken, questions = append(taken, c), append(questions, c.asked.Questions...)
+		taken, questions, sifted = append(taken, c), append(questions, c.asked.Questions...), sifted+len(c.asked.IDs)
 	}
 	if taken == nil {
 		return
@@ -106,8 +108,11 @@ func (t *teller) work() {
 	t.busy = true
 	survey, records := t.desk.follower.Survey(questions), t.desk.records
 	t.desk.follower.emit(core.Task{Lane: core.LaneFates, Run: func(proof.System) core.Event {
-		if fates, current := survey.Fates(records); current {
-			for _, c := range taken {
+		fates, current := survey.Fates(records)
+		for _, c := range taken {
+			if c.asked.Sift {
+				c.lookup = chain.LookUp(records, c.asked.IDs, c.asked.Expiry)
+			} else if current {
 				c.lookup.Absence, c.fates, fates = new(chain.Absence), fates[:len(c.asked.Questions)], fates[len(c.asked.Questions):]
 			}
 		}

@@ -78,6 +78,7 @@ func (t *Tracker) search() {
 		return
 	}
 	ids := t.stories.unrecalled(chain.MaxInquiry)
+	t.sift(len(ids) == chain.MaxInquiry)
 	if traced := t.trace(); len(traced) > 0 {
 		ids = traced
 	}

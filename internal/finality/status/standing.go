@@ -56,8 +56,15 @@ func (t *Tracker) Seek(id item.ID) {
 	}
 }
 
-func (t *Tracker) LeftOpen(body item.Body) bool      { return t.mayBeInLostBatch(body) }
-func (t *Tracker) Doubt(id item.ID)                  { t.stories.doubt(id, t.likelyLevel && !t.peakKnown) }
+func (t *Tracker) LeftOpen(body item.Body) bool { return t.mayBeInLostBatch(body) }
+
+func (t *Tracker) Doubt(id item.ID) {
+	t.stories.doubt(id, t.likelyLevel && !t.peakKnown)
+	if s := t.stories.byID[id]; s != nil && s.doubted {
+		t.sifting.unsifted = append(t.sifting.unsifted, s)
+	}
+}
+
 func (t *Tracker) Date(id item.ID, expiry item.Time) { t.stories.date(id, expiry) }
 
 func (t *Tracker) Receipt(id item.ID) (core.Story, *core.Refusal) {

@@ -31,6 +31,7 @@ type Tracker struct {
 	judge    judge
 	stories  stories
 	fates    fates
+	sifting  sifting
 	evidence map[item.ID]*evidence // see Evidence
 
 	startedAt  time.Duration
@@ -83,7 +84,9 @@ func (t *Tracker) Heed(outcome follower.Outcome) {
 	case outcome.Notice != nil:
 		t.noteDeferred(outcome.Notice)
 	case outcome.Findings != nil:
-		t.recalled(outcome.Findings)
+		if t.recalled(outcome.Findings); outcome.Sifted != nil {
+			t.sifted(outcome.Sifted, outcome.Findings)
+		}
 	case outcome.Told != nil:
 		t.heedFates(outcome.Told)
 	}

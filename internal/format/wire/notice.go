@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 
@@ -29,6 +30,8 @@ type Inquiry struct {
 	Undated bool
 	// Questions, up to chain.MaxQuestions, make it a search for fates. That has no IDs, Expiry or Anchor, and gets no evidence.
 	Questions []chain.Question
+	// Sift makes it a search for up to MaxSifted IDs, which goes the way of one for fates. It has no Anchor, and gets no evidence.
+	Sift bool
 
 	// A search's Denials are tagged for these.
 	Asker genesis.Node
@@ -43,10 +46,19 @@ const (
 	forSearch
 	forHeads
 	forFates
+	forSift
 )
 
-// ForFates reports whether it is a search for fates.
-func (m *Inquiry) ForFates() bool { return len(m.Questions) > 0 }
+// MaxSifted is about what the busiest gateway accepts in a tick.
+const MaxSifted = 8192
+
+// ForFates reports whether it is a search for fates, or a sift.
+func (m *Inquiry) ForFates() bool { return len(m.Questions) > 0 || m.Sift }
+
+// Groups splits the IDs into those that share a bit of a Denial. Only a sift's groups have more than one.
+func (m *Inquiry) Groups() [][]item.ID {
+	return slices.Collect(slices.Chunk(m.IDs, max(1, (len(m.IDs)+chain.MaxInquiry-1)/chain.MaxInquiry)))
+}
 
 // Verdict holds a chain.Verdict, or chain.Findings for a search, or nothing if the sender cannot answer.
 type Verdict struct {
@@ -60,7 +72,7 @@ type Verdict struct {
 type Denial struct {
 	Builder genesis.Node
 	Through uint64 // its newest height
-	Absent  uint64 // a bit for each of the search's IDs, from the least
+	Absent  uint64 // a bit for each of the search's Groups, from the least
 	// Never is likewise those that are in no batch, lost ones included, and can be in no later one, if they expire after one time and by another.
 	Never        uint64
 	After, Until item.Time
@@ -100,6 +112,10 @@ func (*Verdict) Kind() Kind { return KindVerdict }
 func (m *Inquiry) encode(w *codec.Writer) {
 	w.Bool(m.Extra)
 	switch {
+	case m.Sift:
+		w.Count(forSift)
+		w.Count(m.Asker)
+		w.Uint(m.Nonce)
 	case m.ForFates():
 		w.Count(forFates)
 		w.Count(m.Asker)
@@ -130,8 +146,10 @@ func (m *Inquiry) encode(w *codec.Writer) {
 }
 
 func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
-	m := &Inquiry{Extra: r.Bool()}
-	switch r.Index("kind of inquiry", forFates+1) {
+	m, most := &Inquiry{Extra: r.Bool()}, chain.MaxInquiry
+	switch r.Index("kind of inquiry", forSift+1) {
+	case forSift:
+		m.Search, m.Sift, m.Asker, m.Nonce, most = true, true, r.Index("node", d.nodes), r.Uint(), MaxSifted
 	case forFates:
 		m.Search, m.Asker, m.Nonce = true, r.Index("node", d.nodes), r.Uint()
 		for range r.Count("questions", chain.MaxQuestions, len(item.ID{})) {
@@ -149,7 +167,7 @@ func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
 		}
 	}
 	m.Anchor, m.Expiry = r.Uint(), item.Time(r.Int())
-	for range r.Count("items", chain.MaxInquiry, len(item.ID{})) {
+	for range r.Count("items", most, len(item.ID{})) {
 		m.IDs = append(m.IDs, r.Hash())
 	}
 	return m

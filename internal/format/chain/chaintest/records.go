@@ -1,7 +1,10 @@
 package chaintest
 
 import (
+	"runtime"
 	"slices"
+	"sync"
+	"weak"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -91,19 +94,36 @@ func (r *Records) KeepCensus(height uint64, c *chain.Census) {
 
 // Places implements chain.Records.
 func (r *Records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place, error) {
-	wanted, places := make(map[item.ID]bool), make(map[item.ID]chain.Place)
-	for _, id := range ids {
-		wanted[id] = true
-	}
+	places := make(map[item.ID]chain.Place)
 	for _, record := range slices.Backward(r.Batches) {
 		if record.Batch.Time < since {
 			break
 		}
-		for id, body := range record.Batch.Items() {
-			if wanted[id] {
-				places[id] = chain.Place{Height: record.Notice.Height(), Expiry: body.Expiry()}
+		expiries := expiriesOf(record.Batch)
+		for _, id := range ids {
+			if expiry, included := expiries[id]; included {
+				places[id] = chain.Place{Height: record.Notice.Height(), Expiry: expiry}
 			}
 		}
 	}
 	return places, nil
+}
+
+// indexes has the function that returns each live batch's. A simulator's builders share their batches, and search each thousands of times.
+var indexes sync.Map
+
+func expiriesOf(b *batch.Batch) map[item.ID]item.Time {
+	key := weak.Make(b)
+	index, known := indexes.LoadOrStore(key, sync.OnceValue(func() map[item.ID]item.Time {
+		expiries := make(map[item.ID]item.Time)
+		for id, body := range key.Value().Items() {
+			expiries[id] = body.Expiry()
+		}
+		return expiries
+	}))
+	if !known {
+		runtime.AddCleanup(b, indexes.Delete, any(key))
+	}
+	defer runtime.KeepAlive(b)
+	return index.(func() map[item.ID]item.Time)()
 }

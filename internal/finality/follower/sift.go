@@ -1,0 +1,28 @@
+package follower
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// A sift is a search for many items that are probably in no batch. Builders deny them in groups, and send no evidence.
+// It goes by the links' lines for fates.
+//
+// Invariant: it clears an item only on the same denials as an ordinary search would.
+
+// Sift sends one for at most wire.MaxSifted items, of which none expires before a time, if CanAskFates. An Outcome with Sifted follows, if the peer answers.
+func (a *Asker) Sift(ids []item.ID, earliest item.Time) {
+	a.sendSearch(a.wayForFates(), &wire.Inquiry{Sift: true, IDs: ids, Expiry: earliest})
+}
+
+func (a *Asker) sifted(q *inquiry, denials []wire.Denial) Outcome {
+	f := new(chain.Findings)
+	if sure := absence(q.search, a.upToDate(q, a.follower.valid(q.search, denials)), a.follower.deniers()); sure != nil {
+		f.Absence, f.Current = *sure, true
+	}
+	if len(f.Absent) == 0 || a.follower.ticks-q.askedAt > HedgeTicks {
+		q.by.fatesFailedAt = a.follower.ticks
+	}
+	return Outcome{Findings: f, Sifted: q.search.IDs}
+}
