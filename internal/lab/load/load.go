@@ -7,12 +7,14 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -222,7 +224,7 @@ func (g *Generator) AskStories(ctx context.Context, every int) {
 	g.mu.Unlock()
 
 	var asking sync.WaitGroup
-	var hung sync.Map // relays that let one question time out are not asked the rest
+	var hung sync.Map // relays that let one question time out, or whose machines have ended their runs, are not asked the rest
 	for first := range askers {
 		asking.Go(func() {
 			for i := first * every; i < len(accepted) && ctx.Err() == nil; i += askers * every {
@@ -251,7 +253,7 @@ func (g *Generator) ask(ctx context.Context, send scenario.Send) (_ client.Story
 			Replicated: told.Replicated, Unsure: unsure,
 		})
 	}
-	return told, ctx.Err() == nil
+	return told, ctx.Err() == nil && !errors.Is(err, syscall.ECONNREFUSED)
 }
 
 var states = map[client.State]record.State{

@@ -80,6 +80,13 @@ func (l *life) checkBatch(ctx context.Context, listed client.Batch) error {
 		Timestamp: record.At(listed.Time.Sub(l.Clock.Start())), Sealed: record.Never, Seen: l.Clock.Now(),
 	}
 	entry.Listed = entry.Seen
+	if l.LargeBatches != nil && listed.Final && listed.Items > l.LargeBatches.Items {
+		return l.checkLarge(ctx, listed, entry)
+	}
+	return l.fetchAndOpen(ctx, listed, entry)
+}
+
+func (l *life) fetchAndOpen(ctx context.Context, listed client.Batch, entry record.Batch) error {
 	file, err := l.api.BatchFile(ctx, listed.Height)
 	if err != nil && !denied(err) {
 		return err
@@ -98,6 +105,11 @@ func (l *life) checkBatch(ctx context.Context, listed client.Batch) error {
 		err = l.open(file, &entry)
 	}
 	entry.Failure = text(err)
+	l.record(listed, entry)
+	return nil
+}
+
+func (l *life) record(listed client.Batch, entry record.Batch) {
 	l.mu.Lock()
 	if at, announced := l.seen[listing{l.builder, listed.Height, listed.Time}]; announced {
 		entry.Seen = at
@@ -111,7 +123,6 @@ func (l *life) checkBatch(ctx context.Context, listed client.Batch) error {
 	}
 	l.mu.Unlock()
 	l.Recorder.Batch(entry)
-	return nil
 }
 
 func (l *life) open(file []byte, entry *record.Batch) error {

@@ -46,6 +46,8 @@ type Builders struct {
 	Expiry   []record.Time
 	Clock    record.Clock
 	Recorder *record.Recorder
+	// LargeBatches is nil if every machine opens each batch at once.
+	LargeBatches *LargeBatches
 
 	mu     sync.Mutex
 	sealed map[seal]record.Time
@@ -62,6 +64,7 @@ type life struct {
 
 	spots     chan spot
 	announced chan struct{}
+	checks    sync.WaitGroup
 }
 
 // A spot is an item that the builder has just announced.
@@ -73,11 +76,10 @@ type spot struct {
 // Observe follows one life of a builder until ctx ends.
 func (b *Builders) Observe(ctx context.Context, builder genesis.Node, api *client.Node) {
 	l := &life{Builders: b, builder: builder, api: api, spots: make(chan spot), announced: make(chan struct{}, 1)}
-	var checks sync.WaitGroup
-	defer checks.Wait()
-	checks.Go(func() { l.checkSpots(ctx) })
-	checks.Go(func() { l.checkBatches(ctx) })
-	checks.Go(func() { l.checkReady(ctx) })
+	defer l.checks.Wait()
+	l.checks.Go(func() { l.checkSpots(ctx) })
+	l.checks.Go(func() { l.checkBatches(ctx) })
+	l.checks.Go(func() { l.checkReady(ctx) })
 	for event := range api.Follow(ctx, client.FromOldest) {
 		switch now := l.Clock.Now(); {
 		case event.Covered != nil:

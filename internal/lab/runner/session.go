@@ -26,7 +26,10 @@ const (
 	earlyStories = 20
 	// linger is how long a machine keeps its nodes after its own last question,
 	// because other machines may still be asking theirs.
-	linger = 3 * time.Second
+	// Clients of bundles have far more to ask.
+	linger, lingerForBundles = 3 * time.Second, 12 * time.Second
+	// largeBatch items are more than the rated load puts in one.
+	largeBatch = 400_000
 )
 
 // A session is a machine's run once Time 0 is fixed.
@@ -62,6 +65,9 @@ func (m *machine) newSession(start item.Time) *session {
 		s.builders = &observe.Builders{
 			Network: m.genesis.Network(), Tick: m.genesis.Tick(), Relays: m.Plan.Network.Relays, Verifier: m.prover,
 			Index: m.items.Index(start), Clock: s.clock, Recorder: s.recorder,
+		}
+		if len(m.Plan.Outages)+len(m.Plan.Hostile) == 0 {
+			s.builders.LargeBatches = &observe.LargeBatches{Items: largeBatch, OpenFrom: m.Plan.End() + load.Patience, HTTP: m.http}
 		}
 		for send := range m.Plan.Sends() {
 			if !send.Duplicate {
@@ -120,6 +126,9 @@ func (s *session) loadAndSettle(ctx context.Context) {
 	s.clients.AskStories(ctx, earlyStories)
 	s.settle(ctx)
 	s.clients.AskStories(ctx, 1)
+	if !s.alone() && s.Plan.HasBundles() {
+		s.clock.SleepUntil(ctx, audit.Horizon(s.Plan)+lingerForBundles)
+	}
 	if !s.alone() {
 		s.clock.SleepUntil(ctx, s.clock.Elapsed()+linger)
 	}
