@@ -38,6 +38,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [asking](asking.md) | What does a round trip to a builder buy, and why do small ratings still pass 125%? |
 | [bundles](bundles.md) | How can a client send many items under one proof, and who lends the credit for them? |
 | [gateways](gateways.md), [the-ceiling](the-ceiling.md) | How much can one relay take, and what does that cost against floods? |
+| [large-on-real-machines](large-on-real-machines.md), [sifts](sifts.md) | What breaks at 100,000 items a second, and when a gateway restarts? |
 | [damage](damage.md) | How does a relay know what its disk has lost, and what does it tell clients? |
 | [failures](failures.md) | What if the prover fails, the clock can't be confirmed, or a key is run twice? |
 | [the-host](the-host.md), [proxies-and-customers](proxies-and-customers.md), [finding-the-slow-node](finding-the-slow-node.md) | How does a node fit where it is deployed, and say what is wrong? |

@@ -28,3 +28,54 @@ That scenario has not been run on processes.
 A small relay's checkpoint is unchanged, since a file costs two more syncs.
 
 **Not tried:** writing one group while the last is being synced, and reusing the buffers of proofs.
+
+## At 100,000 items a second
+
+`large.toml` gives its busiest relay 11,300 items a second, of which 4,000 are single. Its first 24 s at full size had a p99 wait of 5.50 ticks and 12.9% `unconfirmed`, and broke promise 3.
+Nearly all of that was at the eight busiest relays. The trials used a simulated stand-in with the same gateways: 640 relays, 40 builders and 80,000 items a second, for 14 s.
+Each row adds to those above, and is one run. The waits are means over the single items of the last 4 s, in ms.
+
+| change | busiest relay | second | third | p99 of all, ticks |
+| --- | --- | --- | --- | --- |
+| none | 1,686 | 1,706 | 998 | |
+| an export has room for one full segment | 1,503 | 1,153 | 1,036 | 4.24 |
+| the outbox bundles only neighbours | 1,234 | 1,488 ¹ | 693 | 3.41 |
+
+¹ One builder had deferred this relay for good. See the gate, below.
+
+- **Exports** had room for 1.1 MB, and a segment of 1.7 MB can't be split. Room for one full segment was not enough: once a segment missed a cut, all later ones queued behind it, 500 ms late.
+  It would also have let any burst fill an export. The room now follows what a feed steadily brings.
+- **The gate** compared each tick's items with its relay's balance, but a segment can have two ticks' items. Others then took it for a flood. The gate now counts all that is unclosed.
+  A deferred origin earns only its equal share, so one builder never caught up with this one. That is still so, if a gateway is ever deferred.
+- **The line.** A gateway sent 2 MB to each peer at once, so its builder had the offer after 170 ms, too late to hold the cut. Sent to the builder first, it takes 80.
+- **Loans** for whole bundles ran out within the rating, since a builder's part was just the mean of a load that is all bundles. At full size, items that waited over a tick for one fell from about 350 a second to 70.
+
+### Bundles of neighbours
+
+A gateway has 7.7 ms of CPU for each single item. Bundles of 8 cost 6.9 with the check, and bundles of 16 cost 6.4. Bundling the smallest parts first also mixed the order, which is now promised.
+With an order to keep, a bundle that is late for a closing holds up all behind it. These are the ways that we tried, on `starved-relays-go-on-accepting` with three or four seeds:
+
+| a late bundle | refused | `unconfirmed`, of 3,000 |
+| --- | --- | --- |
+| is overtaken, as before | 21 to 23% | 133 to 175 |
+| holds the rest up for a tick | 18 to 20% | 269 to 456 |
+| is given up, and the tick folds its inputs | 28 to 29% | 90 to 186 |
+| is waited for as long as that would take, and then given up. **Kept** | 19 to 22% | 105 to 181 |
+| the same, and a relay that stays short of CPU holds items half as long. **Kept** | 21 to 24% | 22 to 83 |
+
+Two other starved scenarios then had over 1% of their pairs late, on two seeds of three. A shorter wait did not cure that, nor did bundling only when the tick's fold is full.
+Twice the margin for a relay whose folds take twice their price did, on all three.
+
+### On 32 real cores
+
+The clients and the other nodes shared the machine, whose disk took 291 MB/s from `dd`. Each row is one run.
+
+| offered a second | prover | accepted | wait, p99 | `logged`, p99 | the relay's cores |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 (`gateway.toml`) | `rated` | all, after the first 10 s | 2.59 ticks | 777 ms | 15.3 |
+| 3,000 | `rated` | 87% | 2.94 | 795 ms | 20 |
+| 4,000 | `free` | 910 a second, and a fifth unanswered | | 14 s | 2 |
+
+At 3,000 the disk is the limit, and the excess is refused. At 4,000 with `free` nothing but the log's queue held the load back, and that was 750 ms long.
+Any hitch made a whole group late, and the relay then said that its disk had failed. The queue before a disk that lacks bandwidth is now a quarter of that.
+In a model of that disk with one stall, 592 items were late before, and none after.

@@ -51,3 +51,8 @@ These are real runs of its first 28 s with the free prover, one each:
 | No leap is believed during an overload, since no gate then takes a bundle on loan | 13.7%. Kept. |
 
 That is a part of a cure. The honest load there is the whole rating, and each overload that the flooder starts still costs refusals.
+
+## The exception never applied
+
+Both callers asked for the ceiling before they had listed the relays. So every new network had the high ceiling, whatever the section above says, and so did every run at the rated load.
+The exception is deleted, and floods are held back by what their origins earn.
