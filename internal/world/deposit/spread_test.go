@@ -42,3 +42,10 @@ func TestRelaysThatHaveTheirPiecesCostNoSecondCut(t *testing.T) {
 		}
 	})
 }
+
+func TestPiecesOfAMillionItemsLeaveMostOfTheLineFree(t *testing.T) {
+	g := &genesis.Genesis{RatedItemsPerS: 100_000, BlockIntervalMs: 10_000}
+	if usual, huge := Spread(g, 500e6), Spread(g, 2e9); usual != 4*time.Second || huge != 5*time.Second {
+		t.Errorf("500 MB take %v, and 2 GB %v", usual, huge)
+	}
+}
