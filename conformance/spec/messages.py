@@ -72,7 +72,7 @@ class Speaker:
         if reader.flag():
             reader.int()
             require(max(reader.uint(), reader.uint()) <= 60_000, "a report's landing or slot is over a minute")
-            reader.uint(), reader.uint()
+            reader.flag(), reader.uint(), reader.uint()
         for _ in range(reader.uint()):  # hearsay
             reader.uint(), reader.uint(), reader.uint()
         reader.int()

@@ -69,7 +69,7 @@ class Beat(NamedTuple):
     stranded: bool
     height: int
     witnessing: bytes  # the flag, and what it announces
-    report: tuple  # (reached, landed, slot, level, spare), or empty
+    report: tuple  # (reached, landed, slot, strays, level, spare), or empty
     rest: bytes    # the hearsay, and what follows it
 
     @classmethod
@@ -78,7 +78,7 @@ class Beat(NamedTuple):
         fields = [field() for field in (r.int, r.int, r.int, r.uint, r.int, r.uint, r.flag, r.flag, r.flag, r.uint)]
         start = r.at
         witnessing(r)
-        return cls(*fields, r.data[start:r.at], (r.int(), r.uint(), r.uint(), r.uint(), r.uint()) if r.flag() else (), r.data[r.at:])
+        return cls(*fields, r.data[start:r.at], (r.int(), r.uint(), r.uint(), r.flag(), r.uint(), r.uint()) if r.flag() else (), r.data[r.at:])
 
     def write(self):
         report = b"\1" + signed(self.report[0]) + b"".join(map(uint, self.report[1:])) if self.report else b"\0"
