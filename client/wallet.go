@@ -86,7 +86,7 @@ func NewWallet(g *genesis.Genesis, key *item.Key, relays ...*Node) (*Wallet, err
 
 // WithKey returns a wallet like w for another sender.
 func (w *Wallet) WithKey(key *item.Key) *Wallet {
-	return &Wallet{OnFailure: w.OnFailure, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays, window: w.window}
+	return &Wallet{OnFailure: w.OnFailure, UploadTime: w.UploadTime, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays, window: w.window}
 }
 
 // A Submission is an item with its proof.
@@ -233,7 +233,8 @@ func (w *Wallet) insist(ctx context.Context, relay *Node, b Bundle) (stories []S
 func (w *Wallet) attempt(ctx context.Context, relay *Node, b Bundle) (stories []Story, undecided bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(w.UploadTime, uploadTime)+max(answerWithin, w.tick.Of(answerTicks)))
 	defer cancel()
-	var connections atomic.Int32
+	var connections, uploads atomic.Int32
+	relay.uploads = &uploads // not every transport tells of its connections
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connections.Add(1) }})
 	if len(b.Bodies) == 1 {
 		stories = make([]Story, 1)
@@ -244,7 +245,7 @@ func (w *Wallet) attempt(ctx context.Context, relay *Node, b Bundle) (stories []
 	if failed, ok := errors.AsType[*url.Error](err); ok {
 		err = failed.Err // the caller names the relay
 	}
-	unanswered := connections.Load() // net/http sends again when a kept connection breaks
+	unanswered := max(connections.Load(), uploads.Load()) // net/http sends again when a kept connection breaks
 	if p := AsProblem(err); p != nil && p.Conclusive() {
 		unanswered--
 	}
