@@ -57,7 +57,11 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, contentType s
 	c := callerOf(r)
 	slot := s.streams.Enter(c.address, 1, s.hangUp(c, "stream"))
 	defer slot.Leave()
-	out := frame(func(piece []byte) error { return c.write(w, slot, piece) })
+	var sending helping
+	out := frame(func(piece []byte) error {
+		sending.charge(s, c)
+		return c.write(w, slot, piece)
+	})
 
 	quiet := time.NewTicker(heartbeat)
 	defer quiet.Stop()
@@ -68,10 +72,11 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, contentType s
 	}
 	for gone == nil {
 		events, grown := s.Feed.read(&at)
+		sending.events = events
 		for i := 0; i < len(events) && gone == nil; i++ {
 			gone = out.event(events[i])
 		}
-		if len(events) > 0 || gone != nil {
+		if sending.release(); len(events) > 0 || gone != nil {
 			continue
 		}
 		if gone = controller.Flush(); gone != nil {
