@@ -248,12 +248,10 @@ func trace(r Records, first, last uint64, ids []item.ID, earliest item.Time) Tra
 		if below == nil || !below.Settlement.Whole() || below.Head.Hash() != n.Head.Parent {
 			break
 		}
-		n, ids = below, slices.DeleteFunc(ids, func(id item.ID) bool {
-			if below.Settlement.MayInclude(id) {
-				tagged[id] = below.Height()
-			}
-			return tagged[id] != 0
-		})
+		for _, id := range below.Settlement.MayIncludeAmong(ids) {
+			tagged[id] = below.Height()
+		}
+		n, ids = below, slices.DeleteFunc(ids, func(id item.ID) bool { return tagged[id] != 0 })
 	}
 	return Traced{tagged, ids, max(n.Head.ExpiriesBelow(), earliest-1)}
 }

@@ -30,8 +30,11 @@ func tagOf(root item.Hash, id item.ID) tag {
 
 // Tags reports whether the batch includes an item by way of some segment of a row.
 func (s *Settlement) Tags(row set.RowID, id item.ID) bool {
-	want := tagOf(s.head.Root, id)
-	for t := range slices.Chunk(s.row(row).tags, tagBytes) {
+	return hasTag(s.row(row).tags, tagOf(s.head.Root, id))
+}
+
+func hasTag(tags []byte, want tag) bool {
+	for t := range slices.Chunk(tags, tagBytes) {
 		if tag(t) == want {
 			return true
 		}
@@ -42,7 +45,7 @@ func (s *Settlement) Tags(row set.RowID, id item.ID) bool {
 // MayInclude is true of each item that the batch includes by way of the parts that are here, and hardly ever of another.
 func (s *Settlement) MayInclude(id item.ID) bool {
 	want := tagOf(s.head.Root, id)
-	return slices.ContainsFunc(s.rows, func(row SettledRow) bool { return bytes.Contains(row.tags, want[:]) })
+	return slices.ContainsFunc(s.rows, func(row SettledRow) bool { return bytes.Contains(row.tags, want[:]) && hasTag(row.tags, want) }) // the first is far quicker
 }
 
 // MayIncludeAmong returns those of some items of which MayInclude is true. It reads the tags once.
