@@ -262,3 +262,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [467](bugs/bug-467-an-untraced-transport.md) | the Go wallet said "not accepted" of an item that it had sent | closed |
 | [468](bugs/bug-468-slow-subscribers-kept-dropped-events.md) | slow subscribers kept what the feed had dropped | closed |
 | [469](bugs/bug-469-a-tag-matched-across-two.md) | a tag matched across two others | closed |
+| [470](bugs/bug-470-a-bundle-under-a-replaced-raise.md) | a bundle under a replaced raise stopped its relay | closed |

@@ -16,6 +16,7 @@ A reader who wrote none of this code looked for losses and wrong answers within 
 | [467](../bugs/bug-467-an-untraced-transport.md) | With a caller's own transport, the Go wallet said "not accepted" of an item that it had sent. |
 | [468](../bugs/bug-468-slow-subscribers-kept-dropped-events.md) | Slow subscribers kept what the feed had dropped. |
 | [469](../bugs/bug-469-a-tag-matched-across-two.md) | A tag matched across two others. |
+| [470](../bugs/bug-470-a-bundle-under-a-replaced-raise.md) | A bundle that was taken under a replaced raise stopped its relay for good. |
 
 ## Attacks that failed
 
@@ -30,7 +31,7 @@ These were only read, and showed nothing: the quorums for fates and 404s, prunin
 fees, the Python wallet, the proxies' retries, the stream's cursors, the builder's reserves, deputies, HTTP/2 and quotas.
 `no_exit_queue` is in the network's ID, and voters check links whatever their `ordered` is, so neither can fork a network.
 
-Not tried: a reorg of an announcement or of a raise.
+Not tried: a reorg of an announcement.
 
 ## Read, and left
 

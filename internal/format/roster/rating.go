@@ -58,6 +58,17 @@ func (r *Roster) Highest() *genesis.Genesis { return r.Rated(lastTick) }
 // Ceiling is a proof.Ceilings.
 func (r *Roster) Ceiling(tick set.Tick) int { return r.Rated(tick).SegmentCeiling() }
 
+// MaxBundleBy is the largest bundle that the raises up to a height allow, once they have begun.
+func (r *Roster) MaxBundleBy(height uint64) int {
+	most := r.g.MaxBundle()
+	for _, raised := range r.raisings {
+		if raised.by.Height <= height {
+			most = max(most, raised.rated.MaxBundle())
+		}
+	}
+	return most
+}
+
 // Raising returns the amendment that granted a raise, or nil, and the tick in which that begins.
 func (r *Roster) Raising(raise Raise) (*Amendment, set.Tick) {
 	for _, raised := range r.raisings {

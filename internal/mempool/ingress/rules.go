@@ -28,6 +28,9 @@ func (in *Ingress) screen(q *request) *core.Refusal {
 	if refusal := core.CheckBundleSize(in.mesh.Rated(), len(q.ids)); refusal != nil {
 		return refusal
 	}
+	if len(q.ids) > 1 && len(q.ids) > in.mesh.Roster().MaxBundleBy(in.mesh.Chain().Witnessed().Height()) { // if the raise were replaced, no segment could have it
+		return core.Refuse(core.CodeNotReady, "a bundle of %d items needs a raise of the rating that this relay does not yet know to be final; try again", len(q.ids))
+	}
 	saved := true
 	refusal := q.judgeEach(func(i int, body item.Body) *core.Refusal {
 		if body.Network() != in.cfg.Network {
