@@ -24,3 +24,11 @@ Of 136 simulated scenarios three showed overtaking, of 12 to 26 items each: one 
 **Why a switch in genesis.** Links are in the digest, so an outside prover or verifier must read them. An older network keeps its formats until its operators turn them on. Voters check links in any case, so the switch need not be in the network's ID.
 
 **What a hostile relay gains.** It can link to a segment that doesn't exist, and so keep its own segments in every pool until they expire. Its rivals could stay as long before. It can fail no honest proposal, since the proposer asks the same ledger as the voters (`TestLinksFailNoProposalAndKeepEachOriginInOrder`).
+
+**Attacked** by someone who did not write it. Each test failed before its mend.
+
+| how a link stranded an item | mend | test |
+| --- | --- | --- |
+| A hostile builder passed on B and not A. B was told as `replicated`, its relay died, and B had only its last seconds. | A builder vouches for B only after A. | `TestAReplicatedItemWaitsForNoSegmentThatOneDiskCanLose` |
+| A thief left a segment that no proposer takes, and the seat's next key linked to it. | A relay links only to its own key's segments. | `TestASeatsNextKeyWaitsForNoSegmentOfTheLast` |
+| A twin's segment that waited for a lost one kept the other twin's out of every block. | A segment that must wait claims no name. After 20 ticks it is listed to the other builders, which shows its rival up. | `TestASegmentThatMustWaitKeepsNoRivalOutOfABlock` |

@@ -275,7 +275,7 @@ type (
 		Request     uint64
 		Unavailable int           // proposals at this height whose segments the builder could not get in time
 		Lead        time.Duration // by which to date it later than it expects to be done
-		// Had reports whether a batch has had a name, and is called off the loop. If it is nil, no link holds a segment back.
+		// Had reports whether a batch has had a name, and may be called off the loop. If it is nil, no link holds a segment back.
 		Had func(set.Name) bool
 	}
 	// Proposed is an effect.

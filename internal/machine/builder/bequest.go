@@ -33,9 +33,9 @@ func (b *Builder) equivocates(seat genesis.Seat) bool {
 }
 
 // estate is the builder's orphans, and the live segments that other builders may lack. Once its key has left the roster, that is all of them.
-// Until then it is those of equivocators, since others can fill the room that a block has for what no quorum is known to hold.
+// Until then it is those of equivocators, since others can fill the room that a block has for what no quorum is known to hold; and the stranded.
 func (b *Builder) estate(orphans []bequest.Asset) []bequest.Asset {
-	var live []*set.Segment
+	live := b.courier.Stranded()
 	pool, removed := b.mesh.Pool(), b.mesh.Removed()
 	for _, r := range pool.Rows() {
 		if equivocators := pool.Shard(r.ID.Shard).Equivocators; removed {
@@ -44,7 +44,8 @@ func (b *Builder) estate(orphans []bequest.Asset) []bequest.Asset {
 			live = append(live, r.Pick(equivocators.And(r.Live))...)
 		}
 	}
-	live = slices.DeleteFunc(live, func(s *set.Segment) bool { return s.Expiry() <= b.mesh.Time() })
+	slices.SortFunc(live, func(a, b *set.Segment) int { return a.Name().Compare(b.Name()) })
+	live = slices.DeleteFunc(slices.Compact(live), func(s *set.Segment) bool { return s.Expiry() <= b.mesh.Time() })
 	estate := orphans
 	for _, e := range b.mesh.Folder().Holding(live) {
 		estate = bequest.Under(estate, e.Inputs[0], e.Segments)

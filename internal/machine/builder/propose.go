@@ -86,7 +86,8 @@ func (b *Builder) propose(e core.Propose) {
 	fits := func(s *set.Segment) bool {
 		return chain.Fits(s, now) && !slices.ContainsFunc(deferring, func(n *chain.Notice) bool { return n.Settlement.Defers(s.Name()) })
 	}
-	orphans := b.orphans.Proposable(min(orphan.MaxProofs, max(1, b.mesh.InputBudget()-len(gathering.Inputs))), c.available, fits)
+	q := sequence{tick: b.cfg.Genesis.Tick(), now: now, had: e.Had}
+	orphans := b.orphans.Proposable(min(orphan.MaxProofs, max(1, b.mesh.InputBudget()-len(gathering.Inputs))), c.available, b.unblocked(q, fits))
 	limits.Segments -= min(len(orphans), (limits.Segments+1)/2) // a void segment counts twice
 	perItem := chain.DraftTime(b.cfg.Cores)
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
@@ -100,7 +101,6 @@ func (b *Builder) propose(e core.Propose) {
 		for _, o := range orphans {
 			candidates = append(candidates, pending{Segment: o.Segment, late: true, inherited: !o.Own(), secondhand: o.Secondhand})
 		}
-		q := sequence{tick: b.cfg.Genesis.Tick(), now: now, had: e.Had}
 		waiting := inSequence(q, c.choose(inSequence(q, candidates), limits))
 		result := selected{request: e.Request, lead: e.Lead, inputs: gathering.Inputs}
 		for _, s := range waiting {

@@ -1,6 +1,8 @@
 package builder
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -10,6 +12,29 @@ type sequence struct {
 	tick set.Cadence
 	now  item.Time // no later than the block's date
 	had  func(set.Name) bool
+}
+
+func (q sequence) binds(earlier set.Name, until item.Time) bool {
+	return q.now < until && q.had != nil && !q.had(earlier)
+}
+
+// unblocked returns a test of whether a segment fits a block, with some version of each that it must wait for. Any other yields its name to a rival.
+func (b *Builder) unblocked(q sequence, fits func(*set.Segment) bool) (test func(*set.Segment) bool) {
+	reached := map[set.Name]bool{}
+	reaches := func(name set.Name) bool {
+		if _, known := reached[name]; !known {
+			reached[name] = false // a link may name its own segment
+			live := b.mesh.Live(name)
+			reached[name] = live != nil && test(live) || slices.ContainsFunc(b.orphans.Named(name), test)
+		}
+		return reached[name]
+	}
+	return func(s *set.Segment) bool {
+		return fits(s) && !slices.ContainsFunc(s.Links(), func(link set.Link) bool {
+			earlier, until := link.Target(s.Name(), q.tick)
+			return q.binds(earlier, until) && !reaches(earlier)
+		})
+	}
 }
 
 type linked interface {
@@ -33,7 +58,7 @@ func inSequence[S linked](q sequence, segments []S) []S {
 		states[i] = waits
 		for _, link := range segments[i].Links() {
 			earlier, until := link.Target(segments[i].Name(), q.tick)
-			if j, listed := places[earlier]; !(listed && place(j)) && q.now < until && q.had != nil && !q.had(earlier) {
+			if j, listed := places[earlier]; !(listed && place(j)) && q.binds(earlier, until) {
 				return false
 			}
 		}

@@ -34,8 +34,9 @@ type issuer struct {
 	courier *Courier
 
 	synced     map[set.RowID]set.Bitmap // of the rows that have live cells
-	recipients []recipient              // by builder, this one among them
-	pressing   set.Bitmap               // those of them whose batches may not wait for a beat
+	unready    unready
+	recipients []recipient // by builder, this one among them
+	pressing   set.Bitmap  // those of them whose batches may not wait for a beat
 }
 
 // A recipient is a builder that passes vouchers on.
@@ -48,16 +49,21 @@ type recipient struct {
 }
 
 func newIssuer(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c *Courier) *issuer {
-	return &issuer{cfg: cfg, mesh: m, keys: keys, courier: c, synced: map[set.RowID]set.Bitmap{}, recipients: make([]recipient, len(cfg.Genesis.Builders))}
+	return &issuer{cfg: cfg, mesh: m, keys: keys, courier: c, synced: map[set.RowID]set.Bitmap{}, unready: unready{}, recipients: make([]recipient, len(cfg.Genesis.Builders))}
 }
 
 // add vouches at once for a fresh segment. Most old ones come after a restart, and their relays have long had enough.
-func (is *issuer) add(s *set.Segment) {
+func (is *issuer) add(s waiter) {
 	name := s.Name()
 	origins := is.synced[name.Row()]
 	if live := is.mesh.Live(name); live == nil || live.Digest() != s.Digest() || origins.Has(name.Origin) {
 		return
 	}
+	if earlier, waits := is.awaited(s.Segment); waits {
+		is.unready[earlier] = append(is.unready[earlier], s)
+		return
+	}
+	defer is.release(name)
 	origins.Add(name.Origin)
 	if is.synced[name.Row()] = origins; !is.mesh.Pool().Fresh(name.Row()) {
 		return
@@ -135,6 +141,7 @@ func (is *issuer) tick(own *wire.Beat) {
 		is.recipients[i].early, is.recipients[i].answered = 0, 0
 	}
 	maps.DeleteFunc(is.synced, func(id set.RowID, _ set.Bitmap) bool { return is.mesh.Pool().Find(id).Live.Empty() })
+	is.releaseAll()
 	is.heard(is.cfg.Self, own)
 	is.send(is.cfg.Self)
 }

@@ -269,12 +269,12 @@ func (p *Pool) Estate() (estate, lapsed []bequest.Asset) {
 }
 
 // Proposable returns orphans under up to so many proofs, oldest first, whose names differ. Those that a quorum holds have the first
-// claim on a proof and on a name, also before a live segment that no quorum holds. The others yield to any live segment.
+// claim on a proof and on a name, also before a live segment that no quorum holds. The others yield to any live segment that fits.
 func (p *Pool) Proposable(proofs int, available map[item.Hash]bool, fits func(*set.Segment) bool) (orphans []Orphan) {
 	lots := func(ready bool) [][]*Orphan {
 		return inTurns(p.lots(func(o *Orphan) bool {
 			live := p.mesh.Live(o.Name())
-			return available[o.Digest()] == ready && (live == nil || ready && !available[live.Digest()] && live.Title() == o.Title()) &&
+			return available[o.Digest()] == ready && (live == nil || (ready && !available[live.Digest()] || !fits(live)) && live.Title() == o.Title()) &&
 				p.mesh.Pool().Current(o.Name().Row()) && !p.lapsed(o.Segment) && fits(o.Segment)
 		}))
 	}

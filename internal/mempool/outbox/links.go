@@ -12,7 +12,7 @@ import (
 // A new segment links to the relay's pending ones, so that no batch has it before them (set.Link).
 //
 // Invariant: no item expires by waiting for a segment that could be lost with this relay. A link lasts for as long as the segment
-// that it names only if that is safe: replicated, as are all before it. Any other ends in time for the new segment's first expiry.
+// that it names only if that is safe, which is replicated. Any other ends in time for the new segment's first expiry.
 
 // column is the relay's live segments, by rising tick.
 type column []pendingSegment
@@ -78,19 +78,18 @@ func (o *Outbox) links(tick set.Tick, bodies []item.Body) (links []set.Link) {
 
 // predecessors lists the segments that one of a tick follows, and notes which are safe.
 func (o *Outbox) predecessors(tick set.Tick) (list []*pendingSegment) {
-	safe := true
 	var stuck []set.Name
 	for i := range o.column {
 		p := &o.column[i]
-		if age := tick - p.Name().Tick; age <= 0 || age > set.MaxLinkTicks {
+		if age := tick - p.Name().Tick; age <= 0 || age > set.MaxLinkTicks || p.Term() != o.cfg.Term { // the seat's last key may have been stolen
 			continue
 		}
 		if !p.linked && o.waitsInVain(p.Segment, stuck) {
 			stuck = append(stuck, p.Name())
 			continue
 		}
-		if safe = safe && (p.safeFrom != 0 || o.owner.Replicated(p.Segment)); safe {
-			p.safeFrom = cmp.Or(p.safeFrom, tick)
+		if p.safeFrom == 0 && o.owner.Replicated(p.Segment) {
+			p.safeFrom = tick
 		}
 		list = append(list, p)
 	}

@@ -1,0 +1,110 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A relay's segments reach only a hostile builder, which passes on the second and not the first. Then the relay's disk is lost.
+func TestAReplicatedItemWaitsForNoSegmentThatOneDiskCanLose(t *testing.T) {
+	const hostile = sagaBuilder + 3
+	s := withFourBuilders(t)
+	s.blocks(4)
+	carries := []wire.Kind{wire.KindOffer, wire.KindProof, wire.KindExport, wire.KindSegments, wire.KindHave}
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && from == 0 && slices.Contains(carries, send.Message.Kind()) {
+			return nil
+		}
+		return e
+	}
+	first, second := lasting(s.Stage, 100*time.Second), lasting(s.Stage, 90*time.Second)
+	accept(t, s.Stage, 0, first)
+	s.Ticks(1)
+	sent, _ := s.Submit(0, second)
+	a := proof.Aggregate{Set: fixture.Must(set.Of(s.segmentOf(second)))}
+	for builder := sagaBuilder; builder < hostile; builder++ {
+		s.Post(builder, core.Received{Peer: hostile, Message: &wire.Export{Set: a.Set}})
+		s.Post(builder, core.Received{Peer: hostile, Message: &wire.Proof{Proof: fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())}})
+	}
+	code := answer(t)(s.Await(0, sent.Request))
+	if code == core.CodeUnconfirmed {
+		return
+	}
+	s.Kill(0)
+	s.Intercept = nil
+	s.blocks(40)
+	if s.included[second.ID()] == 0 {
+		t.Errorf("its relay answered %q, and the item is in none of %d honest blocks", code, s.ledger.Tip().Height-6)
+	}
+}
+
+// A thief leaves a segment that links to itself, which no honest builder proposes. The seat then gets a new key.
+func TestASeatsNextKeyWaitsForNoSegmentOfTheLast(t *testing.T) {
+	key := fixture.Key(99)
+	s, amended := unawaresIn(t, fixture.NewChain(3, 1, time.Second), key.Relay("next:1"), func(s *stage.Stage) {
+		name := set.Name{Tick: s.Genesis.Tick().At(s.Time())}
+		a := s.Aggregate(fixture.Must(set.NewSegment(name, 0, lasting(s, 119*time.Second), set.Link{0, 0xff})))
+		s.Kill(0)
+		s.Nodes[0].Disk.Column = a
+		s.Start(0)
+		s.Ticks(8)
+	})
+	s.Kill(0)
+	s.Nodes[0].Key, s.Nodes[0].Disk = key, core.Recovered{}
+	for n, node := range s.Nodes {
+		if node.Roster = amended; n == 1 || n == 2 {
+			s.Relay(n).Follower().Adopt(chain.TrustIn(amended))
+		}
+	}
+	s.Intercept = nil
+	s.Ticks(2)
+	s.Start(0)
+	s.Ticks(30)
+	body := lasting(s, time.Minute)
+	accept(t, s, 0, body)
+	s.Ticks(8)
+	s.Nodes[3].Effects = nil
+	s.Post(3, core.Propose{Request: 1, Had: func(set.Name) bool { return false }})
+	s.Ticks(1)
+	if p := stage.Effects[core.Proposed](s.Nodes[3])[0]; !s.Covered(body) || p.Refusal != nil || itemsIn(p.Aggregate) == 0 {
+		t.Errorf("the builder has the item: %v; it proposes %d items: %v", s.Covered(body), itemsIn(p.Aggregate), p.Refusal)
+	}
+}
+
+// One twin's segment links to one that died with it. The other twin's has the same name and no link, and its builder is down.
+func TestASegmentThatMustWaitKeepsNoRivalOutOfABlock(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		s := withFourBuilders(t)
+		s.Kill(0)
+		name, body := ripeName(s.Stage, 0), lasting(s.Stage, time.Minute)
+		var links []set.Link
+		if linked {
+			links = append(links, set.NewLink(name.Tick, name.Tick-1, s.Time().Add(90*time.Second), s.Genesis.Tick()))
+		}
+		show := func(builder int, segment *set.Segment) {
+			a := proof.Aggregate{Set: fixture.Must(set.Of(segment))}
+			s.Post(builder, core.Received{Peer: sagaBuilder + 3, Message: &wire.Export{Set: a.Set}})
+			s.Post(builder, core.Received{Peer: sagaBuilder + 3, Message: &wire.Proof{Proof: fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())}})
+		}
+		waits, free := fixture.Must(set.NewSegment(name, 0, lasting(s.Stage, 100*time.Second), links...)), fixture.Must(set.NewSegment(name, 0, body))
+		show(sagaBuilder, waits)
+		show(sagaBuilder+2, waits)
+		show(sagaBuilder+1, free)
+		s.Ticks(2)
+		show(sagaBuilder+1, waits)
+		show(sagaBuilder, free)
+		s.Ticks(20)
+		if s.blocks(20); s.included[body.ID()] == 0 {
+			t.Errorf("the item is in none of 20 blocks; its rival has a link: %v", linked)
+		}
+	}
+}
