@@ -255,6 +255,8 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [372](bugs/bug-372-a-deal-before-the-hole-shows.md) | a starting builder dealt before it saw its hole | closed |
 | [373](bugs/bug-373-a-hostile-twin-never-voted.md) | a hostile twin never came to vote | in the lab; fixed |
 | [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late | open, in whole or part |
+| [406](bugs/bug-406-vouchers-wait-for-a-late-backlog.md) | vouchers wait for a late backlog | open, in whole or part |
+| [460 to 462](order.md) | links stranded items | closed |
 | [463](bugs/bug-463-relays-return-during-a-deal.md) | relays that returned during a deal could lose a batch's only pieces | closed |
 | [464](bugs/bug-464-a-slow-clock-hid-a-second-history.md) | a slow clock hid a second history from a new node | closed |
 | [465](bugs/bug-465-a-list-of-questions-took-174-mb.md) | one request for fates took 174 MB | closed |

@@ -1,0 +1,13 @@
+# Bug 406: vouchers wait for a late backlog (open)
+
+**Caused by** the mend of a loss: a builder now [vouches for a segment only after those that it links to](../order.md).
+
+**How it shows.** `scenarios/open/the-oldest-of-a-late-backlog.toml` is expected to fail. Two relays bring 58,000 items over round trips of 330 ms after a cut, and those are late ([bug 15](bug-15-a-backlog-is-no-flood.md)).
+Of the requests for `replicated` in the 2 s after the heal, 61% end `unconfirmed`, where 5% did. About 4,500 stories say `replicated` late. Nothing expires. That is one simulated run; no other of 170 scenarios turned red.
+
+| way out | verdict, by reasoning |
+| --- | --- |
+| Fetch a needed predecessor first | It would help the backlog's own stories. But a new segment needs all of the backlog, which takes over 3 s, and its client waits for 2. |
+| Vouch while the predecessor is being fetched | The relay can die in those seconds, which is the loss again. |
+| Make no link to a backlog | Order would fail after every long cut. |
+| Deliver the backlog within 2 s | The real cure, and bug 15's. |
