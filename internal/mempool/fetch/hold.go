@@ -127,6 +127,7 @@ func (f *Fetcher) deliver(s *source, r *pool.Row, segment *set.Segment) {
 	r.Put(segment)
 	f.countHeld(s.record, wire.Weight(segment))
 	f.charge(s, holdWork)
+	s.credit += len(segment.Bodies()) / bytesPerWork
 }
 
 // reviewHoldings releases what has been proven, and throws out what has waited too

@@ -20,6 +20,9 @@ const (
 	savedTicks = 8
 	// holdWork is for keeping a segment on a peer's word, and for letting it go.
 	holdWork = 16
+	// A source earns a unit for each bytesPerWork that are held on its word, which is about an eighth of what reading them took. Each
+	// answer has all its rows looked at again, so one that brings a long backlog would otherwise be left idle for most of each tick.
+	bytesPerWork = 32
 	// rowWork is for looking at a row, which may give nothing however often that is done.
 	rowWork = 8
 	// stepRows are looked at in a step, about 3 ms too. Beyond them only young rows are, so nobody's old ones hold those up.
