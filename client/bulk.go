@@ -25,6 +25,22 @@ func (n *Node) After(earlier item.ID) *Node {
 	return &ordered
 }
 
+// mostSeeks finds one relay of four behind a balancer that picks at random, nine times in ten.
+const mostSeeks = 8
+
+// seek is insist at an address that may be a balancer's. The next request may reach the relay that has the earlier
+// item, which spares the wait for that item's batch. So it asks again at once, for as long as that costs no upload.
+func (w *Wallet) seek(ctx context.Context, relay *Node, b Bundle) (stories []Story, undecided bool, err error) {
+	for range mostSeeks {
+		stories, undecided, err = w.insist(ctx, relay, b)
+		if p := AsProblem(err); p == nil || p.Code != "out_of_order" || undecided || relay.asksFirst && relay.uploads.Load() > 0 {
+			break
+		}
+		relay.asksFirst = true
+	}
+	return stories, undecided, err
+}
+
 // ProveAll signs and proves items as [Wallet.Prove] does, and folds them in order into as few bundles as the network allows.
 // An item without an expiry lives for 110 s from its signing. With the rated prover each takes 6 ms of a core, and all cores are used.
 func (w *Wallet) ProveAll(items ...item.Item) ([]Bundle, error) {

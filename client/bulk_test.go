@@ -99,3 +99,34 @@ func TestItemsThatPayTooLittleHoldUpNoOther(t *testing.T) {
 		waiting.Wait()
 	})
 }
+
+// A rotation is a balancer of four relays, of which only the last has the earlier item. It may read each upload before it asks a relay.
+type rotation struct {
+	buffers           bool
+	requests, uploads int
+}
+
+func (r *rotation) RoundTrip(req *http.Request) (*http.Response, error) {
+	if r.requests++; r.requests%4 == 0 {
+		return says(accepted).RoundTrip(req)
+	}
+	if r.buffers || req.Header.Get("Expect") == "" {
+		r.uploads++
+	} else {
+		req.Body = http.NoBody
+	}
+	return says(&Problem{Status: 429, Type: problemType + "out_of_order", Code: "out_of_order", RetryAfterMs: 1000}).RoundTrip(req)
+}
+
+func TestAWalletLooksForTheEarlierItemsRelayOnlyWhileThatIsFree(t *testing.T) {
+	for _, buffers := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			balancer, began := &rotation{buffers: buffers}, time.Now()
+			w, s := walletOf(t)
+			w.relays = []*Node{NewNode("balancer", &http.Client{Transport: balancer}).After(item.ID{1})}
+			if _, err := w.Submit(t.Context(), s); err != nil || (time.Since(began) > 0) != buffers || !buffers && balancer.uploads != 1 {
+				t.Errorf("%+v, after %v: %v", balancer, time.Since(began), err)
+			}
+		})
+	}
+}

@@ -137,6 +137,7 @@ func (n *Node) post(ctx context.Context, path string, items, proof []byte) (*htt
 	req.ContentLength = int64(len(items) + len(proof))
 	req.Header.Set("Content-Type", "application/octet-stream")
 	if n.asksFirst {
+		req.Close = n.after != item.ID{} // or net/http uploads after a refusal all the same, to keep its connection to a balancer
 		req.Header.Set("Expect", "100-continue")
 		req.Header.Set("Tidewater-Expect", "100-continue") // over HTTP/2, a relay can't see the other
 	}

@@ -188,7 +188,7 @@ func (w *Wallet) offer(ctx context.Context, b Bundle, refused bool) round {
 		at := (first + i) % len(w.relays)
 		relay := *w.relays[at]
 		relay.asksFirst, relay.after = refused, cmp.Or(b.After, relay.after)
-		stories, undecided, err := w.insist(ctx, &relay, b)
+		stories, undecided, err := w.seek(ctx, &relay, b)
 		if err == nil {
 			w.first.Store(int64(at))
 			return round{receipt: BundleReceipt{b, w.relays[at], stories}}
