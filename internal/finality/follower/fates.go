@@ -57,17 +57,22 @@ func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
 	return told
 }
 
-// agreed is the fate that enough builders give a search's item. One that is not final needs only an honest builder's word.
+// agreed is the fate that enough builders give a search's item. As many must speak as it takes to deny, or builders that have left could
+// answer alone. But honest ones differ while an item moves on, so over a third are enough to agree on a fate that is not final.
 func (h *Follower) agreed(valid []wire.Denial, i int) (fate chain.Fate) {
-	said := make(map[chain.Fate]int, 4)
+	said, speakers := make(map[chain.Fate]int, 4), 0
 	for _, d := range valid {
 		if i >= len(d.Fates) || d.Fates[i].Outcome == chain.Untold {
 			continue
 		}
 		f := d.Fates[i]
+		speakers++
 		if said[f]++; f.Outcome == chain.Final && f.Expiry != 0 { // it agrees with a builder that has only the batch's tags
 			said[chain.Fate{Outcome: chain.Final, Height: f.Height}]++
 		}
+	}
+	if speakers < h.deniers() {
+		return fate
 	}
 	for f, count := range said {
 		if count < h.deniers() {

@@ -233,3 +233,13 @@ func TestABuilderThatHangsDelaysOnlyTheFirstSearchesForFates(t *testing.T) {
 		}
 	}
 }
+
+// To a relay, builders that have left and isolate it look just like these.
+func TestFewerThanAQuorumTellNoFateAtAll(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(4)
+	s.Kill(sagaBuilder + 2)
+	s.Kill(sagaBuilder + 3)
+	s.Ticks(10)
+	s.wantFate(0, about(s.Body(1)), chain.Untold, 0)
+}
