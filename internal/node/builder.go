@@ -330,12 +330,7 @@ func (b *builderRole) Heights(from uint64) ([]uint64, error) {
 }
 
 // Head implements api.Builder.
-func (b *builderRole) Head(height uint64) (chain.Head, bool) {
-	if n := b.chain.app.Notice(height); n != nil {
-		return n.Head, true
-	}
-	return chain.Head{}, false
-}
+func (b *builderRole) Head(height uint64) (chain.Head, bool) { return b.chain.app.Head(height) }
 
 // BatchFile implements api.Builder. A witnessed batch is right whatever else is missing.
 func (b *builderRole) BatchFile(height uint64) ([]byte, error) {

@@ -161,10 +161,13 @@ func (b *Batches) Discard(height uint64) {
 func (b *Batches) Discards() uint64 { return b.discards.Load() }
 
 // Heights returns the heights that are stored, ascending.
-func (b *Batches) Heights() []uint64 {
+func (b *Batches) Heights() []uint64 { return slices.Clone(b.SharedHeights()) }
+
+// SharedHeights is Heights for a caller that won't change them. It takes no longer as they grow.
+func (b *Batches) SharedHeights() []uint64 {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	return slices.Clone(b.heights)
+	return b.heights
 }
 
 // PutNote stores a few bytes of the owner's beside the batches, in place of the last.

@@ -15,6 +15,9 @@ import (
 // pageHeads share a file, of about 60 KB. That is 34 files a day with blocks of 10 s.
 const pageHeads = 256
 
+// recentPages are in memory. Heads are read in order, but each lookup that misses reads the oldest batch's and the newest's.
+const recentPages = 4
+
 // Heads keeps at most one head for each height, for longer than their notices are kept. It vouches for none: a reader follows their hashes.
 // A head stays in memory until Sync, so that a block costs no write. It is safe for concurrent use.
 type Heads struct {
@@ -26,9 +29,7 @@ type Heads struct {
 	unsynced page
 
 	reading sync.Mutex
-	// last is the page that was read or written last, since heads are read in order.
-	last       page
-	lastNumber uint64
+	recent  map[uint64]page // by number: those lately read or written
 }
 
 // A page is some heads, by their heights.
@@ -69,8 +70,8 @@ func (h *Heads) load(number uint64) (page, error) {
 	if !h.pages.Has(number) {
 		return nil, nil
 	}
-	if h.last != nil && h.lastNumber == number {
-		return h.last, nil
+	if p := h.recent[number]; p != nil {
+		return p, nil
 	}
 	encoded, err := h.pages.Get(number)
 	if isCorrupt(err) || errors.Is(err, ErrNoBatch) {
@@ -80,12 +81,21 @@ func (h *Heads) load(number uint64) (page, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	h.last, h.lastNumber = page{}, number
+	p := page{}
 	for r := codec.NewReader(encoded); r.OK() && r.More(); {
 		head := chain.ReadHead(&r)
-		h.last[head.Height] = head
+		p[head.Height] = head
 	}
-	return h.last, nil
+	h.keep(number, p)
+	return p, nil
+}
+
+// keep is called with h.reading held.
+func (h *Heads) keep(number uint64, p page) {
+	if h.recent == nil || len(h.recent) >= recentPages {
+		h.recent = map[uint64]page{}
+	}
+	h.recent[number] = p
 }
 
 // Unsynced counts the heads that a crash would lose.
@@ -137,7 +147,7 @@ func (h *Heads) syncPage(number uint64) error {
 		return err
 	}
 	h.reading.Lock()
-	h.last, h.lastNumber = p, number
+	h.keep(number, p)
 	h.reading.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -1,6 +1,9 @@
 package validator
 
-import "slices"
+import (
+	"slices"
+	"sort"
+)
 
 // History is which finalized batches a builder can vouch for.
 type History struct {
@@ -60,7 +63,7 @@ func (v *Validator) History() History {
 	if h.Unplaced > 0 && v.Notices.Has(h.Unplaced) {
 		h.Unplaced = 0
 	}
-	stored := v.Batches.Heights() // read last, so it has all that h speaks of
+	stored := v.Batches.SharedHeights() // read last, so it has all that h speaks of
 	first, _ := slices.BinarySearch(stored, linked)
 	h.Heights = runAround(stored[first:], max(h.Applied, 1))
 	if hole := h.Hole(); hole != unfilled {
@@ -72,16 +75,12 @@ func (v *Validator) History() History {
 
 // runAround returns the consecutive heights that include one, or none if that is absent.
 func runAround(heights []uint64, height uint64) []uint64 {
-	first, found := slices.BinarySearch(heights, height)
+	at, found := slices.BinarySearch(heights, height)
 	if !found {
 		return nil
 	}
-	last := first
-	for first > 0 && heights[first-1] == heights[first]-1 {
-		first--
-	}
-	for last+1 < len(heights) && heights[last+1] == heights[last]+1 {
-		last++
-	}
-	return heights[first : last+1]
+	skipped := func(i int) uint64 { return heights[i] - uint64(i) } // the same throughout a run
+	first := sort.Search(at, func(i int) bool { return skipped(i) == skipped(at) })
+	end := sort.Search(len(heights), func(i int) bool { return skipped(i) > skipped(at) })
+	return heights[first:end:end]
 }
