@@ -13,6 +13,7 @@ import (
 
 // bequestService is how segments reach a builder outside the mesh, and a void segment's items a relay. It is offered to any builder's key, and to a relay's once that
 // has left the roster. The caller writes a length and so many bytes, and reads an answer of that form, until either end hangs up.
+// Between builders, a length of 0 begins another call on the same connection, and has no answer.
 const bequestService = "bequest"
 
 const (
@@ -42,22 +43,70 @@ func (cfg Config) giverSeat(key item.Hash) (genesis.Node, bool) {
 func (h *Host) Bequeath(heir genesis.Node, give func(call func(request []byte) ([]byte, error))) {
 	ctx, cancel := context.WithTimeout(h.ctx, 2*handshakeTimeout)
 	defer cancel()
-	c, err := h.connect(ctx, heir, bequestService, wire.Column{})
+	c, err := h.callHeir(ctx, heir)
 	if err != nil {
 		give(func([]byte) ([]byte, error) { return nil, err })
 		return
 	}
-	defer c.close()
-	defer context.AfterFunc(ctx, c.close)()
-	give(func(request []byte) ([]byte, error) {
-		if err := writeSized(c.stream, request); err != nil {
-			return nil, err
+	inTime := context.AfterFunc(ctx, c.close)
+	give(func(request []byte) (answer []byte, _ error) {
+		if err = writeSized(c.stream, request); err == nil {
+			answer, err = readSized(c.stream, maxBequestAnswer)
 		}
-		return readSized(c.stream, maxBequestAnswer)
+		return answer, err
 	})
+	if inTime() && err == nil && h.betweenBuilders(c) {
+		h.park(c)
+	} else {
+		c.close()
+	}
+}
+
+func (h *Host) betweenBuilders(c *conn) bool {
+	return !h.cfg.Genesis.IsRelay(c.peer) && !h.cfg.Genesis.IsRelay(h.cfg.Self)
+}
+
+// A parked connection waits for the next call to its heir. Take reports whether it is still open, and keeps it so.
+type parked struct {
+	*conn
+	take func() bool
+}
+
+// park spares a builder 39 handshakes, and the others as many, every four ticks for as long as any relay signs rivals.
+func (h *Host) park(c *conn) {
+	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout/2)
+	keep := context.AfterFunc(ctx, c.close)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.heirs[c.peer] = parked{c, func() bool {
+		defer cancel()
+		return keep()
+	}}
+}
+
+func (h *Host) callHeir(ctx context.Context, heir genesis.Node) (*conn, error) {
+	h.mu.Lock()
+	p, found := h.heirs[heir]
+	delete(h.heirs, heir)
+	found = found && h.seated(p.conn) && p.take()
+	h.mu.Unlock()
+	if found {
+		if writeSized(p.stream, nil) == nil {
+			return p.conn, nil
+		}
+		p.close()
+	}
+	return h.connect(ctx, heir, bequestService, wire.Column{})
 }
 
 func (h *Host) inherit(c *conn) {
+	defer c.close()
+	for h.answerCall(c) && h.betweenBuilders(c) {
+	}
+}
+
+// answerCall reports whether the giver has asked something, and then begun another call.
+func (h *Host) answerCall(c *conn) (again bool) {
 	ctx, cancel := context.WithTimeout(h.ctx, 2*handshakeTimeout)
 	defer cancel()
 	places := h.bequests
@@ -65,15 +114,14 @@ func (h *Host) inherit(c *conn) {
 		places = h.buildersBequests
 	}
 	defer places.Enter(sourceOf(0, c.peer), 1, cancel).Leave()
-	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
-	for answer := h.cfg.Heir.Hear(ctx, c.key); ; {
+	for answer, asked := h.cfg.Heir.Hear(ctx, c.key), false; ; asked = true {
 		request, err := readSized(c.stream, h.cfg.Heir.MaxBytes)
-		if err != nil {
-			return
+		if err != nil || len(request) == 0 {
+			return err == nil && asked
 		}
 		if reply, err := answer(request); err != nil || writeSized(c.stream, reply) != nil {
-			return
+			return false
 		}
 	}
 }

@@ -139,6 +139,7 @@ type Host struct {
 	callers  map[genesis.Node]*edge.Pool // each builder's connections to the services
 	calls    map[*conn]bool              // those, and this builder's to theirs
 	standbys map[genesis.Node]standby
+	heirs    map[genesis.Node]parked
 }
 
 // Start begins to accept peers.
@@ -159,6 +160,7 @@ func Start(cfg Config) (*Host, error) {
 		standbys: make(map[genesis.Node]standby),
 	}
 	h.challenges, h.introductions = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions)
+	h.heirs = map[genesis.Node]parked{}
 	h.bequests, h.buildersBequests = edge.NewPool(maxBequests), edge.NewPool(maxBequests+len(cfg.Genesis.Builders))
 	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)
 	h.door = newDoor(cmp.Or(cfg.Handshakes, maxHandshakes), NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
