@@ -25,6 +25,8 @@
 | with an even load; in one mesh | 0.05%; 0.19% | 99.9%; 99.6% |
 | with a tenth that lie about demand; that flood | 0.15%; 0.06% | 99.6%; 99.7% |
 
+**On real processes,** a quarter of the load on 10 relays and 2 builders passed, with 0.30% and 99.6%, in one run on three cores. The one run of `fees` itself was void: other work kept the machine 95% busy, relays refused for want of CPU, and the figures were 47% and 53%.
+
 **A wrong guess.** The first curve was s⁴, so that the price would seldom reach the best quarter. But cheap items then emptied the gate, and it refused 330 items whatever they paid.
 
 **What hostile relays gain.** Nothing by their fees (`TestARelayGainsNoCreditByItsFees`). By claiming demand they can win the bonuses, which are an eighth of the rating together. No rule can give a busy relay twice its share and deny it to one that looks the same.
