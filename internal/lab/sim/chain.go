@@ -51,8 +51,8 @@ type consensus struct {
 	batches map[uint64]*batch.Batch
 }
 
-// datedAfter is the ticks in which a launch has its keys, and builders tell relays the time.
-const datedAfter = 8
+// datedAfter is the ticks in which a large launch has its keys, and builders tell relays the time.
+const datedAfter = 16
 
 func (w *world) commits() chaintest.Commits {
 	return chaintest.Commits{Secret: w.secret("commits"), Builders: w.plan.Network.Builders}
