@@ -131,15 +131,15 @@ func (o *Outbox) closesAt() time.Duration {
 		return o.closesBy
 	}
 	tick, parts := o.cfg.Genesis.Tick(), min(len(o.waiting), o.mostParts())
-	late := o.likelyFold(parts) + max(o.steering.slow, o.steering.usual+o.steering.slot) - tick.Of(overlay.LandBy)
+	late := o.likelyFold(parts, o.prefold.planned) + max(o.steering.slow, o.steering.usual+o.steering.slot) - tick.Of(overlay.LandBy)
 	return o.closesBy - min(max(late, 0), tick.Of(overlay.MostAdvance))
 }
 
-func (o *Outbox) likelyFold(parts int) time.Duration {
-	if o.prefold.planned {
+func (o *Outbox) likelyFold(parts int, prefolded bool) time.Duration {
+	if prefolded {
 		return o.mesh.FoldTime(2 + parts)
 	}
-	return o.mesh.FoldTime(1 + o.Inputs() + parts)
+	return o.mesh.FoldTime(1 + o.foldedPeers() + parts)
 }
 
 // steer goes by the builder's word of when the last segment landed. That allows for a thin line, and for clocks that differ, as a round trip would not.

@@ -36,7 +36,7 @@ type sent struct {
 }
 
 func (o *Outbox) noteClosed(name set.Name, parts int) {
-	o.sent = append(o.sent[max(0, len(o.sent)-sentKept+1):], sent{name: name, at: o.mesh.Steady(), likely: o.likelyFold(parts)})
+	o.sent = append(o.sent[max(0, len(o.sent)-sentKept+1):], sent{name: name, at: o.mesh.Steady(), likely: o.likelyFold(parts, o.mesh.Folder().Prefolding())})
 }
 
 // current reports whether a peer that the relay's column has reached so far lacks nothing that it should have had by some time.

@@ -41,7 +41,7 @@ func (o *Outbox) peersToFold(inputs int) int {
 		inputs = min(inputs, int(float64(g.Inputs())*crowdedAt/slowdown))
 	}
 	if o.prefold.planned {
-		inputs = min(inputs, o.Inputs()-1)
+		inputs = min(inputs, o.foldedPeers())
 	}
 	switch least, _ := o.inputShares(); {
 	case g.ShardCount() > 1 && still && !slices.ContainsFunc(o.mesh.Peers().Linked(), needsMesh):

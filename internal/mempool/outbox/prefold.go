@@ -3,6 +3,7 @@ package outbox
 import (
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 )
 
@@ -27,10 +28,24 @@ func (o *Outbox) planPrefold() {
 	o.publisher.Unhurried, o.mesh.Fetcher().Unhurried = unhurried, unhurried
 }
 
+// foldedPeers is how many peers' proofs this tick takes in.
+func (o *Outbox) foldedPeers() int {
+	if o.prefold.planned {
+		return o.Inputs() - 1
+	}
+	return o.Inputs()
+}
+
 // prefoldsAt is as late as may be, since a peer's proof that comes afterwards waits a tick.
 func (o *Outbox) prefoldsAt() time.Duration {
 	const lateWake = 0.02 // of a tick
 	return o.closesAt() - max(o.prefold.longest, o.mesh.FoldTime(o.Inputs()), o.cfg.Genesis.Tick().Of(lateWake))*5/4
+}
+
+// pressed reports whether the proof might land after the last slot, but for a prefold. Most feeds have earlier slots, and save the input.
+func (o *Outbox) pressed() bool {
+	lands := o.closesAt() + o.likelyFold(min(len(o.waiting), o.mostParts()), false) + o.steering.slow
+	return lands >= o.closesBy+o.cfg.Genesis.Tick().Of(overlay.LandBy)
 }
 
 // prefoldInTime makes no prefold for a tick that has no items yet.
@@ -40,7 +55,7 @@ func (o *Outbox) prefoldInTime() {
 	}
 	if at := o.prefoldsAt(); o.mesh.Steady() < at {
 		o.mesh.WakeBy(at)
-	} else if o.prefold.due = false; len(o.waiting) > 0 && !o.mesh.Folder().Folding() {
+	} else if o.prefold.due = false; len(o.waiting) > 0 && o.pressed() && !o.mesh.Folder().Folding() {
 		inputs := o.peersToFold(o.mesh.InputBudget())
 		o.mesh.Prefold(fold.Plan{Usual: inputs, Most: inputs, Rewrites: o.rewrites()})
 	}

@@ -3,8 +3,10 @@ package outbox_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
@@ -20,6 +22,7 @@ type folds struct {
 	strays, stuck bool // builders say that there are strays; no prefold ends
 	closing, all  []int
 	items         int
+	way           time.Duration // from each relay to its builders
 }
 
 type counter struct {
@@ -35,11 +38,11 @@ func (c *counter) Fold(f proof.Fold) (proof.Proof, error) {
 func newFolds() *folds {
 	n := fixture.NewChain(2*shardSize, 3, 0)
 	n.Genesis.Shards, n.Genesis.FanIn = 2, fanIn
-	f := &folds{Stage: stage.New(n)}
+	f := &folds{Stage: stage.New(n), way: n.Genesis.Tick().Of(overlay.LandBy + 0.05)}
 	f.Intercept = func(from int, effect core.Effect) core.Effect {
-		if send, ok := effect.(core.Send); ok && f.strays {
+		if send, ok := effect.(core.Send); ok {
 			if beat, ok := send.Message.(*wire.Beat); ok && beat.Report != nil {
-				beat.Report.Strays = true
+				beat.Report.Strays, beat.Report.Landed = f.strays, beat.Report.Landed+f.way
 			}
 		}
 		if task, ok := effect.(core.Task); ok && from == 0 {
@@ -80,9 +83,9 @@ func (f *folds) load(ticks int) (inputs int) {
 }
 
 func TestAnItemWaitsForOneInputOfThePeersAndATickHasNoMoreInAll(t *testing.T) {
-	const ticks = 6
+	const ticks = 4
 	f := newFolds()
-	f.load(4)
+	f.load(6)
 	if inputs := f.load(ticks); len(f.closing) != ticks || slices.Max(f.closing) != 2 || inputs > ticks*(1+fanIn) {
 		t.Errorf("the closings' folds had %v inputs, and all folds %v", f.closing, f.all)
 	}
@@ -91,16 +94,25 @@ func TestAnItemWaitsForOneInputOfThePeersAndATickHasNoMoreInAll(t *testing.T) {
 func TestARelayFoldsAllItsPeersAtOnceWhileThereAreStrays(t *testing.T) {
 	f := newFolds()
 	f.strays = true
-	f.load(4)
+	f.load(6)
 	if f.load(4); slices.Min(f.all) != 1+fanIn {
 		t.Errorf("its folds had %v inputs", f.all)
 	}
 }
 
-func TestNothingWaitsForAPrefold(t *testing.T) {
-	const ticks = 6
+func TestARelayWithTimeToSpareMakesNoPrefold(t *testing.T) {
 	f := newFolds()
-	f.load(4)
+	f.way = 0
+	f.load(6)
+	if f.load(4); !slices.Equal(f.all, []int{fanIn, fanIn, fanIn, fanIn}) {
+		t.Errorf("its folds had %v inputs", f.all)
+	}
+}
+
+func TestNothingWaitsForAPrefold(t *testing.T) {
+	const ticks = 4
+	f := newFolds()
+	f.load(6)
 	f.stuck = true
 	if f.load(ticks); len(f.closing) != ticks || len(f.all) != ticks+1 {
 		t.Fatalf("in %d ticks it closed %d times, and folded %d", ticks, len(f.closing), len(f.all))
