@@ -115,6 +115,10 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 	switch e := event.(type) {
 	case core.Connected:
 		b.mesh.Connected(e.Peer, b.inNeed(e.Peer, e.Column))
+	case core.Wake:
+		if !b.holdTick() {
+			b.mesh.Handle(e)
+		}
 	case export.Proven:
 		b.exporter.Proven(e)
 	case patched:

@@ -45,9 +45,10 @@ type relief struct {
 	slowdown time.Duration // how much longer than usual the median builder's beats take
 	swamped  int           // ticks, since for want of cores it was far behind with its messages
 
-	probing  bool
-	probedAt time.Duration
-	slow     bool // the last probe was
+	heldUntil time.Duration // the last tick that waited for an export
+	probing   bool
+	probedAt  time.Duration
+	slow      bool // the last probe was
 }
 
 // load is what a builder has taken on.
@@ -85,7 +86,7 @@ func (r *relief) tick(overran bool) {
 	}
 	r.mesh.Peers().Short = r.shed > 0
 	if !r.probing {
-		r.probing, r.probedAt = true, r.mesh.Steady()+r.mesh.UntilTick()-r.cfg.Genesis.Tick().Length() // when the tick was due
+		r.probing, r.probedAt = true, max(r.heldUntil, r.mesh.Steady()+r.mesh.UntilTick()-r.cfg.Genesis.Tick().Length()) // when the tick was due
 		r.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return probed{} }})
 	}
 }

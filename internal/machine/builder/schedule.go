@@ -105,6 +105,18 @@ func (b *Builder) expect(feed *peers.Peer, offer *wire.Offer) {
 	}
 }
 
+// holdTick reports whether it has put off a tick that is due, since the last export has yet to leave and would wait for that long step. It does so for overlay.Lead at most.
+func (b *Builder) holdTick() bool {
+	const looks = 8
+	late, most := -b.mesh.UntilTick(), b.cfg.Genesis.Tick().Of(overlay.Lead)
+	if !b.schedule.aligned || late < 0 || late >= most || !b.exporter.Busy() && len(b.exchange.line.turns) == 0 {
+		return false
+	}
+	b.relief.heldUntil = b.mesh.Steady() + min(most-late, most/looks)
+	b.mesh.Snooze(b.relief.heldUntil)
+	return true
+}
+
 // keepTime ends every step. The cut and the copies of an export can't wait for the mesh's own wakes.
 func (b *Builder) keepTime() {
 	if at, waits := b.exporter.NextCut(); waits && at <= b.mesh.Steady() {

@@ -171,6 +171,9 @@ func (x *Exporter) NextCut() (at time.Duration, waits bool) {
 	return x.tickAt + x.cut.next(), x.stage == due
 }
 
+// Busy reports whether an export is due, and not yet proven.
+func (x *Exporter) Busy() bool { return x.unfinished > 0 }
+
 // Wake is for a few times in a tick.
 func (x *Exporter) Wake() { x.advance() }
 

@@ -302,6 +302,12 @@ func (m *Mesh) WakeBy(at time.Duration) {
 	}
 }
 
+// Snooze puts off a Wake that has come, in place of handling it.
+func (m *Mesh) Snooze(until time.Duration) {
+	m.alarmAt = until
+	m.Emit(core.WakeAt{Steady: until})
+}
+
 // AlarmAt is when the next Wake is due.
 func (m *Mesh) AlarmAt() time.Duration { return m.alarmAt }
 
