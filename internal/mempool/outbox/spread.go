@@ -59,7 +59,7 @@ func (o *Outbox) foldAndOffer(own *proof.Own) {
 		inputs = min(inputs, 1) // the prefold, or one peer's proof if that is late
 	}
 	next, _ := o.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: o.rewrites()})
-	o.publisher.Publish(next(), segment, o.mesh.Peers().Linked())
+	o.publisher.Publish(next(), segment, o.offerees(segment))
 	o.exportColumns()
 }
 
