@@ -1,9 +1,11 @@
 package builder_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
@@ -229,5 +231,51 @@ func TestALargeSegmentThatOneBuilderWantsIsSentToNoOther(t *testing.T) {
 	}
 	if len(wants) > 0 {
 		t.Errorf("%d builders were not sent what they wanted", len(wants))
+	}
+}
+
+// lateExport has the first builder's first export proven so long after that builder's tick, and lists what it then sends the last builder.
+func lateExport(after set.Ticks) (sent []wire.Message) {
+	const relays, exporter = 8, 8
+	n := fixture.NewChain(relays, 2, 0)
+	n.Genesis.Shards = 2
+	s := stage.New(n)
+	var late core.Event
+	var tickAt, due item.Time
+	s.Intercept = func(from int, effect core.Effect) core.Effect {
+		if late != nil && s.Time() >= due {
+			s.Post(exporter, late)
+			late = nil
+		}
+		if send, ok := effect.(core.Send); ok && from == exporter && send.Peer == exporter+1 && due != 0 {
+			sent = append(sent, send.Message)
+		} else if ok && from == exporter && send.Message.Kind() == wire.KindBeat {
+			tickAt = s.Time()
+		}
+		task, ok := effect.(core.Task)
+		if !ok || from != exporter {
+			return effect
+		}
+		return core.Task{Lane: task.Lane, Run: func(p proof.System) core.Event {
+			event := task.Run(p)
+			if _, proven := event.(export.Proven); proven && due == 0 {
+				late, due, event = event, tickAt.Add(n.Genesis.Tick().Of(after)), core.Wake{}
+			}
+			return event
+		}}
+	}
+	for i := range 4 {
+		s.Submit(0, s.Body(i))
+		s.Ticks(1)
+	}
+	return sent
+}
+
+func TestATickWaitsBrieflyForALateExport(t *testing.T) {
+	for after, want := range map[set.Ticks]wire.Kind{1 + overlay.Lead/2: wire.KindExport, 1 + 2*overlay.Lead: wire.KindBeat} {
+		sent := slices.DeleteFunc(lateExport(after), func(m wire.Message) bool { return m.Kind() != wire.KindExport && m.Kind() != wire.KindBeat })
+		if sent[0].Kind() != want {
+			t.Errorf("with an export proven after %v ticks, it first sent a %v", after, sent[0].Kind())
+		}
 	}
 }

@@ -122,3 +122,23 @@ func TestNothingWaitsForAPrefold(t *testing.T) {
 		t.Errorf("its aggregate has %d segments, and its pool %+v", folded, f.Relay(0).Status())
 	}
 }
+
+func TestARelayWithNoItemsSendsItsBuilderEveryOtherProof(t *testing.T) {
+	const ticks = 6
+	f := newFolds()
+	f.Nodes[0].Effects = nil
+	for i := range ticks * (2*shardSize - 1) {
+		if f.Submit(1+i%(2*shardSize-1), f.Body(i)); (i+1)%(2*shardSize-1) == 0 {
+			f.Ticks(1)
+		}
+	}
+	home, proofs := overlay.NewLayout(f.Genesis).Home(0), 0
+	for _, send := range stage.Effects[core.Send](f.Nodes[0]) {
+		if send.Peer == home && send.Message.Kind() == wire.KindProof {
+			proofs++
+		}
+	}
+	if proofs < ticks/2-1 || proofs > ticks/2 {
+		t.Errorf("it sent %d in %d ticks", proofs, ticks)
+	}
+}
