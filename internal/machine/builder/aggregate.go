@@ -12,8 +12,7 @@ import (
 
 const (
 	// By settledAge any feed has nearly all of a row, even where busy machines slow the mesh, so one proof for each shard takes the place of all the exports that brought it.
-	// Aligned feeds take longer, since they prefold.
-	settledAge, alignedSettledAge set.Ticks = 4, 6
+	settledAge set.Ticks = 4
 	// A shard's turn comes every foldEvery ticks. Unless covers are piling up, a fold has at most lazyInputs.
 	foldEvery, lazyInputs = 4, 16
 	// Once the feeds have been no help, they are not counted on for unaidedFolds. Each new try leaves a tick or two of exports unfolded.
@@ -38,9 +37,9 @@ type aggregation struct {
 // With no exports, other builders often ask for what is young, and should find it there. With them, only old covers
 // need to be let go. Then the shards take turns, so that one feed's proof serves for several rows and no step has them all.
 func (b *Builder) aggregate() {
-	folder, left, settled := b.mesh.Folder(), set.Ticks(0.8), settledAge
+	folder, left := b.mesh.Folder(), set.Ticks(0.8)
 	if b.schedule.aligned { // until its cut, the export needs the cores
-		left, settled = 0.3, alignedSettledAge
+		left = 0.3
 	}
 	if b.mesh.Ticks() == b.foldedAt || b.mesh.UntilTick() > b.cfg.Genesis.Tick().Of(left) || folder.Folding() {
 		return
@@ -63,7 +62,7 @@ func (b *Builder) aggregate() {
 		}
 		plan.Usual, plan.Rewrites = plan.Most, func(id set.RowID) bool {
 			begun := folder.Aggregate().Set.Row(id) != nil || !b.mesh.Pool().Fresh(id)
-			return (unaided || id.Shard%foldEvery == b.folds%foldEvery || begun) && b.backfill.Older(id, settled) && rationed(id)
+			return (unaided || id.Shard%foldEvery == b.folds%foldEvery || begun) && b.backfill.Older(id, settledAge) && rationed(id)
 		}
 	}
 	b.mesh.Fold(plan)
