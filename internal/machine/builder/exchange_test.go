@@ -234,10 +234,9 @@ func TestALargeSegmentThatOneBuilderWantsIsSentToNoOther(t *testing.T) {
 	}
 }
 
-// lateExport has the first builder's first export proven so long after that builder's tick, and lists what it then sends the last builder.
-func lateExport(after set.Ticks) (sent []wire.Message) {
-	const relays, exporter = 8, 8
-	n := fixture.NewChain(relays, 2, 0)
+// lateExport has the first builder's first export proven so long after that builder's tick, and lists what it then sends the other builders.
+func lateExport(relays, builders int, after set.Ticks) (sent []wire.Message) {
+	n, exporter := fixture.NewChain(relays, builders, 0), relays
 	n.Genesis.Shards = 2
 	s := stage.New(n)
 	var late core.Event
@@ -247,7 +246,7 @@ func lateExport(after set.Ticks) (sent []wire.Message) {
 			s.Post(exporter, late)
 			late = nil
 		}
-		if send, ok := effect.(core.Send); ok && from == exporter && send.Peer == exporter+1 && due != 0 {
+		if send, ok := effect.(core.Send); ok && from == exporter && send.Peer > exporter && due != 0 {
 			sent = append(sent, send.Message)
 		} else if ok && from == exporter && send.Message.Kind() == wire.KindBeat {
 			tickAt = s.Time()
@@ -258,14 +257,16 @@ func lateExport(after set.Ticks) (sent []wire.Message) {
 		}
 		return core.Task{Lane: task.Lane, Run: func(p proof.System) core.Event {
 			event := task.Run(p)
-			if _, proven := event.(export.Proven); proven && due == 0 {
+			if _, proven := event.(export.Proven); proven && task.Lane == core.LaneTick && due == 0 {
 				late, due, event = event, tickAt.Add(n.Genesis.Tick().Of(after)), core.Wake{}
 			}
 			return event
 		}}
 	}
-	for i := range 4 {
-		s.Submit(0, s.Body(i))
+	for i := range 5 {
+		for relay := range relays {
+			s.Submit(relay, s.Body(i*relays+relay))
+		}
 		s.Ticks(1)
 	}
 	return sent
@@ -273,9 +274,25 @@ func lateExport(after set.Ticks) (sent []wire.Message) {
 
 func TestATickWaitsBrieflyForALateExport(t *testing.T) {
 	for after, want := range map[set.Ticks]wire.Kind{1 + overlay.Lead/2: wire.KindExport, 1 + 2*overlay.Lead: wire.KindBeat} {
-		sent := slices.DeleteFunc(lateExport(after), func(m wire.Message) bool { return m.Kind() != wire.KindExport && m.Kind() != wire.KindBeat })
+		sent := slices.DeleteFunc(lateExport(8, 2, after), func(m wire.Message) bool { return m.Kind() != wire.KindExport && m.Kind() != wire.KindBeat })
 		if sent[0].Kind() != want {
 			t.Errorf("with an export proven after %v ticks, it first sent a %v", after, sent[0].Kind())
+		}
+	}
+}
+
+func TestAllWhoMissedAnExportShareOneProofOfItAndTheNext(t *testing.T) {
+	const relays, builders = 90, 3
+	copies, joined := map[*wire.Export]int{}, false
+	for _, m := range lateExport(relays, builders, 1.35) {
+		if e, ok := m.(*wire.Export); ok {
+			copies[e]++
+			joined = joined || len(slices.Collect(e.Set.Segments())) > relays
+		}
+	}
+	for _, n := range copies {
+		if n != builders-1 || !joined {
+			t.Fatalf("an export went to %d builders; two were joined: %v", n, joined)
 		}
 	}
 }

@@ -171,7 +171,7 @@ func TestAChangeOfPhasePutsNoClosingOffForLong(t *testing.T) {
 	w.lie = func(b *wire.Beat) { b.Aligns = w.items > 8 }
 	early := w.load(20)
 	for i := 1; i < len(early); i++ {
-		if later := (early[i-1] - early[i] + 2*set.DefaultTick) % set.DefaultTick; i > 8 && later > set.DefaultTick/4+5*time.Millisecond {
+		if later := early[i-1] - early[i]; later > set.DefaultTick/4+5*time.Millisecond {
 			t.Errorf("segment %d was closed a tick and %v after the one before", i, later)
 		}
 	}
