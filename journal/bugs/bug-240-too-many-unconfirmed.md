@@ -29,4 +29,10 @@ The excuse once had no cap. Each simulated file now has one about a fifth above 
 | `an-overload-outruns-a-long-tick` | 1.2% | 3.6% | A starting relay waits for a quorum to date its start, which [bug 280](bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md) needs. |
 | `seed-3020051-all-builders-shed` | passed, with no mark | 1 request of 78 | It began with aligned ticks. Every builder's messages take 400 ms there. Not traced. |
 
+**Both now show none, and have no mark.**
+
+- In the second, a restarted relay took its builder's phase and its late closing in one tick, which put a closing off by 325 ms. A closing now moves by a quarter of a tick at most.
+- In the first, builders held their first word of the time until their pledges were due. They now send it with the next beat, which gave 2.6%. **The rest was the simulator's fault.** Such a relay has builders search for its items,
+  but simulated builders kept batches only in runs with a restart, and so could answer no search. They now also keep them when the tick is long.
+
 **Left to try.** In a shortage, a relay could steer its window by its vouchers, and refuse sooner.

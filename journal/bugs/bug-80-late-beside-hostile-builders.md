@@ -25,3 +25,5 @@ Later, under a delay of over 0.3 tick, any builder that gets a stray's fresh seg
 **Attacked** by someone who did not write it, who ran the six seeds on the code before and after, and got the same figures. Every seed has under half as many late pairs. The worst pair is later on four seeds, by 0.1 to 1.6 ticks, and none is uncovered. The fix stays.
 
 **Left to try.** When a delay begins, export again the strays' segments of the last few ticks.
+
+**Rarer again** with [deputies](../short-critical-path.md): 1 seed of 15, at 6.14 ticks. The scenario has that seed, and its last is a regression.
