@@ -95,6 +95,13 @@ class Frame(NamedTuple):
     items: list   # the hashes of its bodies
     said: dict    # its JSON, if it has any
 
+    def follows(self, before):
+        """Whether this is the very next event, or a gap that says what lies between."""
+        (last_run, last), (run, number) = before.cursor.split("-"), self.cursor.split("-")
+        reason = self.said.get("reason")
+        step = 0 if self.name == "alive" else self.said["missed"] if reason == "slow" else 1
+        return (reason == "restart") == (run != last_run) and (run != last_run or int(number) == int(last) + step)
+
 
 class Fates(NamedTuple):
     """A request to POST /v1/fates."""

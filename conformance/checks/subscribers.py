@@ -14,10 +14,7 @@ def no_body_is_skipped_silently(facts):
     """a subscriber gets each event once and in order, however often either end restarts, or else a gap that says what it missed"""
     for builder, frames in group(facts.record.frames, lambda frame: frame.builder).items():
         for before, frame in pairwise(frames):
-            (last_run, last), (run, number) = before.cursor.split("-"), frame.cursor.split("-")
-            reason = frame.said.get("reason")
-            step = 0 if frame.name == "alive" else frame.said["missed"] if reason == "slow" else 1
-            if (reason == "restart") != (run != last_run) or run == last_run and int(number) != int(last) + step:
+            if not frame.follows(before):
                 yield f"{facts.name(builder)} at {facts.clock(frame.at)}: {frame.name} {frame.cursor} follows {before.cursor}"
 
 
