@@ -98,31 +98,39 @@ func (s Survey) judgeMissing(r Records, first, last uint64, fates []Fate, missin
 		}
 		reach = head.ExpiriesBelow()
 	}
+	// The stated expiry may be wrong, so until the builder has fetched what it can, the item may have any that is still owed.
+	filling, owedFrom := r.Filling(), s.Witnessed.Cleared().Add(-s.Owed)
+	least := func(i int) item.Time {
+		if filling && s.Pooled[i] == 0 {
+			return min(cmp.Or(fates[i].Expiry, owedFrom), owedFrom)
+		}
+		return fates[i].Expiry
+	}
 	var owed []int // these need the tags of batches that the builder should have, and lacks
 	var ids []item.ID
 	earliest := reach
 	for _, i := range missing {
 		f := &fates[i]
 		switch f.Expiry = cmp.Or(f.Expiry, s.Pooled[i], s.Questions[i].Expiry); {
-		case f.Expiry == 0 || f.Expiry > reach:
+		case reach == 0 || least(i) == 0 || least(i) > reach:
 			f.Outcome = s.inNoBatch(i, f.Expiry)
-		case f.Expiry.Add(s.Owed) < s.Witnessed.Cleared():
+		case least(i) < owedFrom:
 			f.Outcome = Pruned
 		default:
-			owed, ids, earliest = append(owed, i), append(ids, s.Questions[i].ID), min(earliest, f.Expiry)
+			owed, ids, earliest = append(owed, i), append(ids, s.Questions[i].ID), min(earliest, least(i))
 		}
 	}
 	if len(owed) == 0 {
 		return
 	}
-	filling, traced := r.Filling(), trace(r, first, last, ids, earliest)
+	traced := trace(r, first, last, ids, earliest)
 	for _, i := range owed {
 		switch f, height := &fates[i], traced.Tagged[s.Questions[i].ID]; {
 		case height > s.Witnessed.Height:
 			*f = Fate{Outcome: Pending}
 		case height != 0:
 			*f = Fate{Outcome: Final, Height: height}
-		case len(traced.Untagged) > 0 && f.Expiry > traced.After:
+		case len(traced.Untagged) > 0 && least(i) > traced.After:
 			f.Outcome = s.inNoBatch(i, f.Expiry)
 		case filling:
 			*f = Fate{}

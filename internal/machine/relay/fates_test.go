@@ -243,3 +243,17 @@ func TestFewerThanAQuorumTellNoFateAtAll(t *testing.T) {
 	s.Ticks(10)
 	s.wantFate(0, about(s.Body(1)), chain.Untold, 0)
 }
+
+func TestAWrongExpiryHidesNoItemOfABatchThatIsBeingFetched(t *testing.T) {
+	s := newSaga(t)
+	sent := lasting(s.Stage, 9*time.Second)
+	accept(t, s.Stage, 0, sent)
+	s.blocks(40)
+	late := chain.Question{ID: sent.ID(), Expiry: sent.Expiry().Add(5 * time.Second)}
+	all := s.Records.Batches
+	s.Records.Batches, s.Records.Fetching = all[s.included[sent.ID()]:], true
+	s.wantFate(1, late, chain.Untold, 0)
+	s.wantFate(1, chain.Question{ID: sent.ID()}, chain.Untold, 0)
+	s.Records.Batches, s.Records.Fetching = all, false
+	s.wantFate(1, late, chain.Final, sent.Expiry())
+}
