@@ -109,3 +109,18 @@ async def wiped_builders_catch_up(n: Any) -> None:
         lacks = [height for height in range(1, top + 1) if (await builder.api.call(f"/v1/batches/{height}")).status != 200]
         n.expect(82, not lacks, f"{builder.name} lacks {len(lacks)} batches, from {lacks[:1]}")
     await sleep(5)
+
+
+@play(**LIGHT, relays=3, interval="1s", settle=False)
+async def old_stories_at_once(n: Any) -> None:
+    """A relay loses its disk, and is later asked at once for an item of each of some 60 batches."""
+    relay = n.relays[0]
+    await n.at(70)
+    items = {a.said["height"]: a.key for a in n.record.asks if a.what == "story" and a.status == 200 and a.said["state"] == "included"}.values()
+    await n.bounce([relay], 1, n.wipe)
+    await sleep(10)
+    untold = []
+    for _ in range(10):
+        untold.append(sum(reply.status != 200 for reply in await together(*(relay.api.call(f"/v1/items/{item}") for item in items))))
+    assert not untold[-1], f"asking again does not help: {untold}"
+    n.expect(33, not untold[0], f"of {len(items)} stories, these many were 503 at each try: {untold}")

@@ -11,6 +11,7 @@ from .facts import Facts, Miss, group
 def fates(j: Facts) -> Iterator[Miss]:
     """Promise 65."""
     endings: dict[str, int] = {}
+    said: dict[tuple[int, str, int, str], float] = {}
     states: Counter[str] = Counter()
     for call in getattr(j.r, "fates", ()):
         states.update([f"calls with status {call.status}", *(fate["state"] for fate in call.told)])
@@ -20,7 +21,8 @@ def fates(j: Facts) -> Iterator[Miss]:
             j.seen[65] += 1
             own, height = j.sent[item][0].expiry if j.sent.get(item) else stated, fate.get("height", 0)
             changed = fate["final"] and fate["expiry_ms"] in (own, 0) and endings.setdefault(item, height) != height
-            if changed or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, fate, call.sent, stated, own):
+            first_asked = said.setdefault((call.node, item, stated, fate["state"]), call.sent)  # a node may repeat what was true of a wrong expiry
+            if changed or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, fate, first_asked, stated, own):
                 yield Miss(65, f"a false `{fate['state']}`, {j.state_of(call.node, call.answered)}", f"{j.where(call)}: {fate}, and the chain has {j.included.get(item)}")
     for asked in getattr(j.r, "evidence", ()):
         states[f"evidence with status {asked.status}"] += 1
