@@ -115,7 +115,7 @@ func newEnd(raw, tap net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, con
 
 func join(dialler, target *end) {
 	service, err := passHello(dialler, target, "tidewater/link/dial")
-	if err == nil {
+	if err == nil && string(service) != "introduction" { // which no hello answers
 		_, err = passHello(target, dialler, answerContext)
 	}
 	for _, e := range []*end{dialler, target} {
