@@ -19,6 +19,7 @@ KNOWN_BUGS = {
     "one-witness-wiped": {100: {41}},
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
+    "old-stories-at-once": {476: {33}},
 }
 
 ANY = float("inf")
@@ -42,6 +43,7 @@ BY_CHANCE = {
     "one-witness-rolled-back": {94: GOING_OVER},
     "bundles-over-the-rating": {360: {"22: under": 1}},
     "relays-forget": {361: {"23: `not_ready`": 2}},
+    "exit-queue-in-churn": {476: {"33: still 503": 40}},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},
 }

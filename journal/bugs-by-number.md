@@ -266,3 +266,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [469](bugs/bug-469-a-tag-matched-across-two.md) | a tag matched across two others | closed |
 | [470](bugs/bug-470-a-bundle-under-a-replaced-raise.md) | a bundle under a replaced raise stopped its relay | closed |
 | [475](bugs/bug-475-a-wrong-expiry-hid-an-item.md) | a wrong expiry hid an item at a builder that was catching up | closed |
+| [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | open, in whole or part |

@@ -13,7 +13,7 @@ from .roster import api, draft, keys
 
 QUEUE_MS = 250_000
 EVERY_FAULT = ["kill", "power", "pause", "cut", "one-way", "wipe", "rollback"]
-LIGHT = dict(rate=8, asking=0.15, proofs=5, lifetime=(5, 20), cores=1)
+LIGHT = {"rate": 8, "asking": 0.15, "proofs": 5, "lifetime": (5, 20), "cores": 1}
 
 
 async def submit(n: Any, request: Any, nodes: list[Any]) -> float:
@@ -78,14 +78,14 @@ async def cut_off_through_the_exit_queue(n: Any) -> None:
     await sleep(10)
 
 
-@play(**LIGHT | dict(rate=20), relays=5, power=True)
+@play(**LIGHT | {"rate": 20}, relays=5, power=True)
 async def fates_in_churn(n: Any) -> None:
     """Every node is asked for fates, and every builder has a subscriber, through every kind of fault."""
     askers.start(n)
     await churn(n, 80, EVERY_FAULT, (2, 6))
 
 
-@play(**LIGHT | dict(rate=20, cores=2), relays=10, genesis=["--shards", "2", "--fan-in", "4"], power=True, bundles=0.5, bundle_items=20)
+@play(**LIGHT | {"rate": 20, "cores": 2}, relays=10, genesis=["--shards", "2", "--fan-in", "4"], power=True, bundles=0.5, bundle_items=20)
 async def fates_in_shards(n: Any) -> None:
     """The same in two shards, with bundles."""
     askers.start(n)
