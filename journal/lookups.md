@@ -1,5 +1,7 @@
 # Finding and following an item
 
+The tables that were chosen here have since given way to [one index](one-index.md).
+
 **The problem.** A builder could say nothing of an item once it was included. By default it keeps 1,000 batches, which at rated load is 200 million items,
 and it has 2 cores and 2 GB for everything.
 
