@@ -13,7 +13,12 @@ import pytest
 class Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         url, node = urlsplit(self.path), self.server
+        if self.headers["Expect"]:
+            self.send_response_only(node.early.pop(0) if node.early else 100)
+            self.end_headers()
         request = SimpleNamespace(path=url.path, query=dict(parse_qsl(url.query)), body=self.rfile.read(int(self.headers["Content-Length"] or 0)))
+        if self.headers["Expect"] and not request.body:
+            return
         answer = node.answers[min(len(node.requests), len(node.answers) - 1)]
         node.requests.append(request)
         if answer is None:
@@ -32,12 +37,13 @@ class Handler(BaseHTTPRequestHandler):
 
 @pytest.fixture
 def says():
-    """Starts a node that gives its answers in turn, and repeats the last. For None it hangs up."""
+    """Starts a node that gives its answers in turn, and repeats the last. For None it hangs up. `early` are its first statuses for `Expect`."""
     nodes = []
 
-    def start(*answers):
+    def start(*answers, early=()):
         node = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         node.answers, node.requests, node.url = answers, [], f"127.0.0.1:{node.server_port}"
+        node.early = list(early)
         threading.Thread(target=node.serve_forever, args=[0.01]).start()
         nodes.append(node)
         return node

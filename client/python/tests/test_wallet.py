@@ -140,3 +140,25 @@ def test_bundles_that_an_earlier_call_got_included_succeed_after_their_expiry(sa
     old = problem(422, "expires_too_soon")
     with Wallet(says(old, old, fate("included"), old, old, fate("included")).url) as wallet:
         assert [fate.state for fate in wallet.send_in_order([bundle_of(1), bundle_of(2)])] == ["included"] * 2
+
+
+def test_behind_a_balancer_it_finds_the_earlier_items_relay_with_no_pause_and_one_more_upload(says):
+    balancer, began = says(problem(429, "out_of_order"), accepts, early=[429] * 3), time.monotonic()
+    with Wallet(balancer.url) as wallet:
+        assert wallet.submit(bundle_of(2), after="01" * 32)
+    assert (len(uploads(balancer)), balancer.early, time.monotonic()) == (2, [], began)
+
+
+@pytest.mark.parametrize(("early", "most"), [([429] * 100, 1), ([], 2)], ids=["one relay", "a proxy that takes every body"])
+def test_seeking_the_earlier_items_relay_ends(says, early, most):
+    relay = says(problem(429, "out_of_order"), early=early)
+    with Wallet(relay.url) as wallet, pytest.raises(NotAccepted, match="out_of_order"):
+        wallet.submit(bundle_of(2), after="01" * 32, timeout=0)
+    assert len(uploads(relay)) == most
+
+
+def test_a_refusal_for_the_fee_tells_what_to_offer(says):
+    status, said = problem(429, "fee_too_low")
+    with Wallet(says((status, said | {"min_fee": "7", "suggested_fee": str(2**63)})).url) as wallet, pytest.raises(NotAccepted) as raised:
+        wallet.submit(bundle_of(1), timeout=0)
+    assert (raised.value.reason.min_fee, raised.value.reason.suggested_fee) == (7, 2**63)

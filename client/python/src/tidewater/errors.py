@@ -31,6 +31,8 @@ class Problem(TidewaterError):
         """The item for which a whole bundle was turned down."""
         self.min_fee: int | None = int(fields["min_fee"]) if "min_fee" in fields else None
         """The fee that would have done, with `fee_too_low`."""
+        self.suggested_fee: int | None = int(fields["suggested_fee"]) if "suggested_fee" in fields else None
+        """The fee that is likely to do next time, with `fee_too_low`."""
 
     def __str__(self) -> str:
         return f"{self.code} ({self.status}): {self.detail}"

@@ -10,6 +10,7 @@ import httpx
 
 from .answers import Fate, Fees, Json, PoolItem, Question, Story
 from .errors import PROBLEM_TYPE, NoAnswer, Problem, Unreachable
+from .expect import HeldBody, Unsent
 from .items import Body, Bundle, Kind, hash_text
 
 T = TypeVar("T")
@@ -63,13 +64,23 @@ class Node:
 
     def submit(self, bundle: Bundle, *, ack: Ack = "replicated", after: str | None = None) -> list[Story]:
         """Sends a bundle to a relay. With `after`, it is never in an earlier batch than the item with that ID."""
+        return self._submit(bundle, ack, after, content=bytes(bundle), headers={})
+
+    def offer(self, bundle: Bundle, *, ack: Ack = "replicated", after: str | None = None) -> list[Story] | None:
+        """Like `submit`, but lets the relay refuse before the upload. It returns None if nothing was uploaded, and closes its connection."""
+        try:
+            return self._submit(bundle, ack, after, **HeldBody(bytes(bundle)).options())
+        except Unsent:
+            return None
+
+    def _submit(self, bundle: Bundle, ack: Ack, after: str | None, headers: Json, **options: Any) -> list[Story]:
         ids, query = bundle.ids, {"ack": ack, "sent": int(time.time() * 1000), "after": after and hash_text(after)}
         path, query = ("/v1/items", query) if len(ids) == 1 else ("/v1/bundles", query | {"items": len(ids)})
 
         def read(said: Json) -> list[Story]:
             return [Story.of(story) for story in _about(ids, [said] if len(ids) == 1 else said["items"])]
 
-        return self._json(read, "POST", path, query, content=bytes(bundle), headers={"Content-Type": "application/octet-stream"})
+        return self._json(read, "POST", path, query, headers=headers | {"Content-Type": "application/octet-stream"}, **options)
 
     def story(self, item_id: str) -> Story:
         """What this node knows of an item. A 404 does not mean that it was never included: `fates` tells that."""

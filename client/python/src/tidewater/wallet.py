@@ -23,6 +23,7 @@ from .node import Ack, Node, nodes_of
 T = TypeVar("T")
 
 MAX_QUESTIONS = 1000
+MAX_SEEKS = 8  # finds one relay of four behind a balancer that picks at random, nine times in ten
 ITEM_AT_FAULT = (400, 413, 422)  # statuses that every relay would give
 NEVER_VALID = ("truncated", "malformed", "oversized", "bad_proof", "wrong_network")
 # All in seconds.
@@ -72,7 +73,7 @@ class Wallet:
         def attempt(relay: Node) -> list[Story]:
             nonlocal doubt
             try:
-                return relay.submit(bundle, ack=self.ack, after=after)
+                return _seek(relay, bundle, self.ack, after)
             except NoAnswer as silence:
                 doubt = doubt or not isinstance(silence, Unreachable)
                 raise
@@ -196,6 +197,21 @@ class Wallet:
             if not hopeful or time.monotonic() + pause > deadline:
                 raise max(errors, key=lambda error: isinstance(error, Problem))  # a node's own word says the most
             time.sleep(pause)
+
+
+def _seek(relay: Node, bundle: Bundle, ack: Ack, after: str | None) -> list[Story]:
+    """Submits at an address that may be a balancer's.
+
+    The next request may reach the relay that has the earlier item, which spares the wait for that item's batch.
+    So after `out_of_order` it asks again at once, for as long as that costs no upload.
+    """
+    try:
+        return relay.submit(bundle, ack=ack, after=after)
+    except Problem as problem:
+        for _ in range(MAX_SEEKS if problem.code == "out_of_order" else 0):
+            if stories := relay.offer(bundle, ack=ack, after=after):
+                return stories
+        raise
 
 
 def _await_replicas(relay: Node, bundle: Bundle, patience: float) -> list[Story] | None:
