@@ -27,6 +27,9 @@ func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout/2) // the relay may ask the builders, and must still have time for the submission
 	defer cancel()
+	if s.requests.TakeFor(ctx, callerOf(r).address, requestTime) != nil { // this is a lookup, and its sender has uploaded nothing yet
+		return core.Refuse(codeOutOfOrder, "this relay has too many requests to look up item %v; send this again", after)
+	}
 	switch story, err := s.Node.Story(ctx, after); {
 	case err != nil:
 	case story.State == core.StateCovered && story.Segment == set.Name{}: // by builders, from another relay

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
 func TestAnItemThatOnlyBuildersHoldIsNoneToComeAfter(t *testing.T) {
@@ -46,4 +48,17 @@ func TestWithNoPromiseOfOrderASubmissionWaitsForTheEarlierItemsBatch(t *testing.
 	wantProblem(t, err, 429, codeOutOfOrder)
 	r.change(func() { r.stories[earlier.ID()] = core.Story{State: core.StateIncluded} })
 	must(r.client.After(earlier.ID()).Submit(t.Context(), later, proofOf(later)))(t)
+}
+
+func TestTheEarlierItemIsLookedUpOnlyInATurn(t *testing.T) {
+	r := newRig(t, func(s *Server) { s.requests = edge.NewTurns(1, maxConnections) })
+	earlier, later := newBody().ID(), newBody()
+	r.change(func() { r.stories[earlier] = core.Story{State: core.StateIncluded} })
+	if err := r.server.requests.Take(t.Context(), fair.Source{}); err != nil {
+		t.Fatal(err)
+	}
+	_, err := r.client.After(earlier).Submit(t.Context(), later, proofOf(later))
+	wantProblem(t, err, 429, codeOutOfOrder)
+	r.server.requests.Release()
+	must(r.client.After(earlier).Submit(t.Context(), later, proofOf(later)))(t)
 }
