@@ -61,6 +61,9 @@ type ChainStatus struct {
 	LostUntil  item.Time `json:"lost_until,omitempty"`
 }
 
+// DiskFailing begins NotVoting while consensus waits for the disk.
+const DiskFailing = "its disk is failing"
+
 // A Ban is one node's refusal to link with another, which broke the protocol.
 type Ban struct {
 	Peer   genesis.Node `json:"peer"` // the other of the two

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -84,6 +85,9 @@ func (s *Server) getReady(w http.ResponseWriter, r *http.Request) error {
 	}
 	if !status.Ready {
 		return core.Refuse(cmp.Or(status.Code, core.CodeNotReady), "%s", status.NotReady)
+	}
+	if chain := status.Chain; chain != nil && strings.HasPrefix(chain.NotVoting, core.DiskFailing) { // it falls behind, and can then tell no fate
+		return core.Refuse(core.CodeDisk, "%s", chain.NotVoting)
 	}
 	return writeJSON(w, healthy)
 }

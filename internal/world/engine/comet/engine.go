@@ -33,6 +33,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
@@ -336,7 +337,7 @@ func (e *Engine) watch(patience time.Duration, complain func()) (done func()) {
 
 // complain says in the status, and once in the log, that the disk keeps the builder from voting.
 func (e *Engine) complain(complaint string, err error) {
-	why := fmt.Sprintf("its disk is failing: %s: %v", complaint, err)
+	why := fmt.Sprintf("%s: %s: %v", core.DiskFailing, complaint, err)
 	if was := e.hindrance.Swap(&why); *was != why {
 		e.Log.Error(complaint+"; consensus waits for the disk", "err", err)
 	}
