@@ -29,7 +29,7 @@ var ErrUnconfirmed = Refuse(CodeUnconfirmed,
 		"ask for it by ID until it is replicated, or send the same bytes again, and sign no other in its place")
 
 // MayBeIncluded ends each rejection that a copy which was sent earlier, to any relay, would get too.
-const MayBeIncluded = "If it was sent before, it may be included all the same: sign no other in its place until the relay that accepted it says expired"
+const MayBeIncluded = "If it was sent before, it may be included all the same: sign no other in its place until /v1/fates, at any node, says never"
 
 // ErrCatchingUp is the answer while a relay finds out what it knew of an item before its start.
 var ErrCatchingUp = Refuse(CodeNotReady, "this relay has yet to find out whether a batch has the item, which may be pending; try again, or ask a builder. Sending the same bytes again is safe")
