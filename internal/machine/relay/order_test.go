@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -67,5 +68,41 @@ func TestALoggedItemIsNotOvertakenUntilTheNextWouldExpire(t *testing.T) {
 	later, pressed := s.segmentOf(second), second.Expiry().Add(-chain.LastCall(s.Genesis))
 	if early, late := s.vote(pressed-1, later), s.vote(pressed, later); !errors.Is(early, chain.ErrUnfit) || late != nil {
 		t.Errorf("a block of the second alone gives %v, and at its last call %v", early, late)
+	}
+}
+
+// A pending segment links to one that a batch had before the relay restarted.
+func TestARestartKeepsOrderBehindAnIncludedSegment(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		s := newSaga(t)
+		s.blocks(4)
+		first, second, third := lasting(s.Stage, 100*time.Second), lasting(s.Stage, 101*time.Second), lasting(s.Stage, 102*time.Second)
+		confirm(t, s.Stage, 0, first)
+		s.Ticks(4)
+		accept(t, s.Stage, 0, second)
+		pending := s.segmentOf(second)
+		if s.blocks(1); s.included[first.ID()] == 0 || s.included[second.ID()] != 0 || pending.Links() == nil {
+			t.Fatal("the block should have only the first of two linked segments")
+		}
+		if s.Ticks(14); alone { // for a checkpoint
+			s.Kill(sagaBuilder)
+			for relay := 1; relay < sagaBuilder; relay++ {
+				restart(s.Stage, relay)
+			}
+		}
+		restart(s.Stage, 0)
+		s.Ticks(12)
+		accept(t, s.Stage, 0, third)
+		s.Ticks(1)
+		var later *set.Segment
+		for name := pending.Name(); name.Tick <= s.Genesis.Tick().At(s.Time()); name.Tick++ {
+			later = cmp.Or(s.Relay(0).Segment(name), later)
+		}
+		if later.Name() == pending.Name() {
+			t.Fatal("the third item is in no segment")
+		}
+		if err := s.vote(s.Time(), later); !errors.Is(err, chain.ErrUnfit) {
+			t.Errorf("the third item may overtake the second; all restarted: %v", alone)
+		}
 	}
 }

@@ -14,6 +14,12 @@ import (
 // Invariant: no item expires by waiting for a segment that could be lost with this relay. A link lasts for as long as the segment
 // that it names only if that is safe, which is replicated. Any other ends in time for the new segment's first expiry.
 
+// linking is what links are made from.
+type linking struct {
+	column    column
+	lastSaved set.Tick // the last row of the checkpoint that this life began with
+}
+
 // column is the relay's live segments, by rising tick.
 type column []pendingSegment
 
@@ -79,8 +85,8 @@ func (o *Outbox) links(tick set.Tick, bodies []item.Body) (links []set.Link) {
 // predecessors lists the segments that one of a tick follows, and notes which are safe.
 func (o *Outbox) predecessors(tick set.Tick) (list []*pendingSegment) {
 	var stuck []set.Name
-	for i := range o.column {
-		p := &o.column[i]
+	for i := range o.linking.column {
+		p := &o.linking.column[i]
 		if age := tick - p.Name().Tick; age <= 0 || age > set.MaxLinkTicks || p.Term() != o.cfg.Term { // the seat's last key may have been stolen
 			continue
 		}
@@ -101,8 +107,18 @@ func (o *Outbox) predecessors(tick set.Tick) (list []*pendingSegment) {
 func (o *Outbox) waitsInVain(s *set.Segment, stuck []set.Name) bool {
 	return slices.ContainsFunc(s.Links(), func(l set.Link) bool {
 		name, until := l.Target(s.Name(), o.cfg.Genesis.Tick())
-		return o.mesh.Time() < until && (!o.mesh.Pool().Find(name.Row()).Known.Has(name.Origin) || slices.Contains(stuck, name))
+		return o.mesh.Time() < until && (o.wentWithACrash(name) || slices.Contains(stuck, name))
 	})
+}
+
+// wentWithACrash reports whether one of the relay's segments is neither pending nor in a batch.
+// A checkpoint leaves out what batches have had, so of a segment from before it only their notices can tell.
+func (o *Outbox) wentWithACrash(name set.Name) bool {
+	if o.mesh.Pool().Find(name.Row()).Known.Has(name.Origin) {
+		return false
+	}
+	kept := o.mesh.Chain().AllKept()
+	return name.Tick > o.linking.lastSaved || len(kept) > 0 && kept[0].Head.Date() < o.cfg.Genesis.Tick().Start(name.Tick)
 }
 
 // thin leaves as many ties as a segment has room for. Those go that outlast a tie to a later segment by the least.
