@@ -60,13 +60,15 @@ func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
 // agreed is the fate that enough builders give a search's item. As many must speak as it takes to deny, or builders that have left could
 // answer alone. But honest ones differ while an item moves on, so over a third are enough to agree on a fate that is not final.
 func (h *Follower) agreed(valid []wire.Denial, i int) (fate chain.Fate) {
-	said, speakers := make(map[chain.Fate]int, 4), 0
+	said, speakers, finders := make(map[chain.Fate]int, 4), 0, 0
 	for _, d := range valid {
 		if i >= len(d.Fates) || d.Fates[i].Outcome == chain.Untold {
 			continue
 		}
 		f := d.Fates[i]
-		speakers++
+		if speakers++; f.Outcome == chain.Final {
+			finders++
+		}
 		if said[f]++; f.Outcome == chain.Final && f.Expiry != 0 { // it agrees with a builder that has only the batch's tags
 			said[chain.Fate{Outcome: chain.Final, Height: f.Height}]++
 		}
@@ -81,6 +83,9 @@ func (h *Follower) agreed(valid []wire.Denial, i int) (fate chain.Fate) {
 		if count >= h.overAThird() && cmp.Or(cmp.Compare(f.Outcome, fate.Outcome), cmp.Compare(f.Expiry, fate.Expiry)) > 0 {
 			fate = f
 		}
+	}
+	if fate.Outcome < chain.Pending && speakers-finders < h.deniers() { // or liars could make up the quorum with those that gainsay them
+		return chain.Fate{}
 	}
 	return fate
 }
