@@ -10,13 +10,14 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Former builders can sign a history in which they never left, and a node that has only genesis believes whichever history comes first.
 // The true one has the amendment by which they left. So a newcomer reads the amendments of any peer whose chain does not fit its own.
 //
-// Invariant: a newcomer stops once it is shown that builders changed, before it started, in a history that is not its own.
+// Invariant: a newcomer stops once it is shown that builders changed, other than in its own life, in a history that is not its own.
 // It is new only for a while, or former builders could stop every node that has run since the launch.
 
 // ErrTwoHistories begins the evidence that a checkpoint settles.
@@ -29,6 +30,8 @@ const (
 	emptyAnswers = 4
 	// maxWithheld is more pulls than an honest peer has under way.
 	maxWithheld = 64
+	// slowClock is how far ahead of its clock a change that was made in a node's life may be dated. The exit queue's two amendments are much further apart.
+	slowClock = time.Minute
 )
 
 // comparing is a peer's part in that. It is compared once on each link.
@@ -47,6 +50,7 @@ type arrival struct {
 	arrived     bool              // see Arrive
 	otherChange *roster.Amendment // the earliest change of builders in a history that is not its own, or nil
 	shownBy     genesis.Node
+	foretold    item.Time // the latest amendment that was too far ahead of its clock to be believed
 }
 
 // Arrive says that the node has started with no checkpoint, and with no witnessed batch on its disk.
@@ -77,9 +81,23 @@ func (h *Follower) suspect(p *peer) bool {
 
 // judgeOtherChange is for each tick too, since a slow clock makes the node's start seem early until it is mended.
 func (h *Follower) judgeOtherChange() {
-	if a := h.arrival.otherChange; a != nil && a.Time < h.now.Add(-h.age()) && h.fork == "" {
-		h.Halt(fmt.Sprintf("%v: %s has one in which batch %d (%v) changed the builders", ErrTwoHistories, h.genesis.Describe(h.arrival.shownBy), a.Height, a.Head))
+	if a := h.arrival.otherChange; a != nil && a.Time < h.now.Add(-h.age()) {
+		h.haltForChange(a, h.arrival.shownBy)
 	}
+}
+
+func (h *Follower) haltForChange(a *roster.Amendment, shownBy genesis.Node) {
+	if h.fork == "" {
+		h.Halt(fmt.Sprintf("%v: %s has one in which batch %d (%v) changed the builders", ErrTwoHistories, h.genesis.Describe(shownBy), a.Height, a.Head))
+	}
+}
+
+// tooEarly says why the node can't tell whether its builders have left, or returns "".
+func (h *Follower) tooEarly() string {
+	if h.arrival.foretold < h.now.Add(chain.MaxDrift) {
+		return ""
+	}
+	return fmt.Sprintf("its clock seems slow: it has been shown a change of the roster that is dated %v ahead", h.arrival.foretold.Sub(h.now).Round(time.Minute))
 }
 
 // compare asks each suspected peer for its next amendment, from the first.
@@ -131,19 +149,25 @@ func (h *Follower) endComparing(p *peer) {
 // compareAmendment takes a peer's next amendment, which its earlier ones bear out. It reports false of one that is new, and fits.
 func (h *Follower) compareAmendment(p *peer, r *roster.Roster) bool {
 	a := r.Amendments()[r.Number()-1]
+	ofBuilders := slices.ContainsFunc(a.Grants, func(g roster.Grant) bool { return !h.genesis.IsRelay(g.Node) })
 	if !p.parted && a.Number <= h.Roster().Number() {
 		p.parted = h.Roster().Amendments()[a.Number-1].Head != a.Head
 	} else if !p.parted {
 		_, err := h.trust.Amended(r, h.now)
+		if errors.Is(err, chain.ErrEarly) { // a change of builders may follow it
+			h.arrival.foretold = max(h.arrival.foretold, a.Time)
+		}
 		if p.parted = errors.Is(err, chain.ErrForked) || errors.Is(err, chain.ErrForged); !p.parted {
 			h.endComparing(p)
 			return false
 		}
 	}
-	ofBuilder := func(g roster.Grant) bool { return !h.genesis.IsRelay(g.Node) }
-	if p.theirs, p.empties = r, 0; p.parted && slices.ContainsFunc(a.Grants, ofBuilder) && (h.arrival.otherChange == nil || a.Time < h.arrival.otherChange.Time) {
+	if p.theirs, p.empties = r, 0; p.parted && ofBuilders && (h.arrival.otherChange == nil || a.Time < h.arrival.otherChange.Time) {
 		h.arrival.otherChange, h.arrival.shownBy = a, p.node
 		h.judgeOtherChange()
+	}
+	if p.parted && ofBuilders && a.Time > h.now.Add(slowClock) {
+		h.haltForChange(a, p.node)
 	}
 	h.compare()
 	return true

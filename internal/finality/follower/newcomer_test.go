@@ -143,3 +143,13 @@ func TestANewNodeWithASlowClockThatHearsTwoHistoriesAsksForACheckpoint(t *testin
 		}
 	}
 }
+
+// Its clock is never mended, and the forgery is dated to suit that.
+func TestANewNodeThatIsShownAChangeOfBuildersInItsFutureIsNotReady(t *testing.T) {
+	amended := past{20, map[uint64]genesis.Node{3: builder}}
+	for height, forgery := range map[uint64]past{200: amended, 700: amended, 701: {height: 20}} {
+		if misled(past{height + 20, map[uint64]genesis.Node{height: builder}}, forgery, fixture.Now, true, 5) == "" {
+			t.Errorf("the builders changed at height %d, and it goes on with the forgery", height)
+		}
+	}
+}
