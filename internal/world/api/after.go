@@ -21,6 +21,9 @@ func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 	if !query.Has("after") {
 		return nil
 	}
+	if s.Genesis.BlockInterval() == 0 {
+		return core.Reject(codeBadRequest, "after: this network has no chain, and so promises no order; leave it out")
+	}
 	var after item.ID
 	if err := after.UnmarshalText([]byte(query.Get("after"))); err != nil {
 		return core.Reject(codeBadRequest, "after: %v", err)

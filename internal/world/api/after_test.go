@@ -62,3 +62,14 @@ func TestTheEarlierItemIsLookedUpOnlyInATurn(t *testing.T) {
 	r.server.requests.Release()
 	must(r.client.After(earlier).Submit(t.Context(), later, proofOf(later)))(t)
 }
+
+// With no chain no segment has links, and a seal takes whatever has come.
+func TestANetworkWithNoChainPromisesNoOrder(t *testing.T) {
+	chainless := *testGenesis()
+	chainless.BlockIntervalMs = 0
+	r := newRig(t, func(s *Server) { s.Genesis = &chainless })
+	earlier, later := newBody(), newBody()
+	must(r.client.Submit(t.Context(), earlier, proofOf(earlier)))(t)
+	_, err := r.client.After(earlier.ID()).Submit(t.Context(), later, proofOf(later))
+	wantProblem(t, err, 400, codeBadRequest)
+}
