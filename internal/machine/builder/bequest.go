@@ -50,6 +50,9 @@ func (b *Builder) estate(orphans []bequest.Asset) []bequest.Asset {
 	for _, e := range b.mesh.Folder().Holding(live) {
 		estate = bequest.Under(estate, e.Inputs[0], e.Segments)
 	}
+	for i := len(orphans); i < len(estate); i++ {
+		estate[i].Waits = b.courier.Waits(estate[i].Segment)
+	}
 	return estate
 }
 

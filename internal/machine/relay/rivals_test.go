@@ -29,7 +29,10 @@ func plant(s *stage.Stage, builder genesis.Node, segments ...*set.Segment) {
 // decide makes a builder's proposal the next batch. It takes a tick.
 func decide(t *testing.T, s *stage.Stage, ledger *chain.Ledger, proposer genesis.Node) set.Set {
 	t.Helper()
-	a := proposal(t, s, proposer)
+	return finalize(s, ledger, proposal(t, s, proposer))
+}
+
+func finalize(s *stage.Stage, ledger *chain.Ledger, a proof.Aggregate) set.Set {
 	d := fixture.Must(ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, a))
 	e := core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block), Census: ledger.Apply(d.Head, d.Batch)}
 	for builder := len(s.Genesis.Relays); builder < len(s.Nodes); builder++ {
@@ -40,7 +43,7 @@ func decide(t *testing.T, s *stage.Stage, ledger *chain.Ledger, proposer genesis
 
 // rivalry returns what has the hostile tenth give each builder another version of this tick's segments, within the rating.
 // That is almost twice what a builder may bequeath.
-func rivalry(s *stage.Stage) func() {
+func rivalry(s *stage.Stage, links ...set.Link) func() {
 	var bodies []byte
 	for nonce := range 300 {
 		it := lasting(s, time.Minute).Decode()
@@ -52,7 +55,7 @@ func rivalry(s *stage.Stage) func() {
 			var versions []*set.Segment
 			for _, origin := range hostileTenth {
 				name := set.Name{Tick: s.Genesis.Tick().At(s.Time()), Origin: origin}
-				versions = append(versions, fixture.Must(set.NewSegment(name, uint16(builder), bodies)))
+				versions = append(versions, fixture.Must(set.NewSegment(name, uint16(builder), bodies, links...)))
 			}
 			plant(s, builder, versions...)
 		}

@@ -108,3 +108,37 @@ func TestASegmentThatMustWaitKeepsNoRivalOutOfABlock(t *testing.T) {
 		}
 	}
 }
+
+// Hostile rivals link to nothing, so no block shows them up. The only honest builder that has vouched for a twin's segment has no turn.
+func TestRivalsThatLinkToNothingHoldUpNothingThatWasVouchedFor(t *testing.T) {
+	t.Parallel()
+	const siege, within = 20, 12 // blocks, of a tick each
+	s := withHostile()
+	s.Kill(0)
+	attack, next := rivalry(s, set.Link{100, 0xff}), newItems(s)
+	var ledger chain.Ledger
+	var owed []*set.Segment
+	for block := range siege + within {
+		if block == siege {
+			name := set.Name{Tick: s.Genesis.Tick().At(s.Time())}
+			owed = []*set.Segment{forge(s, name, 1000, next)[0].Segment, forge(s, name, 1000, next)[0].Segment}
+			for i := range s.Genesis.Builders {
+				plant(s, hostileBuilder+i, owed[i/3])
+			}
+		} else {
+			attack()
+		}
+		proposer := hostileBuilder + block%3
+		s.Nodes[proposer].Effects = nil
+		s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name) bool { return ledger.Had(name, s.Genesis.Tick()) }})
+		s.Ticks(1)
+		decided := finalize(s, &ledger, stage.Effects[core.Proposed](s.Nodes[proposer])[0].Aggregate)
+		owed = slices.DeleteFunc(owed, func(o *set.Segment) bool {
+			taken := decided.Segment(o.Name())
+			return taken != nil && taken.Digest() == o.Digest()
+		})
+	}
+	if len(owed) > 0 {
+		t.Errorf("after %d blocks, %d of the two segments are in none", within, len(owed))
+	}
+}

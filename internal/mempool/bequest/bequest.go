@@ -45,6 +45,8 @@ type Asset struct {
 	Under *proof.Input
 	// Inherited says that it came in a bequest, so the giver has not vouched for it.
 	Inherited bool
+	// Waits says that it links to a segment which the giver lacks, so the giver has not vouched for it either.
+	Waits bool
 }
 
 // Under appends some segments that are under one proof.

@@ -63,7 +63,7 @@ func (w *Will) rankOf(e *entry) rank {
 	switch {
 	case e.Under == nil:
 		return onlyListed
-	case e.Inherited || e.withheld:
+	case e.Inherited || e.withheld || e.Waits:
 		return unvouched
 	case 2*(1+e.holders.Len()) >= w.quorum:
 		return widelyHeld

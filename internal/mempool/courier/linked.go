@@ -35,6 +35,12 @@ func (c *Courier) Stranded() (stranded []*set.Segment) {
 	return stranded
 }
 
+// Waits reports whether a segment's links keep its voucher back.
+func (c *Courier) Waits(s *set.Segment) bool {
+	_, waits := c.issuer.awaited(s)
+	return waits
+}
+
 // awaited returns a name that a segment must wait for, unless each is synced or has left the pool.
 func (is *issuer) awaited(s *set.Segment) (set.Name, bool) {
 	for _, link := range s.Links() {
