@@ -7,6 +7,10 @@ It also read all the tags once for each ID. For 1,000 questions and 40,000 tags 
 
 **Fix.** Only whole tags match. A search reads each notice's tags once, which took 1.1 ms. Each time is one run on a busy machine.
 
-**What is left.** Whoever makes 2^64 over a batch's items in tries, about 2^46 for 200,000, has an item that such a builder calls `included`. It gets no evidence. A longer tag would change every notice.
+**A second fix.** Whoever made 2^64 over a batch's items in tries, about 2^46 for 200,000, had an item that such a builder called `included`. The builder now tells no fate of a tagged item until it has the batch
+(`TestAnItemOfABatchThatIsGoneIsNeverCalledNever`).
+
+**What is left.** Once the chain has given a batch up, its tags are all that anybody has, and the ledger itself goes by them. Fates and stories then do too, so those tries still buy a false `included` for the forger's own item, with no evidence.
+A story also goes by tags while a quorum of the builders lack the batch. A longer tag would change every notice.
 
 **Test.** `TestTheEndsOfTwoTagsAreNoTag`.

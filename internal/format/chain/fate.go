@@ -83,13 +83,13 @@ func (s Survey) Fates(r Records) (fates []Fate, current bool) {
 		}
 	}
 	if len(missing) > 0 {
-		s.judgeMissing(r, first, last, fates, missing)
+		s.judgeMissing(r, first, last, places, fates, missing)
 	}
 	return fates, current
 }
 
 // judgeMissing fills in the fates of the items that a run of batches lacks.
-func (s Survey) judgeMissing(r Records, first, last uint64, fates []Fate, missing []int) {
+func (s Survey) judgeMissing(r Records, first, last uint64, places map[item.ID]Place, fates []Fate, missing []int) {
 	var reach item.Time // no item of a batch below the run expires later
 	if first > 1 {
 		head, ok := r.Head(first)
@@ -124,8 +124,11 @@ func (s Survey) judgeMissing(r Records, first, last uint64, fates []Fate, missin
 		return
 	}
 	traced := trace(r, first, last, ids, earliest)
+	newest, _ := r.Head(last)
 	for _, i := range owed {
 		switch f, height := &fates[i], traced.Tagged[s.Questions[i].ID]; {
+		case height > newest.Lost.Height && height != places[s.Questions[i].ID].Height: // a tag can be matched on purpose, and the batch will tell
+			*f = Fate{}
 		case height > s.Witnessed.Height:
 			*f = Fate{Outcome: Pending}
 		case height != 0:

@@ -96,7 +96,7 @@ func TestAnItemOfABatchThatIsGoneIsNeverCalledNever(t *testing.T) {
 	for _, r := range gone {
 		s.Records.Tags = append(s.Records.Tags, r.Notice)
 	}
-	s.wantFate(1, about(sent), chain.Final, 0)
+	s.wantFate(1, about(sent), chain.Untold, 0) // anybody can make an ID that has its tag
 	s.wantFate(1, about(unsent), chain.Never, unsent.Expiry())
 }
 
