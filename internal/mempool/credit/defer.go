@@ -187,7 +187,7 @@ func (l *Ledger) uncrowded(part float64) bool {
 func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 	// A young segment that leaps far over what its origin has asked for is deferred at the first honest node, and spreads no further.
 	old := l.old(name.Tick)
-	backlog := old || weight <= 2*a.weigh(a.asked)+4*leastDepth && l.mayHurry(a)
+	backlog := old && l.likelyBacklog(a, name.Tick, weight) || !old && weight <= 2*a.weigh(a.asked)+4*leastDepth && l.mayHurry(a)
 	switch {
 	case !l.fits(weight, wholeRoom) || old && !l.fits(weight, oldRoom):
 		return false
@@ -202,13 +202,22 @@ func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 	case weight <= a.balance && (!l.apart(name.Tick) || a.floods):
 		a.balance -= weight
 	case backlog && l.uncrowded(0.75) && l.draw(a, name.Tick, weight):
-		if !old {
+		if !old || l.sharded() && l.warehouse == nil {
 			a.hurried += weight
 		}
 	default:
 		return false
 	}
 	return true
+}
+
+// likelyBacklog has a sharded relay stop a flood of old rows, which would otherwise cost every relay its whole reserve in the same seconds.
+// In one tick an origin may have ten equal parts of the reserve, and what its usual load has come to since the row. Builders get the rest from their feeds.
+func (l *Ledger) likelyBacklog(a *account, row set.Tick, weight float64) bool {
+	if l.warehouse != nil || !l.sharded() || a.newest == 0 {
+		return true
+	}
+	return a.hurried+weight <= 10*l.fullReserve/l.origins()+unheardGrowth*l.claim(a, a.newest, current, 1)*float64(l.now-row)
 }
 
 // rushIn reports whether a node that is catching up may take a segment for nothing. Hostile origins have many pools' worth to give it.

@@ -110,3 +110,19 @@ func TestOneOldSegmentOpensNoReserveToYoungOnes(t *testing.T) {
 		t.Error("an origin of two items a tick had a full young segment carried")
 	}
 }
+
+func TestAShardedRelayPassesOnABacklogButNoFloodOfOldRows(t *testing.T) {
+	g := network(4000, 16, 20_000)
+	g.SegmentItems = gatewayItems
+	n := &bigBuilder{Ledger: NewLedger(g, 0, false), row: fixture.Tick, deferred: map[int][]cell{}}
+	const quiet, busy = 0, 1
+	shardedBuilder{n}.run(2*window, 2, func(n *bigBuilder, origin int) { n.hear(cell{n.row, origin, 2 + 78*origin}) })
+	shardedBuilder{n}.run(100, 2, func(*bigBuilder, int) {})
+	if n.hear(cell{n.row - 100, quiet, gatewayItems}) {
+		t.Error("an origin of two items a tick had a full old segment passed on")
+	}
+	isBusy := func(origin int) bool { return origin == busy }
+	if n.heal(100, isBusy, func(int, set.Tick) int { return 80 }); n.deferredOf(isBusy) > 0 {
+		t.Errorf("%d items of a busy relay's backlog wait", n.deferredOf(isBusy))
+	}
+}
