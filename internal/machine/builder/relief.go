@@ -44,6 +44,8 @@ type relief struct {
 
 	slowdown time.Duration // how much longer than usual the median builder's beats take
 	swamped  int           // ticks, since for want of cores it was far behind with its messages
+	stale    bool          // it is, if overdue beats count. They may never have been sent, so it sheds nothing for that.
+	unshedAt time.Duration // when it last shed nothing
 
 	heldUntil time.Duration // the last tick that waited for an export
 	probing   bool
@@ -95,10 +97,18 @@ func (r *relief) tick(overran bool) {
 // are soon read in time again, so once it is swamped only the builders' beats can show that this has ended.
 func (r *relief) watchQueues() (backlogged bool) {
 	tick := r.cfg.Genesis.Tick()
-	wait := r.medianWait()
+	wait, unread := r.median(func(p *peers.Peer) time.Duration { return p.In.Wait }), r.median((*peers.Peer).Unread)
 	r.slowdown, r.swamped, backlogged = min(wait, tick.Length()), max(0, r.swamped-1), r.backlogged()
-	begins := r.shed > 0 && r.unstarved < 2*calmTicks && wait >= tick.Of(swampedAt)
-	if begins || r.swamped > 0 && wait >= tick.Length() {
+	farBehind := func(was bool, wait time.Duration) bool {
+		return r.shed > 0 && r.unstarved < 2*calmTicks && wait >= tick.Of(swampedAt) || was && wait >= tick.Length()
+	}
+	if r.shed == 0 {
+		r.unshedAt = r.mesh.Steady()
+	}
+	// Only beats that were sent well after it began to shed can say whether the others do too.
+	informed := r.mesh.Steady()-unread-tick.Length() >= r.unshedAt+tick.Of(shortTicks)
+	r.stale = informed && farBehind(r.stale, unread)
+	if farBehind(r.swamped > 0, wait) {
 		r.swamped, backlogged = calmTicks, true
 	}
 	return backlogged
@@ -106,7 +116,7 @@ func (r *relief) watchQueues() (backlogged bool) {
 
 // laggard reports whether the builder is far behind, and one of few. When many are, the chain needs them all the same.
 func (r *relief) laggard() bool {
-	return r.swamped > 0 && 3*(1+len(builders(r.mesh, func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < r.mesh.Roster().Builders()
+	return (r.swamped > 0 || r.stale) && 3*(1+len(builders(r.mesh, func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < r.mesh.Roster().Builders()
 }
 
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
@@ -171,10 +181,10 @@ func (r *relief) uplinkFull() bool {
 	return lead > 1
 }
 
-func (r *relief) medianWait() time.Duration {
+func (r *relief) median(wait func(*peers.Peer) time.Duration) time.Duration {
 	var waits []time.Duration
 	for _, p := range builders(r.mesh, (*peers.Peer).Heard) {
-		waits = append(waits, p.In.Wait)
+		waits = append(waits, wait(p))
 	}
 	if slices.Sort(waits); len(waits) == 0 {
 		return 0

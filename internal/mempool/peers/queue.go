@@ -47,6 +47,11 @@ func (p *Peer) ahead() Queue {
 	return q
 }
 
+// Unread is how long a heard peer's messages are waiting now. If its last beat came over a tick ago, the next has waited that much longer than that one did.
+func (p *Peer) Unread() time.Duration {
+	return p.In.Wait + max(0, p.table.now-p.BeatAt-p.table.cadence.Length())
+}
+
 // Pause is how much longer than a tick to leave between two proofs for a peer whose line is full. A proof is as large for
 // several ticks' items as for one's, so the items arrive sooner if they wait here for a later proof than if they join that queue.
 // If most links show a queue, it is this node's own, and to single out a peer would not help.
