@@ -1,6 +1,6 @@
 # Builders under siege
 
-**The collapse described here is not mended.** One of its costs is cut, and nothing has run at full size since.
+**The collapse is mended as far as half-size runs show, but the attack's first seconds still break the six ticks.** [The causes](#the-causes) come after a first look that missed them.
 
 ## The problem
 
@@ -72,22 +72,95 @@ Searches may well belong to the aftermath, in which case the p99 does not move.
 - That the collector's assists made the loop slow. They are 5 of its 529 seconds.
 - That one function made `core.Wake` long. The largest excess in the loop is a sixth of the loop's whole excess.
 
+## The causes
+
+At 4cefad0 the attack ran again, on 160 machines: a p99 of 4.69 ticks, and a builder at 3.6 GB. The builders' counters said more than their profiles.
+Each had covered 3.0 million items, of which clients had sent 1.2. It held 485 MB of them, and had read 3 GB of bodies, against 0.4 when healthy.
+
+We then counted, in the simulator at full size, what a builder carries by the origin's kind, and which fund pays for it. **Nearly all of the bytes came from 2% of the relays,** `flood` and `squat`.
+
+1. **The ceiling was 2,500 items, and not 160.** [The exception for large networks](the-ceiling.md) never applied. We kept the high ceiling, since gateways need it.
+2. **A builder's shared funds were far more than its cores could pay for.** Each of 16 shards had a reserve, and together those filled at 10 MB/s. Any silent origin could empty the store of arrears, which filled at 8 MB/s.
+   And one segment that had been carried bought its origin a gateway's rate.
+3. **A refused segment was asked for again at once,** of every builder that had announced it.
+4. **One builder's want of 1.3 MB went into the patch that all 39 share.** Uplinks filled, those builders stopped exporting, and all the others asked for their honest feeds' segments.
+5. **Wants never expired under attack.** Any new want kept all the earlier ones alive.
+6. **After each block a builder took its mesh for lagging,** because a row's leftovers are mostly hostile. It then folded every export for 16 ticks.
+
+**The missing invariant:** beyond a small reserve, an origin costs a builder only what it has earned, and that is checked before anything is fetched.
+
+## What each change gained
+
+Simulated: `sharded-hostile --target fast` on 160 machines, for the mean builder, in the attack's first 5 s and its second. One run each, and each row includes those above it.
+From the third row on, the attack begins at 5 s and not at 15.
+
+| | floods carried, MB/s | exports and patches read, MB/s | honest cells wanted, a second | patches, ms a second |
+| --- | --- | --- | --- | --- |
+| healthy | | 5.9 | 0 | 0 |
+| as it was | 21.5, 10.1, and then 22 | 32, 17 | 2,027; 2,532 | 107, 203 |
+| one reserve for old segments, arrears by past load, orders | 3.3, 0.7 | 31, 14 | 1,448; 1,786 | 114, 205 |
+| a segment that few want is in no shared patch; one young reserve | 3.1 | 24 | 604 | 116 |
+| wants expire by row; no shared patch fills the uplink | 3.0, 3.1 | 11, 11 | 39; 111 | 96, 101 |
+
+The last row's run, of 20 s, kept the five promises with a p99 of 2.69 ticks and a worst of 5.43. It missed one bound: 0.16% `unconfirmed` outside repair, for 0.1%.
+Three changes came after it. Cause 6 held in 75% of a quarter's ticks with ample builders, and in none of a later quarter's on shared machines. A bequest keeps its connection: handshakes had cost a real builder 0.045 core at full size, and now cost 0.016 at half size.
+And a sharded relay stops old rows that their origin's past can't explain.
+
+## A machine that stays crowded
+
+Simulated: `sharded-quarter` on 32 machines. The worst machine loses over a third of its time, and two peers in place of four had not made room there.
+
+| | `prover_busy` | `unconfirmed` | verdict |
+| --- | --- | --- | --- |
+| as it was | 566 | 794 | void, with 14 late pairs |
+| stay at two peers until folds are under 1.5 times their price, and fold one in every other tick | 0 | 366 | pass |
+| a like rule, and take only one peer | 0 | 296 | pass |
+| the second row, unless an input awaits vouchers (2 ticks) | 61 | 393 | void |
+| **the second row, unless an input asks for vouchers (3 ticks)** | 4 | 389 | pass: 0.096% refused, for 0.1% |
+
+We kept the exception, since a censored relay's items depend on those folds. With 3 hostile builders of 10 and a hostile tenth on 30 machines, the p99 was 3.08 ticks without the rule and 3.07 with it.
+With that hour's changes to bundling too, the quarter refuses 0.047%, and `stolen` passes. The margin is thin, and only one seed has run.
+
+## On real machines
+
+The questions, written first: what fills a builder's heap under attack; whether a lower priority for folds, or dropping synced pages, helps a crowded machine; and whether the attack still leaves pairs late
+at the target's density. One machine can't say, since it has no stolen time and few builders. The two sets cost 112 core-hours.
+
+All but the control are scratch builds, with the trial behind a switch, so their reports name no commit. Runs are in the order played, with 40 s of load in the first set and 45 in the second. A set's first run has cold memory. [The trial](results/low-priority-folds.patch) folds at a niceness of 10, or 5 at a builder, and drops synced pages.
+
+| | cores stolen, mean machine | p99; with nothing apart | late pairs; more at short machines | `prover_busy` | a builder's cores; worst MB |
+| --- | --- | --- | --- | --- | --- |
+| **a quarter on only 27 machines,** before causes 5 and 6 were mended | | | | | |
+| [hostile](results/crowded-quarter-hostile-1.json) | | 7.02; 7.09 | 37,675; 2,765 | 5,100 | 1.52; 976 |
+| [healthy, with the trial](results/crowded-quarter-nice-1.json) | | 3.28; 3.38 | 5; 57 | 233 | 1.26; 641 |
+| [healthy](results/crowded-quarter-1.json) | | 3.10; 3.65 | 0; 92 | 3,003 | 1.24; 648 |
+| [hostile, with the trial](results/crowded-quarter-hostile-nice-1.json) | | 5.82; 6.21 | 8,246; 8,771 | 4,640 | 1.64; 1,097 |
+| **a half on 64,** with all but the relays' rule on old rows | | | | | |
+| [hostile, with the trial](results/sharded-half-hostile-nice-1.json) | 0.81 | 4.68; 5.66 | 6,884; 48,244 | 11,207 | 1.96; 1,472 |
+| [hostile](results/sharded-half-hostile-1.json) | 0.55 | 4.16; 4.71 | 2,695; 9,035 | 6,727 | 1.82; 1,683 |
+| [healthy](results/sharded-half-1.json) | 0.70 | 2.82; 3.64 | 0; 15,112 | 2,003 | 1.43; 1,074 |
+| [ca3703d](results/sharded-half-control-1.json) | 0.50 | 2.94 | 95 | 433 | 1.22; 845 |
+
+**The attack no longer feeds on itself.** Every pair was covered, and every honest item included in time. The p99 of each second peaked at 6.0 ticks, two seconds in, and was under 4 from the seventh.
+In those first seconds every relay took its whole reserve of old rows, which is why relays now stop them. That rule has not run on real machines. Four answers took just over 2 s, and 2.6% were `unconfirmed`.
+
+**The heap** under attack is 512 MB live: bodies 130, proofs 71, the lab's delay line 36, the stream's events 32. The collector takes 0.02 core, where it took 0.2 to 0.35 at full size.
+
+**Neither trial stays.** Whichever of a pair ran first was worse, so the priority showed no gain beyond the machines' noise. It would also put honest folds behind any other process. Dropping pages left the replicas' cost as it was: 10.6 s against 10.8.
+
+**The healthy run is still worse than ca3703d.** Its one builder that shed was on a machine that lost 4.1 of its 8 cores. In the control that machine lost 1.8, and held no builder. So the late pairs compare badly, but the cores don't: a builder still takes 0.21 more.
+No part of that is over 0.03 but the loop, which is flat.
+
+## Wrong guesses of the second look
+
+- That the simulator does not show the collapse. It shows the bytes and the full uplinks. It lacks the collector, and the attackers' own CPU: a flooder takes 0.6 to 0.9 core from its neighbours.
+- That the collector, the loop's lists or the hang-ups were causes. The first two followed from the flood. In the simulator all the hang-ups are of hostile diallers.
+- That rivals kept builders from opening their feeds' rows. Over 90 of a shard's 100 claims opened.
+- That a small scenario could guard this. The audit does not bound the bytes between builders, so 128 relays passed while builders read 60 MB/s. The guards are unit tests, in `credit/siege_test.go`, `backfill` and `builder`.
+
 ## What to try next
 
-None of these has been tried.
-
-1. **Profile the load apart from the drain, and take a heap profile at 45 s.** The order below is a guess without them.
-2. **Find what fills the heap.** The pool explains only 130 MB more. `growthPercent` lets a heap near its 1,300 MB grow by
-   8 to 33% in place of 100%, which is 3 to 12 times the collections. That fits the sevenfold cost, and would be a loop:
-   a late builder holds more, so it collects more, so it is later. One run with `GOGC=100` would test it. It is no cure, since builders are over 2 GB already.
-3. **Keep a bequest's connection open.** While equivocators add to its estate, a builder dials each of the 39 others every four ticks.
-   Those dials are 36 of the 39 seconds of outbound handshakes, and the heir pays again. Bequests cost about 200 seconds
-   in all, for 1% of the relays. A will does not slow down when its builder sheds work. It keeps a twin's items from being lost, so it may be made cheaper but not dropped.
-4. **Keep the loop's three lists between steps:** the due cells, the estate and the unvouched runs. Each is rebuilt at a cost that grows with lateness. They are 87 seconds together.
-5. **Find why builders hang up fifty times as often.** Each relay that comes back costs a handshake.
-
-## Questions for real machines
-
-1. What fills a builder's heap under attack? 2. On crowded machines, does a lower priority for folds leave fewer pairs late, and does dropping synced pages make logs cheaper?
-One machine can't say: it has no stolen time, and its free pages are warm. A quarter on 26 machines, in place of 32, makes every one crowded.
-3. With floods held to their credit, does the attack still leave pairs late at the target's density? Patches and bequests grow with the builders, so this takes half of the size: 64 machines.
+1. A bound in the audit on the bytes between builders.
+2. Under attack the aggregate's fold takes 0.16 core in place of 0.04, and patches 0.09. Rivals could stay out of the aggregate, since bequests carry them.
+3. A Have could say which cells are large. A builder still fetches one of each flooder's before it knows.
+4. [Bug 410](bugs/bug-410-unheard-relays-flood-once.md).

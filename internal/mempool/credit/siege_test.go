@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -13,7 +14,13 @@ type shardedBuilder []*bigBuilder
 
 const gatewayItems = 2500
 
-func newShardedBuilder() (shards shardedBuilder) {
+func newShardedBuilder() shardedBuilder {
+	shards := unheardBuilder()
+	shards.run(2*window, 0, nil)
+	return shards
+}
+
+func unheardBuilder() (shards shardedBuilder) {
 	g := network(4000, 16, 20_000)
 	g.Builders, g.SegmentItems = make([]genesis.Member, 40), gatewayItems
 	var ledgers []*Ledger
@@ -22,7 +29,6 @@ func newShardedBuilder() (shards shardedBuilder) {
 		shards = append(shards, &bigBuilder{Ledger: ledgers[shard], row: fixture.Tick, deferred: map[int][]cell{}})
 	}
 	NewBudget(ledgers...)
-	shards.run(2*window, 0, nil)
 	return shards
 }
 
@@ -125,4 +131,11 @@ func TestAShardedRelayPassesOnABacklogButNoFloodOfOldRows(t *testing.T) {
 	if n.heal(100, isBusy, func(int, set.Tick) int { return 80 }); n.deferredOf(isBusy) > 0 {
 		t.Errorf("%d items of a busy relay's backlog wait", n.deferredOf(isBusy))
 	}
+}
+
+func TestRelaysThatWereNeverHeardCannotFloodABuilder(t *testing.T) {
+	shards := unheardBuilder()
+	shards.run(5*window, 4, func(*bigBuilder, int) {})
+	carried := shards.run(4, 4, func(n *bigBuilder, origin int) { n.hear(cell{n.row - 50, origin, gatewayItems}) })
+	knownbug.Expect(t, 410, carried > 200_000, "64 relays had %d items carried in four ticks, which is over 10 s of the rating", carried)
 }

@@ -1,0 +1,13 @@
+# Bug 410: relays that were never heard can flood a builder (open)
+
+**Found** while [floods were held to their credit](../builders-under-siege.md). It costs only time.
+
+**How it shows.** A builder limits an origin's arrears by that origin's past load. It knows no past of an origin that it has never heard, and must still take
+the backlog of a side that has been cut off since the builder started. So relays that stay idle, and then fill their old rows, can empty the store of arrears: 625,000 items, or 200 MB.
+So can a whole hostile tenth that has been heard, with segments small enough for each one's part. The store then fills only at the silent origins' usual load.
+
+In the simulator at full size, such a burst brought a builder 28 MB/s of exports for 5 s, and filled one or two builders' uplinks. That was before wants expired by row.
+
+**Test.** `TestRelaysThatWereNeverHeardCannotFloodABuilder` is expected to fail.
+
+**Left to try.** To learn origins' loads from the chain's batches, which every builder has. To believe no unheard origin while a quorum of builders is linked and nearly all relays' pledges come.
