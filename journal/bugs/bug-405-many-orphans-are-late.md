@@ -13,6 +13,8 @@
 | `logged` items of a removed relay that can dial no builder | They wait until it can. | read |
 
 An item that reaches the builders too late expires, like any late item. Nobody is told anything false.
+But the item may be `replicated`, with no disk lost and honest blocks all along. `TestABurstOfRivalsOutlastsNothingThatWasVouchedFor` shows that for items that live 6 s, and is expected to fail.
+By calculation, one holder of 40 sends each heir 24,000 large items in 120 s. So 400 hostile relays that each spend 60 items at once can outlast any larger segment, unless its holder's own turn includes it.
 
 **Test.** `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` is expected to fail. Three twins have 10,000 items each, and each twin's are at one builder. After three blocks 12,000 are left, in virtual time, and all are included within eight more.
 

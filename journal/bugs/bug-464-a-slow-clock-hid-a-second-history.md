@@ -7,6 +7,8 @@ So it went on following former builders' forgery, beside an honest peer, even af
 
 **Fix.** The node keeps the earliest such change, and judges it again in each tick for as long as it is new.
 
-**What is left.** The clock may stay slower than the age of that change for all ten minutes, and former builders' peers may confirm it. The node then takes the change for one that was replaced in its own life. A checkpoint prevents that.
+**A second fix.** A clock that stayed slow still hid the change. The node now also stops if the change is dated over a minute ahead of its clock. One that is too far ahead to be believed keeps it not ready.
+
+**What is left.** Every change that the node is shown may fall, by its slow clock, between its start and a minute ahead. An announcement and its change are 250 s apart, so with the exit queue the node must have heard no honest peer for 190 s. A checkpoint prevents that.
 
 **Test.** `TestANewNodeWithASlowClockThatHearsTwoHistoriesAsksForACheckpoint` failed without the fix.

@@ -257,3 +257,13 @@ func TestAWrongExpiryHidesNoItemOfABatchThatIsBeingFetched(t *testing.T) {
 	s.Records.Batches, s.Records.Fetching = all, false
 	s.wantFate(1, late, chain.Final, sent.Expiry())
 }
+
+func TestTheTagsOfABatchThatTheChainHasGivenUpTellFates(t *testing.T) {
+	s := newSaga(t)
+	sent := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, sent)
+	s.blocks(8)
+	s.lose(true)
+	s.blocks(20)
+	s.wantFate(1, about(sent), chain.Final, 0)
+}

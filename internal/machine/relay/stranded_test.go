@@ -10,6 +10,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -109,16 +111,34 @@ func TestASegmentThatMustWaitKeepsNoRivalOutOfABlock(t *testing.T) {
 	}
 }
 
-// Hostile rivals link to nothing, so no block shows them up. The only honest builder that has vouched for a twin's segment has no turn.
+// No block shows up rivals that link to nothing.
 func TestRivalsThatLinkToNothingHoldUpNothingThatWasVouchedFor(t *testing.T) {
 	t.Parallel()
-	const siege, within = 20, 12 // blocks, of a tick each
+	if left := twinsThatExpire(20, 6*time.Second, set.Link{100, 0xff}); left > 0 {
+		t.Errorf("%d of the two segments have expired", left)
+	}
+}
+
+func TestABurstOfRivalsOutlastsNothingThatWasVouchedFor(t *testing.T) {
+	t.Parallel()
+	left := twinsThatExpire(8, 6*time.Second)
+	knownbug.Expect(t, 405, left > 0, "%d of the two segments have expired, through 12 honest blocks", left)
+}
+
+// twinsThatExpire plants two twins' segments after so many ticks of hostile rivals, with a block in each tick.
+// The only honest builder that has the second gets no turn.
+func twinsThatExpire(siege int, life time.Duration, links ...set.Link) int {
 	s := withHostile()
 	s.Kill(0)
-	attack, next := rivalry(s, set.Link{100, 0xff}), newItems(s)
+	attack, newItem := rivalry(s, links...), newItems(s)
+	next := func() item.Body {
+		it := newItem().Decode()
+		it.Expiry = s.Time().Add(life)
+		return fixture.Must(it.Encode())
+	}
 	var ledger chain.Ledger
 	var owed []*set.Segment
-	for block := range siege + within {
+	for block := range siege + int(life/set.DefaultTick) {
 		if block == siege {
 			name := set.Name{Tick: s.Genesis.Tick().At(s.Time())}
 			owed = []*set.Segment{forge(s, name, 1000, next)[0].Segment, forge(s, name, 1000, next)[0].Segment}
@@ -138,7 +158,5 @@ func TestRivalsThatLinkToNothingHoldUpNothingThatWasVouchedFor(t *testing.T) {
 			return taken != nil && taken.Digest() == o.Digest()
 		})
 	}
-	if len(owed) > 0 {
-		t.Errorf("after %d blocks, %d of the two segments are in none", within, len(owed))
-	}
+	return len(owed)
 }
