@@ -79,3 +79,15 @@ The clients and the other nodes shared the machine, whose disk took 291 MB/s fro
 At 3,000 the disk is the limit, and the excess is refused. At 4,000 with `free` nothing but the log's queue held the load back, and that was 750 ms long.
 Any hitch made a whole group late, and the relay then said that its disk had failed. The queue before a disk that lacks bandwidth is now a quarter of that.
 In a model of that disk with one stall, 592 items were late before, and none after.
+The same load was then offered on another machine, on eight busy cores with a shared disk. The relay accepted 1,990 a second and refused the rest, with none unanswered and `logged` in 1.5 s at p99. That is one run, with no control.
+
+### One seat or four
+
+`experiments/gateway/{one-seat,four-seats}.toml` offer 11,272 items a second for 20 s, of which 4,000 are single, among 320 relays and 40 builders. Each is one simulated run, from a cold start.
+
+| | cores | wait, p50 and p99, in ticks | `logged`, p99 | refused or `unconfirmed` | worst MB/s out of a relay |
+| --- | --- | --- | --- | --- | --- |
+| one seat | 32 | 1.77, 4.24 | 1,189 ms | 12,068, all in the first 10 s | 23.8 |
+| four seats, in different shards | 36 | 1.17, 1.89 | 156 ms | 0 | 8.2 |
+
+Four seats win on all but cores. Each has its own savings for the start, and its own builder to export it. One seat keeps one order for all its items, so with several a sender must stay with one.
