@@ -27,6 +27,12 @@ func (l *Ledger) bundleSavings() float64 {
 	return bundle
 }
 
+// SegmentRoom is the most items that the relay's next segment should have, so that its balance or the others' reserves pay for it. The gate
+// sees to that for new items. But a gateway's log has passed the gate of an earlier life, and all at once would be taken for a flood.
+func (l *Ledger) SegmentRoom() int {
+	return int(max(l.own.balance/l.slack/l.own.weigh(1), 2*l.own.asked, genesis.SmallCeiling))
+}
+
 // lumps is the bundles that a gate was offered, in this tick and then in those before.
 type lumps [span]struct{ largest, variance float64 }
 

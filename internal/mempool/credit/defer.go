@@ -123,6 +123,10 @@ func (l *Ledger) Carry(s *set.Segment) bool {
 func (l *Ledger) carry(name set.Name, weight float64, e entry) bool {
 	name.Tick += l.setBack
 	a := &l.accounts[name.Origin]
+	// A gateway's segment of an earlier life says nothing of what the others allow it now. A small one tells its relay what demand is usual.
+	if a == l.own && l.old(name.Tick) && e.used > genesis.SmallCeiling {
+		return true
+	}
 	e.tick, a.bulk = name.Tick, weight/float64(e.used)-1
 	afforded := weight <= a.balance
 	l.hear(a, name.Tick)
