@@ -70,7 +70,7 @@ func New(cfg core.Config, rest Relay, disk core.Recovered) *Custody {
 func (c *Custody) Handle(event core.Event) bool {
 	switch e := event.(type) {
 	case recovered:
-		c.recovered(e)
+		c.shareChecked(e)
 	case columnProven:
 		c.columnProven(e)
 	case core.Checkpointed:

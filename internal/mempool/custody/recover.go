@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -11,9 +13,18 @@ import (
 type recovery struct {
 	recovering *core.Recovered // until its proofs have been checked
 	damage     int             // places where the disk lacks what it had synced
+
+	shares    []core.Recovered // of the disk, one for each core: what is valid of it, once it has been checked
+	unchecked int              // of those
 }
 
-type recovered struct{ core.Recovered }
+// leastShare of a log's records are worth a core of their own.
+const leastShare = 256
+
+type recovered struct {
+	core.Recovered
+	share int
+}
 
 // Start checks the disk's proofs like anyone else's, so that no fold can fail
 // on them. Stories go meanwhile by what the disk seems to hold.
@@ -21,10 +32,33 @@ func (c *Custody) Start() {
 	disk := *c.recovering
 	c.damage = disk.Damage
 	c.status.Start(disk)
-	c.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
-		valid, err := verified(disk, system)
-		return recovered{valid}, err
-	}))
+	c.shares = []core.Recovered{disk}
+	if each := max(leastShare, 1+len(disk.Items)/max(1, c.cfg.Cores)); each < len(disk.Items) {
+		c.shares[0].Items = disk.Items[:each]
+		for items := range slices.Chunk(disk.Items[each:], each) {
+			c.shares = append(c.shares, core.Recovered{Items: items})
+		}
+	}
+	c.unchecked = len(c.shares)
+	for i, share := range c.shares {
+		c.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
+			valid, err := verified(share, system)
+			return recovered{valid, i}, err
+		}))
+	}
+}
+
+func (c *Custody) shareChecked(e recovered) {
+	c.shares[e.share] = e.Recovered
+	if c.unchecked--; c.unchecked > 0 {
+		return
+	}
+	whole := c.shares[0]
+	for _, share := range c.shares[1:] {
+		whole.Items, whole.Damage = append(whole.Items, share.Items...), whole.Damage+share.Damage
+	}
+	c.shares = nil
+	c.recovered(whole)
 }
 
 // verified counts as damage what has an invalid proof, and leaves it out. It fails only if the prover does.
@@ -51,10 +85,10 @@ func verified(disk core.Recovered, system proof.System) (core.Recovered, error) 
 	return valid, nil
 }
 
-func (c *Custody) recovered(e recovered) {
+func (c *Custody) recovered(e core.Recovered) {
 	if e.Damage > c.recovering.Damage {
 		c.damage = max(c.damage, e.Damage)
-		c.status.Reconcile(e.Recovered)
+		c.status.Reconcile(e)
 	}
 	c.status.Recovered()
 	c.recovering = nil
