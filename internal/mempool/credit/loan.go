@@ -16,6 +16,8 @@ type Lender struct {
 	part   float64
 	lent   [maxLag]loans // in this tick, and then in those before
 	whole  wholeLoans
+	// doubt counts down the ticks with some demand since an overload. Silence doesn't show that it is over, since all the relays may be away.
+	doubt int
 }
 
 type loans struct {
@@ -30,6 +32,11 @@ func NewLender(b *Budget) *Lender {
 
 // Tick comes after the budget's. There are so many builders.
 func (l *Lender) Tick(builders int) {
+	if l.budget.terms.overloaded() {
+		l.doubt = maxLag
+	} else if l.budget.demand > 0 {
+		l.doubt = max(0, l.doubt-1)
+	}
 	l.whole.tick()
 	copy(l.lent[1:], l.lent[:])
 	l.lent[0], l.part = loans{to: map[genesis.Node]int{}}, 1/float64(max(1, builders))
@@ -59,7 +66,11 @@ func (l *Lender) Lend(feed genesis.Node, items int) int {
 // pooled is the builder's part of the spare that is lent.
 func (l *Lender) pooled() int {
 	b := l.budget
-	return int(l.part * lentPart * b.origins * min(b.terms.Spare, b.ledgers[0].calmSpare()))
+	spare := min(b.terms.Spare, b.ledgers[0].calmSpare())
+	if l.doubt > 0 {
+		spare = min(spare, max(leeway*b.rating, leastSpare)/b.origins)
+	}
+	return int(l.part * lentPart * b.origins * spare)
 }
 
 // A loan is what a gate has borrowed. What is unspent lapses with the tick after the one in which it came.
