@@ -124,3 +124,17 @@ async def old_stories_at_once(n: Any) -> None:
         untold.append(sum(reply.status != 200 for reply in await together(*(relay.api.call(f"/v1/items/{item}") for item in items))))
     assert not untold[-1], f"asking again does not help: {untold}"
     n.expect(33, not untold[0], f"of {len(items)} stories, these many were 503 at each try: {untold}")
+
+
+@play(**LIGHT | {"lifetime": (25, 30)}, relays=4, interval="1s", genesis=["--no-exit-queue"], settle=False)
+async def only_a_new_builder_in_reach(n: Any) -> None:
+    """A relay is cut off while a builder's seat goes to a new key. Later, for 30 s, it can reach only that builder."""
+    relay, builder = n.relays[0], n.builders[-1]
+    first = n.cut([relay], [builder])
+    n.cut([relay], n.nodes[:-1])
+    await n.replace(builder)
+    await sleep(10)  # by when the builder has relays enough, and dials no more
+    n.heal(first)
+    await sleep(30)
+    n.heal()
+    await sleep(5)
