@@ -20,6 +20,7 @@ KNOWN_BUGS = {
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
     "old-stories-at-once": {476: {33}},
+    "only-a-new-builder-in-reach": {477: {11, 14}},
 }
 
 ANY = float("inf")

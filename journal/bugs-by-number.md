@@ -269,6 +269,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [470](bugs/bug-470-a-bundle-under-a-replaced-raise.md) | a bundle under a replaced raise stopped its relay | closed |
 | [475](bugs/bug-475-a-wrong-expiry-hid-an-item.md) | a wrong expiry hid an item at a builder that was catching up | closed |
 | [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | open, in whole or part |
+| [477](bugs/bug-477-only-a-new-builder-in-reach.md) | a relay that can reach only a new builder stays cut off | open, in whole or part |
 | [490](reviews/second-review-of-fates-and-order.md) | builders that said `final` made up the quorum for `unseen` | closed |
 | [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed |
 | [492](reviews/second-review-of-fates-and-order.md) | rivals that link to nothing went before vouched items | closed |
