@@ -121,6 +121,9 @@ Simulated: `sharded-quarter` on 32 machines. The worst machine loses over a thir
 We kept the exception, since a censored relay's items depend on those folds. With 3 hostile builders of 10 and a hostile tenth on 30 machines, the p99 was 3.08 ticks without the rule and 3.07 with it.
 With that hour's changes to bundling too, the quarter refuses 0.047%, and `stolen` passes. The margin is thin, and only one seed has run.
 
+**A starved builder could be over three ticks behind, and ready.** It went by the wait of the last beat that it had read, and now adds the time for which the next is overdue.
+Our first four forms of that made `builders-fall-behind-under-attack` worse: where all are starved, each concluded from beats of 3 s ago that it alone was short. So those beats must have been sent after it began to shed.
+
 ## On real machines
 
 The questions, written first: what fills a builder's heap under attack; whether a lower priority for folds, or dropping synced pages, helps a crowded machine; and whether the attack still leaves pairs late
@@ -163,4 +166,5 @@ No part of that is over 0.03 but the loop, which is flat.
 1. A bound in the audit on the bytes between builders.
 2. Under attack the aggregate's fold takes 0.16 core in place of 0.04, and patches 0.09. Rivals could stay out of the aggregate, since bequests carry them.
 3. A Have could say which cells are large. A builder still fetches one of each flooder's before it knows.
-4. [Bug 410](bugs/bug-410-unheard-relays-flood-once.md).
+4. `sharded-long-cut` has not run under these rules. At a quarter of its size it passed 35 GB, before and after them, and we stopped it. That is probably the attackers' own segments, under the high ceiling.
+5. [Bug 410](bugs/bug-410-unheard-relays-flood-once.md).
