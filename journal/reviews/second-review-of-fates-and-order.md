@@ -27,10 +27,10 @@ These are the ticks until a twin's segment was included, in virtual time, with 3
 - A link is a distance and a time, not a hash, so none can collide. No tick is short enough for a segment to outlive a link's reach.
 - A ledger that has skipped a batch only allows more. So its proposal may fail a round, and no two ledgers derive different heads by links.
 - Segments that link to nothing can fill a pool, but a relay within its part of the pool still accepts. Their cost in memory and in a proposer's time was not measured.
-- Sifts, recalled bundles, prefolds, deputies, wants that expire, a crowded relay's shedding of peers, resubmission, and the fixes of bugs 470 and 475.
+- Sifts, recalled bundles, prefolds, deputies, wants that expire, a crowded relay's shedding of peers, resubmission, the Go wallet's `SendInOrder`, and the fixes of bugs 463, 470 and 475.
 - A thief that changes its key stays in the place that the builders gave its seat in the exit queue.
 
-Not tried: the fix of bug 463, a builder's shedding, and the wallets beyond `after=` at the relay.
+Not tried: a builder's shedding, and the Python wallet.
 
 ## Read, and left
 
