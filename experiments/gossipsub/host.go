@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p"
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -30,12 +31,12 @@ const redial = 100 * time.Millisecond
 
 // newHost returns a stock libp2p host with Tidewater's stack, TCP, TLS and yamux,
 // on the lab's shapers.
-func (n *node) newHost() (host.Host, error) {
+func (n *node) newHost(meter *shaper.Meter) (host.Host, error) {
 	key, address, err := n.identity(n.Node)
 	if err != nil {
 		return nil, err
 	}
-	end := &shaper.End{Self: n.Node, Nodes: map[string]int{}, Meter: func(int) *shaper.Meter { return &n.meter }}
+	end := &shaper.End{Self: n.Node, Nodes: map[string]int{}, Meter: func(int) *shaper.Meter { return meter }}
 	for other := range n.genesis.Nodes() {
 		end.Nodes[n.peerAddress(other)] = other
 	}
@@ -81,7 +82,7 @@ func peers(g *genesis.Genesis, self genesis.Node) []genesis.Node {
 }
 
 // link dials the peers that started before this node, and waits for the rest.
-func (n *node) link(ctx context.Context, h host.Host) error {
+func (n *node) link(ctx context.Context, h host.Host, topic *pubsub.Topic) error {
 	wanted := peers(n.genesis, n.Node)
 	var earlier []peer.AddrInfo
 	for _, other := range wanted {
@@ -104,7 +105,7 @@ func (n *node) link(ctx context.Context, h host.Host) error {
 			}
 		}()
 	}
-	for len(n.topic.ListPeers()) < len(wanted) && ctx.Err() == nil {
+	for len(topic.ListPeers()) < len(wanted) && ctx.Err() == nil {
 		time.Sleep(redial)
 	}
 	return ctx.Err()

@@ -32,7 +32,7 @@ const (
 	idleConns = 256
 )
 
-// child is a GossipSub node's process, as its parent sees it.
+// child is a rival node's process, as its parent sees it.
 type child struct {
 	*launch.Process
 	api    *client.Node
@@ -40,8 +40,8 @@ type child struct {
 	stdout bytes.Buffer
 }
 
-// runGossip runs a heat on GossipSub, and records it as the lab would a run of Tidewater.
-func runGossip(ctx context.Context, h heat, plan *scenario.Plan, executable string, port int) (*record.Record, error) {
+// runRival runs a heat on a rival, and records it as the lab would a run of Tidewater.
+func runRival(ctx context.Context, h heat, plan *scenario.Plan, executable string, port int) (*record.Record, error) {
 	if port == 0 {
 		ports, err := launch.ReservePorts(2 * plan.Network.Nodes())
 		if err != nil {
@@ -106,6 +106,7 @@ func play(ctx context.Context, s spec, plan *scenario.Plan, children []*child) (
 	clock := record.NewClock(item.TimeOf(time.Now().Add(grafting)))
 	generator := load.Generator{
 		Plan: plan, Items: items, Prover: prover.Unmetered(), Clock: clock, Relays: map[genesis.Node]*client.Node{},
+		Quick:    plan.HasBundles(),
 		Recorder: record.NewRecorder(record.Run{}, record.Machine{Cores: runtime.GOMAXPROCS(0)}),
 	}
 	for n, c := range children {

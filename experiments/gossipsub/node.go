@@ -9,16 +9,15 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
+	"runtime/debug"
+	"strings"
 	"sync"
 	"time"
-
-	pubsub "github.com/libp2p/go-libp2p-pubsub"
-	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -41,7 +40,13 @@ type observed struct {
 	Coverage *record.Coverage // of a builder
 }
 
-// node is a GossipSub relay or builder. It has no disk, no pool and no
+// A carrier is a rival's way to spread messages. It hands each new message from a peer to [node.take].
+type carrier interface {
+	publish(ctx context.Context, message []byte) error
+	received() (bytes int64)
+}
+
+// node is a rival's relay or builder. It has no disk, no pool and no
 // admission, which can only make it faster.
 type node struct {
 	spec
@@ -49,8 +54,11 @@ type node struct {
 	genesis *genesis.Genesis
 	keys    []genesis.Key
 	prover  *proof.StandIn
-	meter   shaper.Meter
-	topic   *pubsub.Topic
+	carrier carrier
+
+	mu       sync.Mutex
+	clock    record.Clock
+	coverage *record.Coverage // of a builder, from the start to the end
 }
 
 func runNode(ctx context.Context, in io.Reader, out io.Writer) error {
@@ -61,8 +69,15 @@ func runNode(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	arrivals, err := n.join(ctx)
-	if err != nil {
+	runtime.GOMAXPROCS(n.Heat.Threads)
+	if n.Heat.Contestant != withProofs {
+		debug.SetGCPercent(400) // the heap is small, so memory is cheaper than collecting
+	}
+	join := n.joinGossip
+	if n.Heat.Contestant == comet {
+		join = n.joinFlood
+	}
+	if n.carrier, err = join(ctx); err != nil {
 		return err
 	}
 	clients, err := net.Listen("tcp", n.apiAddress())
@@ -73,6 +88,7 @@ func runNode(ctx context.Context, in io.Reader, out io.Writer) error {
 	api := http.NewServeMux()
 	api.HandleFunc("GET /readyz", func(http.ResponseWriter, *http.Request) {})
 	api.HandleFunc("POST /v1/items", n.submit)
+	api.HandleFunc("POST /v1/bundles", n.submit)
 	go http.Serve(clients, api) // a failure shows as unanswered sends
 
 	var start item.Time
@@ -83,12 +99,14 @@ func runNode(ctx context.Context, in io.Reader, out io.Writer) error {
 	var seen observed
 	var watchers sync.WaitGroup
 	watchers.Go(func() { seen.Samples = n.sample(ctx, clock) })
-	if arrivals != nil {
-		watchers.Go(func() { seen.Coverage = n.watch(ctx, clock, arrivals) })
+	if !n.genesis.IsRelay(n.Node) {
+		seen.Coverage = &record.Coverage{Builder: n.Node}
 	}
+	n.watch(clock, seen.Coverage)
 	_, err = io.Copy(io.Discard, in)
 	stop()
 	watchers.Wait()
+	n.watch(clock, nil)
 	return errors.Join(err, json.NewEncoder(out).Encode(seen))
 }
 
@@ -107,77 +125,112 @@ func newNode(parent *json.Decoder) (n *node, err error) {
 	return n, err
 }
 
-const maxUpload = item.MaxSize + proof.Size
-
 // uploads spares a relay that drops the proof from allocating room for each.
-var uploads = sync.Pool{New: func() any { return new([maxUpload]byte) }}
+var uploads = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// submit checks a client's item and its proof, and publishes it.
+// submit checks a client's item or bundle and its proof, and publishes it.
 func (n *node) submit(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength < 0 || r.ContentLength > maxUpload {
-		w.WriteHeader(http.StatusRequestEntityTooLarge)
-		return
-	}
-	buffer := uploads.Get().(*[maxUpload]byte)
-	defer uploads.Put(buffer)
-	data := buffer[:r.ContentLength]
-	_, err := io.ReadFull(r.Body, data)
-	if err != nil || n.check(data, true) != pubsub.ValidationAccept {
+	upload := uploads.Get().(*bytes.Buffer)
+	defer uploads.Put(upload)
+	upload.Reset()
+	_, cut := upload.ReadFrom(r.Body)
+	bodies, err := n.check(upload.Bytes(), true)
+	if cut != nil || err != nil {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
-	body := item.Body(data[:len(data)-proof.Size])
-	if n.Heat.Contestant == bodiesOnly {
-		data = body
-	}
-	if err := n.topic.Publish(r.Context(), bytes.Clone(data)); err != nil {
-		w.WriteHeader(http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintf(w, `{"id":"%v"}`, body.ID())
-}
-
-// validate is what GossipSub asks before it forwards a message, once for each item.
-func (n *node) validate(self peer.ID) pubsub.ValidatorEx {
-	return func(_ context.Context, from peer.ID, m *pubsub.Message) pubsub.ValidationResult {
-		if from == self {
-			return pubsub.ValidationAccept // submit has checked it
+	for _, message := range n.Heat.messages(upload.Bytes(), bodies) {
+		if err := n.carrier.publish(r.Context(), bytes.Clone(message)); err != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
 		}
-		return n.check(m.Data, n.Heat.Contestant == withProofs)
+	}
+	stories := make([]string, len(bodies))
+	for i, body := range bodies {
+		stories[i] = `{"id":"` + body.ID().String() + `"}`
+	}
+	if len(stories) == 1 {
+		fmt.Fprint(w, stories[0])
+	} else {
+		fmt.Fprintf(w, `{"items":[%s]}`, strings.Join(stories, ","))
 	}
 }
 
-func (n *node) check(data []byte, hasProof bool) pubsub.ValidationResult {
-	body, rest, err := item.Cut(data)
+// messages is what a rival's relay passes on of an upload.
+func (h heat) messages(upload []byte, bodies []item.Body) (messages [][]byte) {
 	switch {
-	case err != nil:
-		return pubsub.ValidationReject
-	case body.Expiry() <= item.TimeOf(time.Now()):
-		return pubsub.ValidationIgnore
-	case hasProof && n.prover.VerifyItem(body.ID(), rest) != nil:
-		return pubsub.ValidationReject
+	case h.Contestant == withProofs:
+		return [][]byte{upload}
+	case h.Whole:
+		return [][]byte{upload[:len(upload)-proof.Size]}
 	}
-	return pubsub.ValidationAccept
+	for _, body := range bodies {
+		messages = append(messages, body)
+	}
+	return messages
 }
 
-// watch notes when each item reaches this builder. A scenario's item has its number as its nonce.
-func (n *node) watch(ctx context.Context, clock record.Clock, arrivals *pubsub.Subscription) *record.Coverage {
-	coverage := &record.Coverage{Builder: n.Node}
-	for {
-		m, err := arrivals.Next(ctx)
-		if err != nil {
-			return coverage
-		}
-		body, _, _ := item.Cut(m.Data) // it has been validated
-		coverage.Mark(int32(body.Decode().Nonce), clock.Now())
+// cutProof divides a message into its bodies and its proof.
+func cutProof(message []byte, hasProof bool) ([]byte, proof.Proof) {
+	if !hasProof {
+		return message, nil
 	}
+	at := max(0, len(message)-proof.Size)
+	return message[:at], message[at:]
+}
+
+var errExpired = errors.New("an item has expired")
+
+func (n *node) check(message []byte, hasProof bool) (bodies []item.Body, err error) {
+	rest, p := cutProof(message, hasProof)
+	for len(rest) > 0 {
+		var body item.Body
+		if body, rest, err = item.Cut(rest); err != nil {
+			return nil, err
+		}
+		bodies = append(bodies, body)
+	}
+	var ids []item.ID
+	now := item.TimeOf(time.Now())
+	for _, body := range bodies {
+		if body.Expiry() <= now {
+			return nil, errExpired
+		}
+		if hasProof {
+			ids = append(ids, body.ID())
+		}
+	}
+	if hasProof {
+		err = n.prover.VerifyBundle(ids, p)
+	}
+	return bodies, err
+}
+
+// take checks a message before it is passed on, and notes when its items reach a builder.
+func (n *node) take(message []byte) error {
+	bodies, err := n.check(message, n.Heat.Contestant == withProofs)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err == nil && n.coverage != nil {
+		now := n.clock.Now()
+		for _, body := range bodies {
+			n.coverage.Mark(int32(body.Decode().Nonce), now) // a scenario's item has its number as its nonce
+		}
+	}
+	return err
+}
+
+func (n *node) watch(clock record.Clock, into *record.Coverage) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.clock, n.coverage = clock, into
 }
 
 func (n *node) sample(ctx context.Context, clock record.Clock) (samples []record.Sample) {
 	var last record.Sample
 	for second := 0; clock.SleepUntil(ctx, time.Duration(second)*time.Second); second++ {
 		total := record.Sample{
-			In: n.meter.In.Load(), CPUMs: usage.ProcessCPU().Milliseconds(), ProverMs: n.prover.Charged().Milliseconds(),
+			In: n.carrier.received(), CPUMs: usage.ProcessCPU().Milliseconds(), ProverMs: n.prover.Charged().Milliseconds(),
 		}
 		samples = append(samples, record.Sample{
 			Node: n.Node, Second: second - 1, RSSKB: usage.ProcessRSS() >> 10,

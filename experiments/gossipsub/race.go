@@ -23,6 +23,7 @@ const (
 	tidewater  = "tidewater"
 	withProofs = "proofs" // GossipSub with each item's proof, checked at every node
 	bodiesOnly = "bodies" // GossipSub with the proof checked at the first relay, and then dropped
+	comet      = "comet"  // CometBFT's mempool, likewise
 )
 
 // course is what all contestants of a race have in common.
@@ -30,6 +31,7 @@ type course struct {
 	Relays    int           `json:"relays" default:"32" help:"The number of relays."`
 	Builders  int           `json:"builders" default:"2" help:"The number of builders."`
 	Prover    string        `json:"prover" default:"rated" help:"The stand-in's cost profile."`
+	Bundle    int           `json:"bundle_items,omitempty" help:"Clients send bundles of so many items, whose proving nobody is charged for. By default they send single items."`
 	RoundTrip time.Duration `json:"round_trip_ns" default:"200ms" help:"The longest round trip; the shortest is a tenth of it. 0 for plain loopback."`
 	WarmUp    time.Duration `json:"warm_up_ns" default:"5s" help:"Load that is not measured, in whole seconds."`
 	Measure   time.Duration `json:"measure_ns" default:"8s" help:"Load that is, in whole seconds."`
@@ -46,7 +48,7 @@ type heat struct {
 type race struct {
 	course
 	tuning
-	Contestants []string      `default:"tidewater,proofs,bodies" enum:"tidewater,proofs,bodies" help:"Who runs: ${default}."`
+	Contestants []string      `default:"tidewater,proofs,bodies" enum:"tidewater,proofs,bodies,comet" help:"Who runs, of ${enum}."`
 	Rates       []int         `default:"50,100,200,300,500,1000,2000,3000,4000,6000,8000" help:"Items a second, rising."`
 	Results     string        `placeholder:"FILE" help:"Add each result to this JSON file, and skip the heats that it has."`
 	For         time.Duration `help:"Start no heat after this long; with --results, a later race goes on from there."`
@@ -86,6 +88,9 @@ func (r *race) climb(ctx context.Context, progress io.Writer, step func(context.
 }
 
 func (r *race) step(ctx context.Context, h heat) (result, error) {
+	if h.Contestant == comet && h.RoundTrip > 0 {
+		return result{}, errNoDistance
+	}
 	plan, err := scenario.Parse(h.scenario())
 	if err != nil {
 		return result{}, err
@@ -95,7 +100,7 @@ func (r *race) step(ctx context.Context, h heat) (result, error) {
 		return result{}, err
 	}
 	if h.Contestant != tidewater {
-		rec, err := runGossip(ctx, h, plan, self, r.Port)
+		rec, err := runRival(ctx, h, plan, self, r.Port)
 		if err != nil {
 			return result{}, err
 		}
@@ -118,11 +123,16 @@ func (r *race) step(ctx context.Context, h heat) (result, error) {
 }
 
 // scenario has the traffic of the target's, with lifetimes just long enough for
-// the six ticks, so that a run ends soon. The network is rated for the load.
+// the six ticks, so that a run ends soon. The network is rated for the load,
+// or for twice the load if that comes in bundles, which make it far less even.
 func (h heat) scenario() []byte {
 	roundTrip := ""
 	if h.RoundTrip > 0 {
 		roundTrip = fmt.Sprintf("round_trip = [%q, %q]", h.RoundTrip/10, h.RoundTrip)
+	}
+	rating, bundles := h.Rate, ""
+	if h.Bundle > 0 {
+		rating, bundles = 2*h.Rate, fmt.Sprintf("bundle_share = 1.0\nbundle_items = [%d, %[1]d]\nsenders = 1000", h.Bundle)
 	}
 	return fmt.Appendf(nil, `name = "race"
 seed = 1
@@ -138,14 +148,15 @@ block_interval = "0s"
 [[load]]
 from = "0s"
 until = %q
-items_per_s = %[4]d
+items_per_s = %d
 relay_skew = 0.5
 sender_skew = 1.0
 lifetime = ["4s", "5s"]
 blob_share = 0.1
 duplicate_share = 0.01
 invalid_share = 0.01
-`, h.Relays, h.Builders, h.Prover, h.Rate, roundTrip, h.WarmUp+h.Measure)
+%s
+`, h.Relays, h.Builders, h.Prover, rating, roundTrip, h.WarmUp+h.Measure, h.Rate, bundles)
 }
 
 func readResults(path string) (results []result, err error) {

@@ -41,6 +41,8 @@ type result struct {
 	RelayCores  float64 `json:"relay_cores"`
 	ProverCores float64 `json:"relay_cores_of_prover"`
 	RelayRSSMB  float64 `json:"relay_rss_mb"`
+	// PerCore is the items that arrived in time, for each second of the mean relay's CPU. Every relay carries every item.
+	PerCore float64 `json:"items_per_s_per_core"`
 	// MachineBusy includes the clients, and anything else that ran.
 	MachineBusy  float64 `json:"machine_busy_percent"`
 	MachineCores int     `json:"machine_cores"`
@@ -64,6 +66,9 @@ func score(h heat, plan *scenario.Plan, rec *record.Record) result {
 			r.ProverCores += float64(s.ProverMs) / 1000 / relaySeconds
 			r.RelayRSSMB += float64(s.RSSKB) * 1024 / 1e6 / relaySeconds
 		}
+	}
+	if r.RelayCores > 0 {
+		r.PerCore = r.OnTime * float64(r.Sent) / h.Measure.Seconds() / r.RelayCores
 	}
 	for second, percent := range rec.Machine.BusyPercent {
 		if h.measures(second) {
@@ -131,12 +136,12 @@ func writeTable(w io.Writer, results []result) {
 		}
 		return fmt.Sprint(wait)
 	}
-	fmt.Fprintln(w, "| items/s | carrier | held | not accepted | accepted, then late or lost | wait p50, ms | p99, ms | MB/s in | cores | of which prover | RSS, MB | machine busy |")
-	fmt.Fprintln(w, "| --: | --- | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |")
+	fmt.Fprintln(w, "| items/s | carrier | held | not accepted | accepted, then late or lost | wait p50, ms | p99, ms | MB/s in | cores | of which prover | items/s for each core | RSS, MB | machine busy |")
+	fmt.Fprintln(w, "| --: | --- | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |")
 	for _, r := range results {
 		held := map[bool]string{true: "yes", false: "**no**"}[r.Held]
-		fmt.Fprintf(w, "| %d | %s | %s | %.1f%% | %.1f%% | %s | %s | %.2f | %.2f | %.2f | %.0f | %.0f%% |\n",
+		fmt.Fprintf(w, "| %d | %s | %s | %.1f%% | %.1f%% | %s | %s | %.2f | %.2f | %.2f | %.0f | %.0f | %.0f%% |\n",
 			r.Rate, r.Contestant, held, 100*float64(r.Sent-r.Accepted)/float64(max(1, r.Sent)), 100*r.Broken,
-			ms(r.WaitP50Ms), ms(r.WaitP99Ms), r.RelayIn/1e6, r.RelayCores, r.ProverCores, r.RelayRSSMB, r.MachineBusy)
+			ms(r.WaitP50Ms), ms(r.WaitP99Ms), r.RelayIn/1e6, r.RelayCores, r.ProverCores, r.PerCore, r.RelayRSSMB, r.MachineBusy)
 	}
 }

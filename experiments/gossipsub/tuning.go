@@ -2,13 +2,13 @@ package main
 
 import (
 	"context"
-	"runtime"
-	"runtime/debug"
+	"crypto/sha256"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pb "github.com/libp2p/go-libp2p-pubsub/pb"
+	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
 )
 
 const (
@@ -21,20 +21,29 @@ const (
 	idBytes = 20
 )
 
-// tuning is the part of GossipSub's settings that was chosen by measuring.
+// tuning is the part of the rivals' settings that was chosen by measuring.
 type tuning struct {
-	Mesh    int `json:"gossip_mesh" default:"8" help:"GossipSub: the links that carry whole messages; the others carry IDs."`
-	Threads int `json:"gossip_threads" default:"2" help:"GossipSub: each node's GOMAXPROCS."`
+	Mesh    int  `json:"gossip_mesh" default:"8" help:"GossipSub: the links that carry whole messages; the others carry IDs."`
+	Threads int  `json:"gossip_threads" default:"2" help:"Each rival node's GOMAXPROCS."`
+	Whole   bool `json:"whole_bundles,omitempty" help:"Rivals that drop the proof pass on a bundle as one message, and not one for each item."`
 }
 
-// join links the node to its peers and returns once all have joined the topic.
-// Only a builder gets a subscription: a relay just forwards.
-func (n *node) join(ctx context.Context) (arrivals *pubsub.Subscription, err error) {
-	runtime.GOMAXPROCS(n.Heat.Threads)
-	if n.Heat.Contestant == bodiesOnly {
-		debug.SetGCPercent(400) // the heap is small, so memory is cheaper than collecting
-	}
-	host, err := n.newHost()
+// gossip is a GossipSub topic.
+type gossip struct {
+	topic *pubsub.Topic
+	meter shaper.Meter
+}
+
+func (g *gossip) publish(ctx context.Context, message []byte) error {
+	return g.topic.Publish(ctx, message)
+}
+
+func (g *gossip) received() int64 { return g.meter.In.Load() }
+
+// joinGossip links the node to its peers and returns once all have joined the topic.
+func (n *node) joinGossip(ctx context.Context) (carrier, error) {
+	g := new(gossip)
+	host, err := n.newHost(&g.meter)
 	if err != nil {
 		return nil, err
 	}
@@ -42,22 +51,20 @@ func (n *node) join(ctx context.Context) (arrivals *pubsub.Subscription, err err
 	if err != nil {
 		return nil, err
 	}
+	validate := func(_ context.Context, from peer.ID, m *pubsub.Message) bool {
+		return from == host.ID() || n.take(m.Data) == nil // submit has checked the node's own
+	}
 	// An inline validator runs on a fixed pool of workers, not on a goroutine for each message.
-	if err := router.RegisterTopicValidator(topicName, n.validate(host.ID()), pubsub.WithValidatorInline(true)); err != nil {
+	if err := router.RegisterTopicValidator(topicName, validate, pubsub.WithValidatorInline(true)); err != nil {
 		return nil, err
 	}
-	if n.topic, err = router.Join(topicName); err != nil {
+	if g.topic, err = router.Join(topicName); err != nil {
 		return nil, err
 	}
-	if n.genesis.IsRelay(n.Node) {
-		_, err = n.topic.Relay()
-	} else {
-		arrivals, err = n.topic.Subscribe(pubsub.WithBufferSize(n.Heat.queue()))
-	}
-	if err != nil {
+	if _, err = g.topic.Relay(); err != nil {
 		return nil, err
 	}
-	return arrivals, n.link(ctx, host)
+	return g, n.link(ctx, host, g.topic)
 }
 
 // queue holds six ticks of load: whatever is dropped beyond that was too late anyway.
@@ -74,17 +81,17 @@ func (h heat) options() []pubsub.Option {
 		pubsub.WithGossipSubParams(p),
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign),
 		pubsub.WithNoAuthor(),
-		pubsub.WithMessageIdFn(messageID),
+		pubsub.WithMessageIdFn(h.messageID),
 		pubsub.WithPeerOutboundQueueSize(h.queue()),
 		pubsub.WithValidateQueueSize(h.queue()),
 		pubsub.WithValidateWorkers(h.Threads),
 	}
 }
 
-// messageID hashes the body alone, which spares hashing the proof of each copy.
+// messageID hashes the bodies alone, which spares hashing the proof of each copy.
 // A real network could not: a bad proof sent first would shut the good one out.
-func messageID(m *pb.Message) string {
-	body, _, _ := item.Cut(m.Data) // validation rejects what is malformed
-	id := body.ID()
+func (h heat) messageID(m *pb.Message) string {
+	bodies, _ := cutProof(m.Data, h.Contestant == withProofs)
+	id := sha256.Sum256(bodies)
 	return string(id[:idBytes])
 }
