@@ -100,6 +100,7 @@ type history struct {
 // lookout notes, for each hostile relay, the signs of it at honest nodes.
 type lookout struct {
 	plan     *scenario.Plan
+	victims  []int
 	genesis  *genesis.Genesis
 	machines map[genesis.Node]core.Machine
 	edges    map[edge]*history
@@ -196,7 +197,7 @@ func (l *lookout) offered(from genesis.Node, offer *wire.Offer, now set.Tick) {
 		}
 		l.note(from, "future row offered", row.Tick > now+4)
 		for origin := range row.Added.All() {
-			victim := slices.Contains(l.plan.Victims(0), origin)
+			victim := slices.Contains(l.victims, origin)
 			l.note(from, "victim offered", victim)
 			l.note(from, "others offered", !victim)
 		}
@@ -239,6 +240,7 @@ func watch(t *testing.T, file []byte) *lookout {
 		plan: fixture.Must(scenario.Parse(file)), machines: map[genesis.Node]core.Machine{},
 		edges: map[edge]*history{}, digests: map[set.Name]item.Hash{}, seen: map[genesis.Node]map[string]bool{0: {}, 23: {}},
 	}
+	l.victims = l.plan.Victims(0)
 	rec := fixture.Must(sim.Run(t.Context(), l.plan, sim.Options{
 		Threads: 1, Decode: true, Trace: l.step,
 		Wrap: func(cfg core.Config, m core.Machine) core.Machine {
@@ -269,7 +271,7 @@ func TestEachColludingAttackIsFelt(t *testing.T) {
 						t.Errorf("relay %d showed only %v, want %q", relay, slices.Sorted(maps.Keys(seen)), signs[attack])
 					}
 					if kind == scenario.Censor && seen["victim offered"] {
-						t.Errorf("relay %d passed on one of %v", relay, l.plan.Victims(0))
+						t.Errorf("relay %d passed on one of %v", relay, l.victims)
 					}
 				}
 			})
