@@ -65,7 +65,7 @@ func withDevnet(run func() int) (int, error) {
 	}
 	defer os.RemoveAll(dir)
 	devnet.dir, devnet.program = dir, filepath.Join(dir, "tidewater")
-	if out, err := exec.Command("go", "build", "-o", devnet.program, "../cmd/tidewater").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-ldflags=-w", "-o", devnet.program, "../cmd/tidewater").CombinedOutput(); err != nil {
 		return 0, fmt.Errorf("go build: %w\n%s", err, out)
 	}
 	log, err := os.Create(filepath.Join(dir, "devnet.log"))
