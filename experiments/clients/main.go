@@ -47,6 +47,14 @@ func median(name string, times int, call func()) {
 	fmt.Printf("go      %-32s %8.1f ms, at worst %.1f\n", name, took[times/2].Seconds()*1000, took[times-1].Seconds()*1000)
 }
 
+func typical(count int) []item.Item {
+	items := make([]item.Item, count)
+	for i := range items {
+		items[i] = item.Item{Nonce: uint64(count + i), Payload: make([]byte, item.TypicalSize-item.HeaderSize)}
+	}
+	return items
+}
+
 func calls(ctx context.Context) {
 	var seed [32]byte
 	rand.Read(seed[:])
@@ -54,12 +62,13 @@ func calls(ctx context.Context) {
 	median("fees", 21, func() { fixture.Must(relay.Fees(ctx)) })
 	var bundles []client.Bundle
 	for _, count := range []int{1, 5000} {
-		items := make([]item.Item, count)
-		for i := range items {
-			items[i] = item.Item{Nonce: uint64(count + i), Payload: make([]byte, item.TypicalSize-item.HeaderSize)}
-		}
+		items := typical(count)
 		median(fmt.Sprint("prove, ", count), 1, func() { bundles = fixture.Must(wallet.ProveAll(items...)) })
 		median(fmt.Sprint("final in order, ", count), 1, func() { fixture.Must(wallet.SendInOrder(ctx, bundles...)) })
+	}
+	for _, count := range []int{2, 1000} {
+		bundle := fixture.Must(wallet.ProveAll(typical(count)...))[0]
+		median(fmt.Sprint("a bundle replicated, ", count), 1, func() { fixture.Must(wallet.SubmitBundle(ctx, bundle)) })
 	}
 	for _, count := range []int{1, 1000} {
 		questions := client.About(bundles[0].Bodies[:count]...)

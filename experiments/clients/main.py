@@ -28,10 +28,13 @@ def median(name: str, times: int, call: Callable[[], object]) -> None:
     print(f"python  {name:32} {1000 * statistics.median(took):8.1f} ms, at worst {1000 * max(took):.1f}")
 
 
+def prove(count: int) -> list[Bundle]:
+    return CommandProver("genesis.json").prove_all([Payment(nonce=nonce, payload=bytes(193)) for nonce in range(count)])
+
+
 def send(count: int) -> list[Bundle]:
-    payments = [Payment(nonce=nonce, payload=bytes(193)) for nonce in range(count)]
     bundles: list[Bundle] = []
-    median(f"prove, {count}", 1, lambda: bundles.extend(CommandProver("genesis.json").prove_all(payments)))
+    median(f"prove, {count}", 1, lambda: bundles.extend(prove(count)))
     median(f"final in order, {count}", 1, lambda: Wallet(RELAY).send_in_order(bundles))
     return bundles
 
@@ -59,6 +62,8 @@ elif sys.argv[1:]:
     follow(float(sys.argv[1]))
 else:
     median("fees", 21, RELAY.fees)
+    for size in 2, 1000:
+        median(f"a bundle replicated, {size}", 1, partial(Wallet(RELAY).submit, prove(size)[0]))
     for bundle in send(1)[0], send(5000)[0]:
         median(f"fates at a builder, {len(bundle.bodies)}", 21, partial(BUILDER.fates, bundle.bodies))
         median(f"unknown fates at a relay, {len(bundle.bodies)}", 7, partial(ask_unknown, bundle))
