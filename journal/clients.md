@@ -55,7 +55,20 @@ With the relay's check taken out, the outside script `chained-with-after` saw 8 
 
 Through a round-robin HAProxy, 5,000 items first took 24 s in Go. Asking again at once with `Expect: 100-continue` gave 14 to 24 s, because the guess that such a refusal is free was wrong:
 HAProxy keeps the connection, and net/http then uploads all the same. With `Connection: close` on those requests it takes 8.1 to 8.5 s, and 3.7 MB.
-HTTPX can't wait for 100 Continue, so Python waits for the batch: 19 to 22 s. Retrying sooner gained nothing there, and uploaded 5.7 MB in place of 4.1.
+
+HTTPX doesn't wait for 100 Continue, so Python needed more:
+
+| option | result |
+| --- | --- |
+| Wait for the earlier bundle's batch | 19 to 22 s, and 4.1 MB. |
+| Retry sooner | No quicker, and 5.7 MB. |
+| Upload to each relay in turn, at once | Not built: 7.3 MB by calculation, and the aim is 5. |
+| Probe with an empty body | Not built: the real request then goes to the next relay. |
+| **Read the interim answer from the connection that HTTPX's `trace` shows** | 12.3, 9.9 and 7.8 s, and 3.9 MB. Go took 8.7, 9.9 and 14.1 s in the same runs, whose cores other networks shared. |
+
+`trace` shows only a new connection. A try on a kept one, or on HTTP/2, uploads nothing, and after eight tries the wallet waits for the batch as before. The tests pass with HTTPX 0.23.3 and 0.28.1.
+
+**`after` was a lookup with no turn.** A refused submission waited for its turn only afterwards, which a client that hangs up never does. The lookup now takes a turn first, as `GET /v1/items/{id}` does. This was found by reading, and no flood was timed.
 
 ## Python
 
@@ -74,3 +87,16 @@ HTTPX can't wait for 100 Continue, so Python waits for the batch: 19 to 22 s. Re
 | `final` at a relay | 0.2 s after a builder, at the median. |
 | 2,000 single items, 200 at once | All included once, 338 out of order. That script has no `after`; the recipe's 5,000 are in order. |
 | A searcher that fetches each ID | It kept up, but 28% were 404 at another builder. The recipe needs no lookup. |
+| Fates of a paid item and an unsent one, with 790 s of batches kept | `included` and `never` at each node after 671 s. After 906 s, the same or `pruned`. |
+| Lookups by ID at heights 20, 301 and 900 | 3,485, 3,496 and 3,529 a second, where the same Python client got 4,600 to 8,500 from `/livez`. |
+| 520 items/s at a rating of 200, with no market | Wallets 100% accepted, and the spammer 36%. |
+| The same with a market | A fee of 10⁹ 100%, and no fee 36 to 39%, also when all share one address. |
+| One relay on 6 Mbit/s | The others acknowledge in 0.43 s at the median, against 0.47. `tidewater status` names that relay. |
+| Four builders restarted in turn, by `/syncz` | Batches at most 3.0 s apart, at an interval of 2 s. |
+
+The first runs of the lookups and the overload were void: the machine ran out of memory, and stood still for minutes.
+
+**A builder whose disk failed passed `/readyz`.** Within 12 s it answered 503 to every fate, lookup and `latest`, and a proxy that keeps each client with one node would have kept them there.
+Checking `/syncz` at the proxy would take out every builder that lacks one batch. So `/readyz` fails while the disk keeps the builder from voting. HAProxy then avoided it, and it passed again once it could write.
+
+**A relay is ready about 2 s before a launch is over,** and an item sent then is `unconfirmed` (bug 240). Readiness was left so: a launch waits for every node, so an orchestrator that starts each once the last is ready would wait for ever.
