@@ -96,6 +96,8 @@ These are 6 to 8 s of `sharded-hostile-builders` on rented machines, with the at
 The simulator showed one cause of that pattern. An export that follows a late one too closely is not sent. It went as a patch, of 48 segments at most, and only if the prover had time for patches. Now it is joined to the next.
 **The quarter did not reproduce the late pairs,** before or after, so we have not shown that this was their cause.
 
+**[The whole scenarios](../docs/performance.md) still miss in the simulator.** The healthy one has 2.02, and the restart shows [bug 420](bugs/bug-420-a-returning-builder-is-swamped.md).
+
 ## What failed
 
 - **A low priority for the prefold** ([the patch](results/low-priority.patch)). On real machines the fold's p90 went from 94 to 82 ms, and a thread for each task cost 0.004 core.
