@@ -38,7 +38,7 @@ def launch(orders, command):
 
 
 class Disk:
-    """Takes orders: `work`, `fail` and `hang` say what becomes of syncs, and `cut` leaves only what was synced."""
+    """Takes orders: `work`, `fail` and `hang` say what becomes of syncs, `cut` leaves only what was synced, and `keep` takes all that is there for synced."""
 
     def __init__(self, folder):
         self.folder, self.mode, self.hung = folder, b"work", []
@@ -70,6 +70,7 @@ class Disk:
             root = self._pin(self.folder)
             self._clear(self.folder, root)
             self._restore(self.folder, root)
+        if order in (b"cut", b"keep"):
             self._remember(self.folder)
             for parent, folders, files in os.walk(self.folder):
                 for name in folders + files:
