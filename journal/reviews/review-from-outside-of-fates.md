@@ -45,3 +45,12 @@ All are real processes, with 3 to 10 relays, on five cores that were 80 to 97% b
 - The new judge of fates first blamed a relay for repeating a `never` that it had given for a wrong expiry before the item reached it. The API allows that answer, and says that it never changes. The judge now goes by that node's first such answer.
 - The scripts' judge does not know `fee_too_low`, so a run with a market under random faults had to be told of it.
 - For ten minutes the machine had no free memory, and the checker itself stood still for up to 136 s at a time. Four runs missed deadlines then, and gave no wrong answer. They were played again with the same seed.
+- Played again, `exit-queue-in-churn` showed a final story turning into a 404. The rig was at fault: a power cut after a rollback emptied the restored files, since its disk had not seen them synced. The relay reported the damage. The rig now takes a restored folder for synced.
+  That run also had 49 of bug 476's 503s, where its mark allows 40. The mark was not widened, so the script can fail on it.
+
+## Repeated at 545bcbc9
+
+All 26 parts ran at once with a fresh seed, 899115, on cores that were about 97% busy. None showed a loss or a wrong answer. Seventeen passed, seven got no verdict on deadlines, and two failed:
+
+- A network rated for 60 items a second accepted 128% of that for 10 s, just after every relay had restarted. That fits [bug 84](../bugs/bug-84-over-the-rating.md).
+- In `two-builders-lie` stories ended late. The checker and its tap had stood still for 112 s in all, in a run of 128.
