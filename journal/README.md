@@ -100,7 +100,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | | the question |
 | --- | --- |
 | [audit](audit.md), [lab](lab.md), [simulator](simulator.md), [soak](soak.md) | How do we know that the promises hold? |
-| [gate](gate.md), [simulator-prices](simulator-prices.md) | Which tests can't fail by chance, and what should a simulated machine cost? |
+| [gate](gate.md), [cheaper-tests](cheaper-tests.md), [simulator-prices](simulator-prices.md) | Which tests can't fail by chance, and what should a simulated machine cost? |
 | [outside-check](outside-check.md) | How are power cuts, hostile peers and wrong clocks played from outside, and what did they find? |
 | [measured-steps](measured-steps.md) | Can the simulator see a builder's loop fill, as real machines did? |
 | [invariant-tests](invariant-tests.md) | Does each part keep its invariant against a peer that tries to break it? |
@@ -125,7 +125,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | --- | --- |
 | [real-machines](real-machines.md) | What happened on 1,024 real cores? |
 | [collapse](collapse.md), [real-machines-again](real-machines-again.md), [the-gap-to-ca3703d](the-gap-to-ca3703d.md), [closing-the-gap](closing-the-gap.md) | Why did the main job fail at full size after the corrections, and how far is it mended? |
-| [gossipsub](gossipsub.md) | What would the usual alternative carry? |
+| [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
 
