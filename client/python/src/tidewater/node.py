@@ -121,7 +121,8 @@ class Node:
         options.setdefault("timeout", httpx.Timeout(self.timeout, pool=None))  # threads beyond the pool's connections wait their turn
         params = {name: value for name, value in (query or {}).items() if value}
         try:
-            with self._http.stream(method, self._base + path, params=params, follow_redirects=False, **options) as answer:
+            # From HTTPX 0.28 on, even empty parameters replace the query in a path.
+            with self._http.stream(method, self._base + path, params=params or None, follow_redirects=False, **options) as answer:
                 if answer.status_code != 200 and (answer.status_code, params.get("ack")) != (202, "logged"):
                     raise self._error(answer)
                 yield answer
