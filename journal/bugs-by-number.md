@@ -257,6 +257,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late | open, in whole or part |
 | [406](bugs/bug-406-vouchers-wait-for-a-late-backlog.md) | vouchers wait for a late backlog | open, in whole or part |
 | [410](bugs/bug-410-unheard-relays-flood-once.md) | relays that were never heard can flood a builder | open, in whole or part |
+| [420](bugs/bug-420-a-returning-builder-is-swamped.md) | a builder that returns with a third of the relays is late | open |
 | [430](bugs/bug-430-a-restarted-gateway-lacks-credit.md) | a restarted gateway lacks credit | open, in whole or part |
 | [460 to 462](order.md) | links stranded items | closed |
 | [463](bugs/bug-463-relays-return-during-a-deal.md) | relays that returned during a deal could lose a batch's only pieces | closed |
