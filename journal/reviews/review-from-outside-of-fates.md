@@ -54,3 +54,5 @@ All 26 parts ran at once with a fresh seed, 899115, on cores that were about 97%
 
 - A network rated for 60 items a second accepted 128% of that for 10 s, just after every relay had restarted. That fits [bug 84](../bugs/bug-84-over-the-rating.md).
 - In `two-builders-lie` stories ended late. The checker and its tap had stood still for 112 s in all, in a run of 128.
+
+On quieter cores, with the same seeds, `exit-queue-in-churn` passed with the mended rig. `two-builders-lie` had no late story, but failed row 23 for one `not_ready` in 1,020 submissions, which has not been traced.
