@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -11,34 +12,57 @@ import (
 
 // checkOrder checks that an item is in no earlier batch than one that its relay had logged before it was sent.
 func (a *audit) checkOrder(final []*record.Batch) {
+	if a.plan.Network.Unordered {
+		return
+	}
 	dates, excused := map[uint64]record.Time{}, 0
 	for _, b := range final {
 		dates[b.Height] = b.Timestamp
 	}
-	height := func(s *send) uint64 { return a.ledger.items[s.item].height }
+	breach := func(what string, first, second *send) {
+		a.found.add(Inclusion, what, "relay %d logged item %d at %v, which is in batch %d; item %d was sent at %v, and is in batch %d",
+			first.relay, first.item, first.answered, a.heightOf(first), second.item, second.sent, a.heightOf(second))
+	}
 	ordered, all := a.sendsByRelay()
 	for relay, sent := range ordered {
 		slices.SortStableFunc(sent, func(x, y *send) int { return cmp.Compare(x.sent, y.sent) })
-		logged := slices.SortedStableFunc(slices.Values(sent), func(x, y *send) int { return cmp.Compare(x.answered, y.answered) })
-		var highest *send
-		for _, s := range sent {
-			for ; len(logged) > 0 && logged[0].answered < s.sent; logged = logged[1:] {
-				if highest == nil || height(logged[0]) > height(highest) {
-					highest = logged[0]
-				}
-			}
-			switch {
-			case highest == nil || height(s) >= height(highest):
-			case a.pressed(all[relay], highest, s, dates[height(s)]):
+		for first, second := range a.overtaken(sent, sent, func(s *send) record.Time { return s.answered }) {
+			if a.pressed(all[relay], first, second, dates[a.heightOf(second)]) {
 				excused++
-			default:
-				a.found.add(Inclusion, "an item overtook one that its relay had logged before", "relay %d logged item %d at %v, which is in batch %d; item %d was sent at %v, and is in batch %d",
-					relay, highest.item, highest.answered, height(highest), s.item, s.sent, height(s))
+			} else {
+				breach("an item overtook one that its relay had logged before", first, second)
 			}
+		}
+		n := &a.world.nodes[relay]
+		safe := slices.DeleteFunc(slices.Clone(sent), func(s *send) bool {
+			return !s.replicated() || n.lifeAt(s.sent) != n.lifeAt(a.ledger.items[s.item].included)
+		})
+		for first, second := range a.overtaken(safe, sent, func(s *send) record.Time { return s.told }) {
+			breach("an item overtook one that its relay had called replicated before", first, second)
 		}
 	}
 	if excused > 0 {
 		a.result.warn("%d items overtook earlier ones of their relays, so that an item would not expire", excused)
+	}
+}
+
+func (a *audit) heightOf(s *send) uint64 { return a.ledger.items[s.item].height }
+
+// overtaken yields each of sent, which is in order, that is in an earlier batch than one of firsts that was done before it.
+func (a *audit) overtaken(firsts, sent []*send, done func(*send) record.Time) iter.Seq2[*send, *send] {
+	return func(yield func(first, second *send) bool) {
+		firsts := slices.SortedStableFunc(slices.Values(firsts), func(x, y *send) int { return cmp.Compare(done(x), done(y)) })
+		var highest *send
+		for _, s := range sent {
+			for ; len(firsts) > 0 && done(firsts[0]) < s.sent; firsts = firsts[1:] {
+				if highest == nil || a.heightOf(firsts[0]) > a.heightOf(highest) {
+					highest = firsts[0]
+				}
+			}
+			if highest != nil && a.heightOf(s) < a.heightOf(highest) && !yield(highest, s) {
+				return
+			}
+		}
 	}
 }
 
@@ -49,7 +73,7 @@ func (a *audit) pressed(taken []*send, first, second *send, date record.Time) bo
 	return slices.ContainsFunc(taken, func(s *send) bool {
 		e := &a.ledger.items[s.item]
 		beside := s.sent <= second.answered+2*a.tick || e.included != never && e.height <= a.ledger.items[second.item].height
-		return first.sent <= s.answered && beside && e.expiry <= date+lastCall
+		return s != first && first.sent <= s.answered && beside && e.expiry <= date+lastCall
 	})
 }
 

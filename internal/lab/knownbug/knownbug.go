@@ -30,6 +30,8 @@ func Expect(t T, number int, broken bool, format string, args ...any) {
 type Mark struct {
 	Number     int      `toml:"number" json:"number"`
 	Violations []string `toml:"violations" json:"violations"`
+	// Most bounds how often some of those may come.
+	Most map[string]int `toml:"most" json:"most,omitempty"`
 }
 
 // Judge returns nil only if a run had the mark's violations, and no others.

@@ -253,7 +253,8 @@ func (g *Generator) ask(ctx context.Context, send scenario.Send) (_ client.Story
 			Replicated: told.Replicated, Unsure: unsure,
 		})
 	}
-	return told, ctx.Err() == nil && !errors.Is(err, syscall.ECONNREFUSED)
+	ended := len(g.Plan.Outages)+len(g.Plan.Changes) == 0 && errors.Is(err, syscall.ECONNREFUSED) // its machine's run is over
+	return told, ctx.Err() == nil && !ended
 }
 
 var states = map[client.State]record.State{

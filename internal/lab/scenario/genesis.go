@@ -25,7 +25,7 @@ func (s *Scenario) Genesis(secret [32]byte, address func(genesis.Node) string) (
 		Shards: n.Shards, FanIn: n.FanIn, TickMs: n.Tick.Milliseconds(),
 		BlockIntervalMs: n.BlockInterval.Milliseconds(), PoolItems: n.PoolItems, Lockstep: n.Lockstep, FoldMs: n.FoldMs, NoExitQueue: n.NoExitQueue,
 		MinProofBytes: s.ProofSizes().Least, MaxProofBytes: s.ProofSizes().Most,
-		Ordered: true, FeeMarket: s.HasFees(), SetupSecret: sha256.Sum256(fmt.Append(secret[:], "setup")),
+		Ordered: !n.Unordered, FeeMarket: s.HasFees(), SetupSecret: sha256.Sum256(fmt.Append(secret[:], "setup")),
 	}
 	g.SegmentItems = g.AmpleCeiling()
 	keys := make([]genesis.Key, n.Nodes())

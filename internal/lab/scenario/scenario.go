@@ -60,6 +60,7 @@ type Network struct {
 	Lockstep          bool     `toml:"lockstep"`
 	FoldMs            int64    `toml:"fold_ms"`       // zero: the nodes' default
 	NoExitQueue       bool     `toml:"no_exit_queue"` // see genesis.Genesis
+	Unordered         bool     `toml:"unordered"`     // as with an older genesis
 	// MostCores sizes a simulated builder's own machine, and the largest of a relay's, for a slow prover. Zero: as usual.
 	MostCores int `toml:"most_cores"`
 }
