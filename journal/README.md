@@ -1,7 +1,7 @@
 # Journal
 
 One file for each decision: the problem, the options with their numbers, the choice, and what we got wrong on the way.
-Each bug has a file in [bugs/](bugs), and each review of code or tests has one in [reviews/](reviews).
+Each bug has a file in [bugs/](bugs), and each review of code or tests has one in [reviews/](reviews). [results/](results) has the reports of trials, and the patches that were not kept.
 Figures and packages' names are as they were when the decision was made; [docs/performance.md](../docs/performance.md) has the current figures.
 
 ## Decisions: the shape
@@ -124,7 +124,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | | the question |
 | --- | --- |
 | [real-machines](real-machines.md) | What happened on 1,024 real cores? |
-| [collapse](collapse.md), [real-machines-again](real-machines-again.md), [the-gap-to-ca3703d](the-gap-to-ca3703d.md), [closing-the-gap](closing-the-gap.md) | Why did the main job fail at full size after the corrections, and how far is it mended? |
+| [collapse](collapse.md), [real-machines-again](real-machines-again.md), [the-gap-to-ca3703d](the-gap-to-ca3703d.md), [closing-the-gap](closing-the-gap.md) | Why did `sharded` fail at full size after the corrections, and how far is it mended? |
 | [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |

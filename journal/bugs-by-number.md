@@ -254,24 +254,28 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [371](bugs/bug-371-a-removed-key-started-for-ended-items.md) | a removed key started for items that had ended | closed |
 | [372](bugs/bug-372-a-deal-before-the-hole-shows.md) | a starting builder dealt before it saw its hole | closed |
 | [373](bugs/bug-373-a-hostile-twin-never-voted.md) | a hostile twin never came to vote | in the lab; fixed |
-| [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late | open, in whole or part |
+| [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late, and a twin's `replicated` item can expire | open, in whole or part |
 | [406](bugs/bug-406-vouchers-wait-for-a-late-backlog.md) | vouchers wait for a late backlog | open, in whole or part |
 | [410](bugs/bug-410-unheard-relays-flood-once.md) | relays that were never heard can flood a builder | open, in whole or part |
 | [420](bugs/bug-420-a-returning-builder-is-swamped.md) | a builder that returns with a third of the relays is late | open |
 | [430](bugs/bug-430-a-restarted-gateway-lacks-credit.md) | a restarted gateway lacks credit | open, in whole or part |
+| [431](bugs/bug-431-the-busiest-shard-is-full.md) | the busiest gateway says `pool_full` within the rating | open, in whole or part |
+| [432](bugs/bug-432-a-starved-gateway-does-not-answer.md) | a starved gateway leaves requests unanswered | open, in whole or part |
+| [433](bugs/bug-433-a-huge-first-batch-is-listed-late.md) | a huge first batch was listed 40 s late | open, in whole or part |
 | [460 to 462](order.md) | links stranded items | closed |
 | [463](bugs/bug-463-relays-return-during-a-deal.md) | relays that returned during a deal could lose a batch's only pieces | closed |
-| [464](bugs/bug-464-a-slow-clock-hid-a-second-history.md) | a slow clock hid a second history from a new node | closed |
+| [464](bugs/bug-464-a-slow-clock-hid-a-second-history.md) | a slow clock hid a second history from a new node | closed, but for a case in the known issues |
 | [465](bugs/bug-465-a-list-of-questions-took-174-mb.md) | one request for fates took 174 MB | closed |
 | [466](bugs/bug-466-the-fate-of-another-networks-item.md) | a node told the fate of another network's item | closed |
 | [467](bugs/bug-467-an-untraced-transport.md) | the Go wallet said "not accepted" of an item that it had sent | closed |
 | [468](bugs/bug-468-slow-subscribers-kept-dropped-events.md) | slow subscribers kept what the feed had dropped | closed |
-| [469](bugs/bug-469-a-tag-matched-across-two.md) | a tag matched across two others | closed |
+| [469](bugs/bug-469-a-tag-matched-across-two.md) | a tag matched across two others | closed, but for a case in the known issues |
 | [470](bugs/bug-470-a-bundle-under-a-replaced-raise.md) | a bundle under a replaced raise stopped its relay | closed |
 | [475](bugs/bug-475-a-wrong-expiry-hid-an-item.md) | a wrong expiry hid an item at a builder that was catching up | closed |
 | [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | open, in whole or part |
 | [477](bugs/bug-477-only-a-new-builder-in-reach.md) | a relay that can reach only a new builder stays cut off | open, in whole or part |
-| [490](reviews/second-review-of-fates-and-order.md) | builders that said `final` made up the quorum for `unseen` | closed |
-| [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed |
+| [485](bugs/bug-485-replicated-before-the-builder-had-it.md) | the audit saw `replicated` before the builder had the item | open; not traced |
+| [490](reviews/second-review-of-fates-and-order.md) | builders that said `final` made up the quorum for `unseen` | closed, but for a case in the known issues |
+| [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed, but for a case in the known issues |
 | [492](reviews/second-review-of-fates-and-order.md) | rivals that link to nothing went before vouched items | closed |
 | [493](reviews/second-review-of-fates-and-order.md) | `after=` was taken with no chain | closed |

@@ -42,17 +42,16 @@ More machines were short at the lower rates, so the load is not what made most o
 **What breaks, in order:**
 
 1. **Gateways' provers.** Even at 25,000, 1.7% were refused, nearly all as `prover_busy` at the busiest relays. So the answer to question 1 is no: 900 single items a second leave 8 such cores too little for bundles.
-2. **The busiest gateway's answers.** At 50,000, it left 57,000 items unanswered and refused 81,000 as `upload_too_slow`. That is a collapse, where a refusal is wanted.
+2. **The busiest gateway's answers.** At 50,000, it left 57,000 items unanswered and refused 81,000 as `upload_too_slow`. That is a collapse, where a refusal is wanted: [bug 432](bugs/bug-432-a-starved-gateway-does-not-answer.md).
    Its host stole 3.4 of its 8 cores, so the audit set those apart. Whether the relay or the lab's clients on the same cores gave way is not known. Elsewhere 27 answers took over 2 s.
 3. **The launch.** At 100,000, builder 2's host stole half of its time, and the lab started it about 22 s late. It accounts for the 1.2 million pairs that were never covered.
-   A launch waits for every builder, so the first batch came after 30 s, had about 2 million items, and was not listed for another 40 s. Meanwhile pools filled, and 751 items expired.
+   A launch waits for every builder, so the first batch came after 30 s, had about 2 million items, and was not listed for another 40 s ([bug 433](bugs/bug-433-a-huge-first-batch-is-listed-late.md)). Meanwhile pools filled, and 751 items expired.
    So this run doesn't tell how a chain that starts in time does. It was not repeated.
 
 ## In the simulator
 
-`large.toml` at full size first missed only the bound on refusals, with 0.20%. After [further changes](gateways.md#at-100000-items-a-second), its first 30 s passed.
-**The whole run at 4a24e9b then failed, with 1.8% refused,** though it kept the promises and every other bound. From 24 to 28 s and from 48 to 49 s, the busiest relay said `pool_full`: a shard may hold only twice its equal part of the pool.
-The run that passed had none of that. The suspect is the slower dealing of pieces, which came in between and keeps items pending for longer. That is not confirmed, and a higher `ShardPoolLimit` is not tried.
+`large.toml` at full size first missed only the bound on refusals, with [0.20%](../docs/results/simulated-large-1.json). After [further changes](gateways.md#at-100000-items-a-second), its first 30 s [passed](../docs/results/simulated-large-heat-1.json). Both reports name commits that were rebased afterwards.
+**The whole run at 4a24e9b then failed, with 1.8% refused,** though it kept the promises and every other bound. That is [bug 431](bugs/bug-431-the-busiest-shard-is-full.md).
 
 `large-faults.toml` failed at one gateway, which restarted and sent seconds of its log at once. Builders took that for a flood, and some never caught up with it.
 A recovered log now goes out in segments that others can pay for. That mended a copy with 800 relays, and the full size was not run again. It would still refuse too much: [bug 430](bugs/bug-430-a-restarted-gateway-lacks-credit.md).
