@@ -27,6 +27,8 @@
 
 **On real processes,** a quarter of the load on 10 relays and 2 builders passed, with 0.30% and 99.6%, in one run on three cores. The one run of `fees` itself was void: other work kept the machine 95% busy, relays refused for want of CPU, and the figures were 47% and 53%.
 
+**An estimate** with no proxy takes 0.12 ms through the Go client at the median, 1.2 ms at p99, and 0.5 ms with `curl` on a new connection. 64 callers got 7,500 answers a second. That is one run, on three cores that also ran a devnet.
+
 **A wrong guess.** The first curve was s⁴, so that the price would seldom reach the best quarter. But cheap items then emptied the gate, and it refused 330 items whatever they paid.
 
 **What hostile relays gain.** Nothing by their fees (`TestARelayGainsNoCreditByItsFees`). By claiming demand they can win the bonuses, which are an eighth of the rating together. No rule can give a busy relay twice its share and deny it to one that looks the same.
