@@ -127,7 +127,7 @@ Our first four forms of that made `builders-fall-behind-under-attack` worse: whe
 ## On real machines
 
 The questions, written first: what fills a builder's heap under attack; whether a lower priority for folds, or dropping synced pages, helps a crowded machine; and whether the attack still leaves pairs late
-at the target's density. One machine can't say, since it has no stolen time and few builders. The two sets cost 112 core-hours.
+at the target's density. One machine can't say, since it has no stolen time and few builders.
 
 All but the control are scratch builds, with the trial behind a switch, so their reports name no commit. Runs are in the order played, with 40 s of load in the first set and 45 in the second. A set's first run has cold memory. [The trial](results/low-priority-folds.patch) folds at a niceness of 10, or 5 at a builder, and drops synced pages.
 

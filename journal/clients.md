@@ -77,7 +77,7 @@ HTTPX doesn't wait for 100 Continue, so Python needed more:
 - **It blocks, and starts no thread.** A first `send_in_order` waited for each bundle in a thread, which Ctrl-C would have had to outwait.
 - **It doesn't prove.** A second stand-in prover would be thrown away with the first. It runs the binary, which costs about 30 ms a call, or signs and calls `prove --serve`. CI tests the second way only against a mock, since Debian has no ML-DSA for Python. It was tried once against the real service, with `cryptography` 48.
 
-## The users' scripts, through a round-robin HAProxy
+## Users' jobs, through a round-robin HAProxy
 
 | job | result |
 | --- | --- |
@@ -85,7 +85,7 @@ HTTPX doesn't wait for 100 Continue, so Python needed more:
 | A gateway that answers 504 in JSON | The fate is unknown, as it should be. |
 | A sender and two relays are killed | 225 of 225 stories that were sampled were right. The 42 items that reached no relay are still 404 there, so the recipe asks for fates, which end as `never`. |
 | `final` at a relay | 0.2 s after a builder, at the median. |
-| 2,000 single items, 200 at once | All included once, 338 out of order. That script has no `after`; the recipe's 5,000 are in order. |
+| 2,000 single items, 200 at once | All included once, 338 out of order. That sender gave no `after`; the recipe's 5,000 are in order. |
 | A searcher that fetches each ID | It kept up, but 28% were 404 at another builder. The recipe needs no lookup. |
 | Fates of a paid item and an unsent one, with 790 s of batches kept | `included` and `never` at each node after 671 s. After 906 s, the same or `pruned`. |
 | Lookups by ID at heights 20, 301 and 900 | 3,485, 3,496 and 3,529 a second, where the same Python client got 4,600 to 8,500 from `/livez`. |

@@ -42,11 +42,11 @@ The relay compares two numbers that are both signed, and reads no clock. A froze
 **`final`, 404 and `Attest` always take a quorum.** Those answers have no expiry to lease by. None is on the way to `replicated`, and the chain needs a quorum anyway. A builder that takes others' word for `final` needs a quorum too, or with under four builders all the others.
 A builder that gathers denials can't check their tags, so it now waits a tick beyond the first quorum, unless all have answered.
 
-Two things that I changed at first had to go back, since fault tests failed:
+Two things that we changed at first had to go back, since fault tests failed:
 
 - **A quorum for "an honest builder has dealt this batch".** `final` then stalled with one silent builder and one whose relays took no piece. A lie there can cost pieces, on which the fault model is conditional, but no answer: the builder has counted the pledges itself.
 - **A quorum's denials before `replicated` at a relay that has just started.** It then confirmed nothing in a halt. Now a third's denials end the client's wait, and the story stays `undecided`, which is true whoever lies.
-  That alone left 10% unconfirmed in `seed-7773-late-refusals` (simulated). I blamed the lab's genesis, which has no `time_ms`, and dating it changed nothing. Each item waited for a search of its own, and each search for a builder that was cut off. Now one search serves for later items too.
+  That alone left 10% unconfirmed in `seed-7773-late-refusals` (simulated). We blamed the lab's genesis, which has no `time_ms`, and dating it changed nothing. Each item waited for a search of its own, and each search for a builder that was cut off. Now one search serves for later items too.
 
 **Cost.** No byte and no wait for `replicated` in a healthy network. A stolen builder's key votes for 256 s more, as one of the hostile third. A relay that reaches under a quorum says 503 in place of 404, and learns of no more final batches.
 `no_exit_queue` in genesis takes the other sound choice: changes at once, and always a quorum. The tests of the handover itself use it.

@@ -1,6 +1,6 @@
 # The outside check of bundles
 
-Someone who wrote none of the code listed what the brief and the documents promise, recorded what clients were told while real processes failed, and judged the records.
+Someone who wrote none of the code listed what the requirements and the documents promise, recorded what clients were told while real processes failed, and judged the records.
 **No record shows a loss within the fault model, or a wrong answer.** Two new bugs cost only refusals.
 
 ## What is newly promised, or newly kept another way

@@ -1,6 +1,6 @@
 # The outside check of fates, order and the exit queue
 
-Someone who wrote none of the code listed what the brief and the documents promise, recorded what clients were told while real processes failed, and judged the records.
+Someone who wrote none of the code listed what the requirements and the documents promise, recorded what clients were told while real processes failed, and judged the records.
 
 ## What is newly promised
 
