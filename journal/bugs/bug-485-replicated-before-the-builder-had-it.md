@@ -5,5 +5,6 @@
 **How it shows.** The audit said of 15,250, 34,500 and 250 items that they were called `replicated` before the builder had them.
 
 **Not traced.** Either a relay's answer was wrong, or the starved lab saw the builder's coverage late or not at all.
+The audit allows the lab one tick to hear of coverage, and in these heats its clients were up to a second late, or more. So the lab is the likelier cause.
 
 **Test.** None yet.
