@@ -1,6 +1,6 @@
 # Feeds land just before their builder's export
 
-**The problem.** The p99 wait was 2.84 ticks at full size, and the third target wants 2. A trace of each segment showed one stage to blame: an item waited 350 ms at the median,
+**The problem.** The p99 wait was 2.84 ticks at full size, and the `fast` target wants 2. A trace of each segment showed one stage to blame: an item waited 350 ms at the median,
 and 632 at p99, for its builder's next export and for any ride. Relays and builders ticked at phases that had nothing to do with each other.
 
 Figures are simulated unless marked, one run each. *Rented* is `sharded.toml --target fast --machines 160 --cores 8 --until 7s`, where hosts steal up to 43% of a machine's time.
