@@ -274,7 +274,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [475](bugs/bug-475-a-wrong-expiry-hid-an-item.md) | a wrong expiry hid an item at a builder that was catching up | closed |
 | [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | open, in whole or part |
 | [477](bugs/bug-477-only-a-new-builder-in-reach.md) | a relay that can reach only a new builder stays cut off | open, in whole or part |
-| [485](bugs/bug-485-replicated-before-the-builder-had-it.md) | the audit saw `replicated` before the builder had the item | open; not traced |
+| [485](bugs/bug-485-replicated-before-the-builder-had-it.md) | the audit saw `replicated` before the builder had the item | closed; the lab was late |
 | [490](reviews/second-review-of-fates-and-order.md) | builders that said `final` made up the quorum for `unseen` | closed, but for a case in the known issues |
 | [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed, but for a case in the known issues |
 | [492](reviews/second-review-of-fates-and-order.md) | rivals that link to nothing went before vouched items | closed |

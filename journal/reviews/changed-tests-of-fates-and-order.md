@@ -64,3 +64,6 @@ That of 405 shows segments that expire through 12 honest blocks, which is a loss
 | `.ci/run` gains `python_client`, `recipes`, `fees` and `raise`, and loses no step. | Stricter. |
 
 \*`test/soak/draw_shards.py` does not print the `no_exit_queue` that its scenario now has.
+
+**Since this review,** and checked by nobody else: the order audit excuses no overtaking of a `replicated` item. The marks of bug 406 and of seed 5300571 have counts, at what they show today.
+`exit-queue.toml` and `unordered.toml` are simulated in the gate. A refused connection ends the lab's questions only in a run with no faults. The scripts of rows 72 to 80 are in the long tier.
