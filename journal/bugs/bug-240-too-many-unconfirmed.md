@@ -36,3 +36,5 @@ The excuse once had no cap. Each simulated file now has one about a fifth above 
   but simulated builders kept batches only in runs with a restart, and so could answer no search. They now also keep them when the tick is long.
 
 **Left to try.** In a shortage, a relay could steer its window by its vouchers, and refuse sooner.
+
+**At full size,** [`sharded-faults` on real machines](../full-size-third-time.md) had 2.86% `unconfirmed`, all during repair. 4cefad0 had 0.75% on other machines. The rise is not traced.

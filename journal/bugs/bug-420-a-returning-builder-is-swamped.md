@@ -8,3 +8,5 @@ In all 6,941 are late, and 71 are never covered. The p99 is 1.8 ticks while the 
 **Not traced.** Some builder's loop was busy 99% of the time. We have not ruled out [deputies or the held tick](../short-critical-path.md).
 
 **Left to try.** A builder should not be ready while its loop is behind with the exports.
+
+**[One run on real machines](../full-size-third-time.md)** had 1 late pair and none uncovered. Its p99 also rose at the return, to 3.9 ticks.

@@ -44,3 +44,5 @@ The code from before the corrections, which had passed three of them on another 
 
 **Since then** repair has [a budget](../repair-budget.md), and a builder's loop hears the other builders first. The scenario in `scenarios/open` still fails: its builders share one core, and the relays go on accepting.
 Its mark has one more violation. A builder that is far behind now says that it is not ready unless a third are shedding, and it hears late that they are.
+
+**With a machine for each builder,** [hostile relays still put two builders 4 s behind](../full-size-third-time.md#where-the-misses-come-from), on hosts that stole 24 and 37% of their time.
