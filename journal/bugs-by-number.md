@@ -279,3 +279,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed, but for a case in the known issues |
 | [492](reviews/second-review-of-fates-and-order.md) | rivals that link to nothing went before vouched items | closed |
 | [493](reviews/second-review-of-fates-and-order.md) | `after=` was taken with no chain | closed |
+| [510](bugs/bug-510-an-old-never-was-repeated.md) | a relay repeated an old `never` of an included item | closed |

@@ -267,3 +267,18 @@ func TestTheTagsOfABatchThatTheChainHasGivenUpTellFates(t *testing.T) {
 	s.blocks(20)
 	s.wantFate(1, about(sent), chain.Final, 0)
 }
+
+func TestAnOldNeverForAWrongExpiryIsNotRepeatedWhileTheBuildersAreSilent(t *testing.T) {
+	s := withFourBuilders(t)
+	body := s.Body(1)
+	early := chain.Question{ID: body.ID(), Expiry: s.Time()}
+	s.blocks(8)
+	s.wantFate(1, early, chain.Never, early.Expiry)
+	accept(t, s.Stage, 0, body)
+	s.blocks(8)
+	s.wantFate(2, early, chain.Final, body.Expiry())
+	s.Kill(sagaBuilder + 2)
+	s.Kill(sagaBuilder + 3)
+	s.Ticks(10)
+	s.wantFate(1, early, chain.Untold, 0)
+}
