@@ -11,3 +11,9 @@ Of the requests for `replicated` in the 2 s after the heal, 61% end `unconfirmed
 | Vouch while the predecessor is being fetched | The relay can die in those seconds, which is the loss again. |
 | Make no link to a backlog | Order would fail after every long cut. |
 | Deliver the backlog within 2 s | The real cure, and bug 15's. |
+
+**It also shows when builders restart.** On real processes, `restored-builders` now has 3 or 4 of about 165 requests `unconfirmed` in most runs, where the bound is 1%. So `.ci/run restored` fails, and no mark excuses that.
+The first guess was the quorum that denials now need, but a build that took a third showed it in two runs of three. A bisection found it in 1 of 3 runs at bb78b1e, which is this rule, in 2 of 3 at the next commit, and in none of 30 before.
+It may be why `sharded-faults` has four times the `unconfirmed` that it had; that is not tested.
+
+**Left to try.** `issuer.awaited` goes by the pool, so a restarted builder may wait for a segment that a batch had before its start. The ledger knows better.
