@@ -58,6 +58,7 @@ def follow(seconds: float) -> None:
 
 if sys.argv[1:] == ["pool"]:
     median("pool, 5000", 21, lambda: next(BUILDER.pool()))
+    median("pool, an account with no items", 21, lambda: list(BUILDER.pool(sender=secrets.token_hex(32))))
 elif sys.argv[1:]:
     follow(float(sys.argv[1]))
 else:
