@@ -280,3 +280,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [492](reviews/second-review-of-fates-and-order.md) | rivals that link to nothing went before vouched items | closed |
 | [493](reviews/second-review-of-fates-and-order.md) | `after=` was taken with no chain | closed |
 | [510](bugs/bug-510-an-old-never-was-repeated.md) | a relay repeated an old `never` of an included item | closed |
+| [511](reviews/review-from-outside-of-fates.md) | an overload was accepted at 32% while most relays restarted | open; not traced |
+| [512](reviews/review-from-outside-of-fates.md) | a relay that leaves a replaced branch refuses for seconds | open |

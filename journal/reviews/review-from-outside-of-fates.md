@@ -56,3 +56,16 @@ All 26 parts ran at once with a fresh seed, 899115, on cores that were about 97%
 - In `two-builders-lie` stories ended late. The checker and its tap had stood still for 112 s in all, in a run of 128.
 
 On quieter cores, with the same seeds, `exit-queue-in-churn` passed with the mended rig. `two-builders-lie` had no late story, but failed row 23 for one `not_ready` in 1,020 submissions, which has not been traced.
+
+## Again, after the last fix
+
+At 457b469, with seed 810855, on cores that were about half busy, 24 of the 26 parts held. None showed a loss or a false answer. The other two failed, and were not played again:
+
+| part | what broke | what the record shows |
+| --- | --- | --- |
+| `fees-and-a-raise-in-churn` | Row 75: after a cut of 7 s, 121 items were one batch ahead of earlier ones of their relay. | Every pair is [the third exception to order](../../docs/guarantees.md#order): the earlier item was not `replicated`, and one logged after it was near its expiry. The check allows no exception. So a plain cut meets that case, if some items are short-lived. |
+| the same | Row 22: 32% of the rating was accepted in the worst 10 s (bug 511). | Three of the four relays restarted in or just before those seconds. Not traced. |
+| `two-builders-rolled-back` | Rows 20 and 23: 14 refusals, and 3 requests with no answer (bug 512). | A relay had followed a replaced branch, and took 3.5 s to stop and start itself again. |
+
+[The long tier at fdba9dd](../../docs/results/long-fdba9ddecb93.txt) failed two of its 38 steps: `conformance` by [bug 510](../bugs/bug-510-an-old-never-was-repeated.md), and `restored` by [bug 406](../bugs/bug-406-vouchers-wait-for-a-late-backlog.md).
+With the first fixed, `hostile-shards` passed in one run.
