@@ -49,7 +49,7 @@ Three things come from observation, since no plan has them: when a restarted nod
 apart at 10 s; when the lab killed it, which must match a fault; and which links existed. Links can only excuse
 four ticks after a fault, and only if that fault took a link away.
 
-Where the promises are silent, [the guarantees](../docs/guarantees.md) list our reading. The hard one was a lost
+Where the promises are silent, [docs/audit.md](../docs/audit.md) lists our reading. The hard one was a lost
 disk, which excuses only an item "that no surviving honest node still holds". We cannot see into 4,000 pools.
 
 - Excusing everything that a wiped relay ever accepted would hide a network that forgets a dead origin's items.

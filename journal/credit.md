@@ -121,3 +121,13 @@ The arguments stand as we wrote them, and the figures in this file are from befo
 - *A segment's items are its origin's demand.* A restarted relay's first segments are its log, and looked like a surge that everyone then repaid. A segment now declares what was offered in its own tick.
 - *Four and a half deviations are rare.* Not for 60 items, whose tail is longer: a regression seed had one. The test is now on the count's root.
 - *Load can't be in two places.* When it moves it is heard of in both for a tick, and that ended the calm just when the spare was needed.
+
+## Why the 125% holds
+
+This is the wording of docs/guarantees.md at e9d4227.
+
+*It rests on* one budget for the whole network ([`credit.Budget`](../internal/mempool/credit/budget.go)). Each row of the last 10 s is charged once: as proven segments tell it, or at the origins'
+leases while it is on its way. The level steers that sum to 110% of the rating, and the spare, which is all that relays may take unheard, is what the sum and the leases leave of 125%.
+Relays [borrow](asking.md) half of it from their builders, as they need it.
+Only the last 4 rows can show an overload, and so refusals end within 6 ticks.
+The spare has a floor of 300 items, so under a rating of about 600 items/s the 125% rests on trials and not on this sum. About one random scenario in 1,500 [misses this promise](past-runs.md#random-scenarios).

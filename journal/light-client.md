@@ -73,3 +73,11 @@ with the head's, a chain that stood still for a whole period could never start a
 
 A node that is behind a change of builders, by less than the period, can be misled by those who left; that is the light client's own assumption. It can't notice afterwards, since from where it stands the true chain looks like the forgery.
 CometBFT's detector asks several witnesses and stops if they differ. Here that would let any past quorum stop every new node, so we left it to the checkpoint.
+
+## What a check offline rests on
+
+This is the wording of docs/guarantees.md at e9d4227.
+
+**Offline, genesis and a history can't show that anything is final.** A true history can't be told from one that stops before the forgers left. So `tidewater verify` says *Signed* for those,
+and *Final* only with a checkpoint. If the checkpoint was taken after the file, at a node that was up to date, that rests on nothing but that node, and on fewer than a third of its builders being hostile.
+Evidence from before a change of builders is judged by the heads since then, which `--heads-from` gets from any builder, since builders prune no head. Without them it is *Signed* while more than a third of the present builders are among its signers.

@@ -75,3 +75,15 @@ a builder with an old roster looked up its own place in a newer commit, and reco
 In 48 more runs at bde410a, on an overloaded machine, none halted, but in one a restored builder signed a prevote for a second time. [The third way to start signing was too easy](restored-builders.md#a-prevote-signed-twice-once-in-240-runs), and with that mended 96 more runs passed.
 
 [votes.md](votes.md#forks) has the runs of `tidewater forks`.
+
+## The guarantee, and its argument
+
+This is the wording of docs/guarantees.md at e9d4227.
+
+*If every builder loses a recent batch,* it is rebuilt from the relays. One honest builder, under any key of its seat, and half of its relays with their disks, are enough; in a small network, a third are for a small batch. [Bug 26](bugs/bug-26-a-final-batch-is-gone.md) says which batches those have.
+
+*If every copy of a batch is lost,* the chain goes on without it as soon as a quorum have said so, which hostile builders alone can't bring about. Every later head, and every node's status, names the loss.
+**That costs no item that was not in it,** and includes none twice: a notice has a tag for each included item, and one honest relay in each shard can give the builders those back, from its disk if it has restarted.
+While some shard's part is at none that is in reach, nobody can tell which items the batch had. The chain then goes on, but includes no item that expires as early as one of those could, by the status's `lost_until`. Relays go on carrying those that they had accepted, and refuse others with 503. When the part turns up they are included; if it never does, they expire.
+No census can deny an item that expires as early as that, so builders do so by the tags. Without those, its story stays `undecided`. Nothing is given up while it keeps arriving, for up to 45 s, and a batch that takes longer still comes back in the end. A hostile builder that alone has the history, and doles it out, can hold the chain up for that long, and for as long again if the relays don't have the tags at hand. Hostile relays can add 15 s to each.
+Stories that were final stay true, though the batch that would prove them is gone. Builders answer 503 for that batch, and for any item that they can't find.

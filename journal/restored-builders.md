@@ -112,3 +112,33 @@ To go on, 0 and 1 must vote at the height after the last that relays heard of. B
 batch a second at that height. They also lack the newest batches, which only 2 has. To vote they must give those up, and with them items that were promised inclusion. "A node that comes back with an old disk catches up before it votes" wins, and here there is nobody to catch up from.
 
 So the audit fails the scenario, and has no reading for it. Builders in doubt could skip the 4 s for which they let the chain try without them, once 2 is back. That might bring this scenario under the audit's limit, but not one in which 2 stays away longer, so it was not built.
+
+## The guarantee, and its argument
+
+This is the wording of docs/guarantees.md at e9d4227.
+
+**However many builders come back on old, empty, damaged or each other's disks, no second batch becomes final at a height that the network has heard of:**
+one whose notice is held by a relay or a builder that they reach as they start. Relays keep the newest on their disks. A builder that can't be sure stays
+silent, and its status, log and metrics say why. A folder of another network is refused, and so is one that is marked as another seat's. A damaged batch or notice is reported when it is
+next read, and fetched again. One that is gone when the builder starts is just fetched, as if it had never had it.
+
+The invariant is that *a builder signs nothing that conflicts with a signature of its own that still exists, and nothing at a height for which it can find a notice.*
+The signatures that exist are then those of one honest run of Tendermint, locks included, and that can't fork. A starting builder keeps it by waiting for a
+batch that was sealed after its start [by a quorum's clocks](../docs/protocol.md#dating-a-start), above which it can't have signed; or by collecting its signatures from every builder.
+A third way exists, so that the chain outlives a builder that is gone for good: it trusts a disk that neither a quorum nor its relays can fault.
+[The protocol](../docs/protocol.md#voting) has the rules, and [the journal](restored-builders.md) the reasons.
+
+**A witnessed batch is not replaced, whatever becomes of every builder's disk.** Unless the chain goes on without it, a starting builder also waits until over 55% of the jury have said that they have nothing higher.
+Those share more than a tenth of the jury with the batch's witnesses, so one is honest and has kept its disk, unless that many are hostile, or the operator has given up on them. A batch that is witnessed only after the survey is kept by its witnesses, who pledge across no gap in the heads. A node that may have forgotten counts only once the chain has gone on without it, or every relay and builder has answered or is given up on. That goes for an empty disk, for a copy of files where the file system shows that, and for a launch. A node on a volume's snapshot can't tell: see [the fault model](../docs/guarantees.md#the-fault-model). [The argument](bugs/bug-01-witnesses.md) has what it assumes.
+
+**A node that has been told that the chain reached a height, by `--checkpoint` or by its own record of what was witnessed, neither votes nor denies anything until it has a notice as high.** If there is none anywhere, it waits for [its operator](../docs/operations.md#checkpoints).
+
+*What no design can exclude.* An old disk looks like a good one, and an absent node like one that is gone for good. So a batch that is not yet witnessed can be replaced
+if **every copy of its notice is lost or out of reach, and a third or more of the builders have also forgotten voting for it**. Relays hear of a batch within about two ticks, so
+that takes builders that fail together in that second, or while most relays are away, and no honest builder has then served it. Only what says that it is not final names a batch before it is witnessed: a `decided` event, a status's `unwitnessed`, or a page of the roster with no `tip`. Hostile builders count towards that third, and
+can keep quiet about what they hold. Its items stay on their relays' disks, and go into later batches. A node that has followed it starts again by itself, from its last witnessed batch, once the other branch is witnessed. Only two witnessed branches stop a node.
+[operations.md](../docs/operations.md#restoring-a-builder) says how to keep out of this case.
+
+*The price is a halt.* A builder whose disk is in doubt doesn't vote until the chain goes on without it, or every builder answers.
+A hostile builder need never answer, so with one of those the halt lasts until an operator [gives up on it](../docs/operations.md#giving-up-on-a-node).
+The chain also halts if a third or more are locked on a block that is lost, until [operators release them](../docs/operations.md#a-halt-with-every-builder-present). It can halt if two builders have wrong addresses, until [they are told the right ones](../docs/operations.md#a-builders-address-is-wrong). **No halt needs a new genesis.**

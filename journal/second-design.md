@@ -104,3 +104,19 @@ that can be read alone, and that most of them bound a cost where they used to de
 - That a second path through the builders would be idle in a healthy network. On home lines it is what brings the p99 under 4 ticks.
 - That bigger patches would be cheaper than many small ones. They took builders to 4.5 cores.
 - That admission would shrink to a third once it had one rule. Moving load, liars and shards each needed their own term.
+
+## Why six ticks hold
+
+This is the wording of docs/guarantees.md at e9d4227.
+
+*Why it holds.* An item needs no honest relay but its own, because each of these steps has an invariant that no peer can suspend:
+
+| step | invariant | so |
+| --- | --- | --- |
+| into its relay's proof | a relay accepts only what it can prove within two ticks, and only while its earlier items arrive (`ingress`) | a shortage becomes a refusal, not a queue |
+| to a builder | places go by genesis, and limits by identity (`peers`) | nobody gains a place or a budget by dialling |
+| through any node | nothing unproven holds up anything proven (`fetch`); what is within its origin's credit is carried at once (`credit`) | stalling, lying or flooding costs an honest item one patience at most, for each trusted peer that fails |
+| into that node's proof | no cover waits for ever, and folds never queue (`fold`) | feeds that offer more can't crowd it out |
+| to every other builder | its own builder exports it (`export`); what one honest builder has, every other asks for (`backfill`) | a shard that is mostly hostile can only make it take this way |
+
+In shards an export is the usual way, and takes 1.5 ticks at the median, or about 1.2 where builders [align](../docs/protocol.md#aligning) their feeds. The mesh takes about 2.2, and asking another builder 4 or more, so **the invariants say that an item arrives, and measurement says that it is in time**.

@@ -3,7 +3,7 @@
 //
 // It takes no node's word for anything that would excuse it. Who could reach whom
 // is worked out from the scenario's faults, and what was promised from the answers
-// that clients got. docs/guarantees.md says how each sentence of a promise is read,
+// that clients got. docs/audit.md says how each sentence of a promise is read,
 // and docs/concessions.md lists all that is excused.
 package audit
 
