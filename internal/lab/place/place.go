@@ -39,6 +39,7 @@ type Layout struct {
 	// Need estimates how many cores each node keeps busy.
 	Need []float64
 
+	relays  int
 	machine []int // by node
 	loners  map[genesis.Node]int
 	gateway map[genesis.Node]int // as in Plan.Gateways
@@ -54,7 +55,7 @@ func New(plan *scenario.Plan, hosts []Host, apart []scenario.Outage) (*Layout, e
 	if err != nil {
 		return nil, err
 	}
-	l := &Layout{Need: need, machine: make([]int, len(need)), loners: loners(plan, len(hosts)), gateway: plan.Gateways()}
+	l := &Layout{Need: need, relays: plan.Network.Relays, machine: make([]int, len(need)), loners: loners(plan, len(hosts)), gateway: plan.Gateways()}
 	for _, host := range hosts {
 		l.Machines = append(l.Machines, Machine{Host: host})
 	}
@@ -86,12 +87,18 @@ func (l *Layout) MachineOf(n genesis.Node) int { return l.machine[n] }
 // Cores is how many cores a node is told that it has: twice its estimated need, and one
 // for the tick. A hundred processes that each take the whole machine for theirs spend it
 // on spinning threads. A gateway has what its load needs, and a node that is alone on its machine has all of it.
+//
+// A builder chooses its schedule by its cores, so it is not told of those that its neighbours keep busy, up to half of the machine.
 func (l *Layout) Cores(n genesis.Node) int {
 	m := l.Machines[l.machine[n]]
 	if len(m.Nodes) == 1 {
 		return m.Cores
 	}
-	return min(m.Cores, cmp.Or(l.gateway[n], int(math.Ceil(2*l.Need[n]))+1))
+	most := m.Cores
+	if n >= l.relays {
+		most -= min(int(m.Need-l.Need[n]), m.Cores/2)
+	}
+	return min(most, cmp.Or(l.gateway[n], int(math.Ceil(2*l.Need[n]))+1))
 }
 
 // MachinesOf returns the indexes of the machines that run any of the nodes, in order.

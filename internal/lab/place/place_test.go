@@ -226,3 +226,15 @@ func TestAGatewayHasItsCoresAndItsClientsElsewhere(t *testing.T) {
 		t.Error("a quiet relay's single items come from another machine")
 	}
 }
+
+// Told that it had 7 of the 8 cores, it would align its feeds, and take more than its bound from 21 relays that need them.
+func TestABuilderIsNotToldThatItHasItsNeighboursCores(t *testing.T) {
+	plan := read(t, "sharded")
+	l := fixture.Must(New(plan, hosts(128, 8), nil))
+	for b := plan.Network.Relays; b < plan.Network.Nodes(); b++ {
+		m := l.Machines[l.MachineOf(b)]
+		if left := float64(m.Cores) - (m.Need - l.Need[b]); float64(l.Cores(b)) >= left+1 || float64(l.Cores(b)) < l.Need[b] {
+			t.Fatalf("node %d is told of %d cores; it needs %.1f, and the relays leave it %.1f", b, l.Cores(b), l.Need[b], left)
+		}
+	}
+}
