@@ -91,3 +91,12 @@ The same load was then offered on another machine, on eight busy cores with a sh
 | four seats, in different shards | 36 | 1.17, 1.89 | 156 ms | 0 | 8.2 |
 
 Four seats win on all but cores. Each has its own savings for the start, and its own builder to export it. One seat keeps one order for all its items, so with several a sender must stay with one.
+
+## What an operator should expect
+
+This is the wording of docs/operations.md at e9d4227.
+
+**A gateway** is a relay with much of the traffic. It needs the table's cores and disk, and no setting. Its [bounds on clients](../docs/api.md#limits) grow with `--cores`, by up to 40 MB for each, so set that on a large machine with little memory.
+No relay takes more in a tick than [the ceiling](../docs/protocol.md#2-genesis-and-keys), which is 2,500 items at 20,000 a second. A network with no gateways and no large bundles can remove `segment_items` from its genesis file before its launch. That [makes floods smaller](the-ceiling.md#what-it-costs-against-floods).
+A gateway that starts at full load refuses much of its first 3 s. Its builder sends its items to every other builder, which for 11,000 a second and 40 builders is 130 MB/s.
+So above about 3,000 items a second, [several seats in different shards](gateways.md#one-seat-or-four) do better than one. Keep each sender at one of them, for the sake of its order.

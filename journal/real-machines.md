@@ -123,3 +123,15 @@ That limit is promise 1's, and it stays. But a proposer that is short of cores m
 What to try next, in order: folds below the loop in priority, at builders only; fewer handshakes for those who will be turned away; a proposal sized by the time that the last one took; and a simulator that steals cores and runs a collector.
 
 **Wrong guess:** that a loop which nobody can fill is a loop that keeps up. We bounded its work, and measured that in CPU time, which leaves out just this.
+
+## How to turn huge pages on
+
+This is the wording of docs/operations.md at e9d4227.
+
+On a virtual machine that runs dozens of relays, huge pages save [about a hundredth](real-machines.md#the-fourth-set) of their CPU, for 13 MB more in each. As root:
+
+```sh
+echo always > /sys/kernel/mm/transparent_hugepage/enabled
+mkdir -p /opt/tidewater && mount -t tmpfs -o huge=always,size=128m tmpfs /opt/tidewater
+cp tidewater /opt/tidewater/   # and run that copy
+```

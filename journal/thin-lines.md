@@ -34,3 +34,11 @@ No order got under 4. The rest of the tail is items that take one hop too many, 
 Why it rises we don't yet know; the sets are growing in that time.
 
 **Wrong guess:** that far peers should be served first, since their proofs have further to go. They miss the half tick either way; near ones can be saved.
+
+## What the setting does
+
+This is the wording of docs/operations.md at e9d4227.
+
+**On such a thin line, give the node its upward speed:** `--uplink-mbit 25`. A tick's proofs are all ready at once, and if they share the line they all arrive when the last
+does, too late for any peer's next fold. With this setting they go one at a time, 42 ms apart at that speed: to builders first, and then to the nearest relays.
+It is not a cap on traffic, and the node doesn't measure its line. Too low a figure delays proofs for nothing, so leave it out on a fast one.
