@@ -75,3 +75,21 @@ The same test then lost one item in another way. The prover's room comes back on
 - A light client in the same network as a heavy one shares its fate while other networks want more of the allowance.
 - The first item of an address that a relay has not heard from may find that a lone client has taken all the room.
 - An item that is sent to many relays takes a place at each, out of its sender's share there. Relays can't tell in time that it is the same.
+
+## The classes of connections
+
+This is the wording of docs/api.md at e9d4227.
+
+At a limit, all of them are shared in one way: max-min among networks (IPv4 /16, IPv6 /32), within each among subnets (/24, /48), and
+within each among hosts (an address, a /64). The newcomer is served, and the stalest request of whoever holds the most is cut off. Proofs are
+checked, and costly reads are made, in turn by the same groups. Before addresses count, connections are split into classes with equal shares:
+
+| class | a connection that |
+| --- | --- |
+| silent, idle | has yet to send a request, or is between two |
+| waiting | has sent a request that waits for its turn |
+| newcomer | is sending one, and has had no proof checked |
+| proven | has had a new item accepted, and ten for each check that it wasted |
+| wasteful | has not: it sent bad proofs, or items that the relay had, or it lost its first turn. Any such repeat also waits in this class |
+
+So **keep your connection open**: no number of newcomers takes a proven connection's turn. Be ready for an idle one to be closed.
