@@ -30,8 +30,7 @@ def layout(scenario):
     shape = scenario.shape
     return SimpleNamespace(**LAYOUT | dict(
         name=scenario.name, relays=shape.relays, builders=BUILDERS, prover="rated", rating=shape.rating, settings=shape.settings,
-        interval=scenario.block_interval, hostile=scenario.struck_by(*TRICKS), tap=True, decoder=Decoder, piped_logs=False,
-        environment={"TIDEWATER_MAX_STREAMS": "64"} if scenario.struck_by("flood") else {},  # which the strangers pass
+        interval=scenario.block_interval, hostile=scenario.struck_by(*TRICKS), tap=True, decoder=Decoder, environment={}, piped_logs=False,
         vacant=scenario.struck_by("join"), newcomers=scenario.struck_by("join", "rekey", "replace"),
         power=scenario.struck_by("power-cut", "syncs-fail", "syncs-hang"),
         clocks=bool(scenario.struck_by("jump-ahead", "jump-back", "wake-ahead", "wake-behind"))))

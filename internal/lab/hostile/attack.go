@@ -106,7 +106,7 @@ var relayKinds = map[scenario.HostileKind]kind{
 	scenario.Squat:      {attacks: squatAttacks, oneEach: true},
 	scenario.Lie:        {attacks: lieAttacks, variants: lieVariants, oneEach: true},
 	scenario.Censor:     {attacks: censorAttacks, variants: censorVariants},
-	scenario.Random:     {attacks: randomAttacks},
+	scenario.Random:     {attacks: randomAttacks, variants: randomVariants},
 	scenario.Amplify:    {attacks: amplifyAttacks, seizes: builders},
 }
 
@@ -122,7 +122,7 @@ var builderKinds = map[scenario.HostileKind]kind{
 	scenario.Squat:      {attacks: builderSquatAttacks},
 	scenario.Lie:        {attacks: builderLieAttacks},
 	scenario.Censor:     {attacks: builderCensorAttacks, variants: builderCensorVariants},
-	scenario.Random:     {attacks: randomAttacks},
+	scenario.Random:     {attacks: randomAttacks, variants: randomVariants},
 	scenario.Amplify:    {attacks: builderAmplifyAttacks, seizes: builders},
 	scenario.Propose:    {attacks: proposeAttacks},
 }

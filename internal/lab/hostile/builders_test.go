@@ -108,6 +108,8 @@ var tells = map[string][]string{
 	"invented":    {"guilty"},
 	"unprovable":  {"false time"},
 
+	"invented-in-turns": {"guilty"},
+
 	"one-shot-cells": {"an export", "!several cells"},
 	"redials":        {"redialled often"},
 	"nagging":        {"many wants"},

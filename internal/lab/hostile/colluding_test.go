@@ -80,8 +80,10 @@ var signs = map[string][]string{
 
 	"altered":     {"uninvited", "out of place"},
 	"misdirected": {"uninvited", "out of place"},
-	"invented":    {"uninvited", "out of place", "false time"},
+	"invented":    {"uninvited", "convicted"}, // often by every peer, before the watch begins
 	"unprovable":  {"uninvited", "false time"},
+
+	"invented-in-turns": {"uninvited", "out of place", "false time"},
 }
 
 // blameless attacks do nothing that a peer could prove wrong, or they would not last.
@@ -124,7 +126,15 @@ func (l *lookout) history(honest, hostile genesis.Node) *history {
 }
 
 func (l *lookout) step(now time.Duration, node genesis.Node, event core.Event, effects []core.Effect) {
-	if l.seen[node] != nil || now < watchFrom {
+	if l.seen[node] != nil {
+		return
+	}
+	for _, effect := range effects {
+		if e, ok := effect.(core.Hangup); ok && l.seen[e.Peer] != nil {
+			l.note(e.Peer, "convicted", e.Guilty)
+		}
+	}
+	if now < watchFrom {
 		return
 	}
 	switch e := event.(type) {

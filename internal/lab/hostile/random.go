@@ -18,18 +18,24 @@ var randomAttacks = []*attack{
 	randomly("altered", func(d dice) wire.Message { return d.altered(d.remembered()) }),
 	randomly("misdirected", dice.remembered),
 	// Most kinds of message get it convicted at once, so half are beats, which peers act on first.
-	// Peers take turns, a tick each, at getting the other kinds. Or else all would shut it out within seconds.
-	randomly("invented", func(d dice) wire.Message {
-		if int(d.cfg.tick().At(d.now.Wall))%inventedTurns != d.peer%inventedTurns {
-			return d.invented(blanks[0])
-		}
-		return d.invented(anyOf(d, blanks[0], anyOf(d, blanks...)))
-	}),
+	randomly("invented", dice.anything),
 	// The others are soon convicted. This one is not, and so goes on for as long as the run.
 	randomly("unprovable", func(d dice) wire.Message {
 		return d.invented(anyOf(d, d.unprovable()...))
 	}),
 }
+
+var randomVariants = []*attack{
+	// Peers take turns, a tick each, at getting more than beats. So they don't all shut it out within seconds.
+	randomly("invented-in-turns", func(d dice) wire.Message {
+		if int(d.cfg.tick().At(d.now.Wall))%inventedTurns != d.peer%inventedTurns {
+			return d.invented(blanks[0])
+		}
+		return d.anything()
+	}),
+}
+
+func (d dice) anything() wire.Message { return d.invented(anyOf(d, blanks[0], anyOf(d, blanks...))) }
 
 func (d dice) unprovable() []wire.Message {
 	if d.cfg.isBuilder() && d.cfg.Plan.IsBuilder(d.peer) {

@@ -28,8 +28,9 @@ func traitors(seed uint64) []byte {
 	spare := (d.builders-1)/3 - d.turncoats(chained)
 	kind := pick(d, "", scenario.Amplify, scenario.Censor, pick(d, scenario.RelayKinds...))
 	if kind != "" {
-		// The model of the chain fetches nothing, so it would not feel private blocks. Two ways to censor came after the seeds had their meaning.
-		d.gang(shards, kind, slices.DeleteFunc(slices.Clone(scenario.Attacks[kind]), func(a string) bool { return a == "private-blocks" || a == "empty-set" || a == "a-fifth" }))
+		// The model of the chain fetches nothing, so it would not feel private blocks. The others came after the seeds had their meaning.
+		leftOut := []string{"private-blocks", "empty-set", "a-fifth", "invented-in-turns"}
+		d.gang(shards, kind, slices.DeleteFunc(slices.Clone(scenario.Attacks[kind]), func(a string) bool { return slices.Contains(leftOut, a) }))
 	}
 	quiet := len(d.faults) == 0 && kind != scenario.Flood && kind != scenario.Squat
 	overloaded := false
