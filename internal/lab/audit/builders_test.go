@@ -188,6 +188,20 @@ func TestNodesTakeOnlyTheAmendmentsThatWereAskedFor(t *testing.T) {
 	took(first(10*second, 5, 3), first(11*second, 1, 3)).breaks(Inclusion, "one number")
 }
 
+func TestNodesTakeOnlyTheRaisesThatWereAskedFor(t *testing.T) {
+	took := func(at record.Time, ratings ...int) *run {
+		r := ofFour(t, "2s", 1, "[[raise]]\nat = \"10s\"\nfrom = \"25s\"\nrated_items_per_s = 150\n")
+		for i, rating := range ratings {
+			r.Amendments = append(r.Amendments, record.Amendment{At: at, Number: uint32(i + 1), Raises: []int{rating}})
+		}
+		return r
+	}
+	took(10*second, 150).passes()
+	took(10*second-1, 150).breaks(Inclusion, "nobody had asked for")
+	took(10*second, 151).breaks(Inclusion, "nobody had asked for")
+	took(10*second, 150, 150).breaks(Inclusion, "nobody had asked for")
+}
+
 func TestABuilderHasNoLinkLeftIfAPartitionCutsItsHostileOnesToo(t *testing.T) {
 	cutOffWith := func(relays string) *run {
 		r := flawless(t, "0s", hostile("censor", "2", "5s"), fault("partition", "10s", "20s", fmt.Sprintf("builders = \"1\"\nrelays = %q", relays)))

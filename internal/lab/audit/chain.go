@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -147,19 +148,26 @@ func (w *world) buildersAway(first, last record.Time) (away int) {
 // checkAmendments checks that honest nodes took one history of the roster, and only changes that
 // the builders can have finalized: those that the scenario asks for, and a hostile member's own.
 func (a *audit) checkAmendments() {
-	first := map[uint32]record.Amendment{}
+	const unasked = "a node took a change of the roster that nobody had asked for"
+	first, raisedBy := map[uint32]record.Amendment{}, map[int]uint32{}
 	for _, taken := range a.seen.Amendments {
 		if other, known := first[taken.Number]; !known {
 			first[taken.Number] = taken
 		} else if !other.Same(taken) {
 			a.found.add(Inclusion, "two amendments had one number", "%s and %s differ on amendment %d", a.name(other.Node), a.name(taken.Node), taken.Number)
 		}
+		for _, rating := range taken.Raises {
+			asks := func(r scenario.Raise) bool { return record.At(r.At.Duration) <= taken.At && r.RatedItemsPerS == rating }
+			if raisedBy[rating] = cmp.Or(raisedBy[rating], taken.Number); raisedBy[rating] != taken.Number || !slices.ContainsFunc(a.plan.Raises, asks) {
+				a.found.add(Inclusion, unasked, "%s at %v, of the rating to %d", a.name(taken.Node), taken.At, rating)
+			}
+		}
 		for _, seat := range taken.Seats {
 			asks := func(c *scenario.PlannedChange) bool {
 				return record.At(c.At) <= taken.At && slices.Contains(c.Nodes, seat)
 			}
 			if a.world.nodes[seat].hostile > taken.At && !slices.ContainsFunc(a.plan.PlannedChanges(), asks) {
-				a.found.add(Inclusion, "a node took a change of the roster that nobody had asked for", "%s at %v, of the seat of %s", a.name(taken.Node), taken.At, a.name(seat))
+				a.found.add(Inclusion, unasked, "%s at %v, of the seat of %s", a.name(taken.Node), taken.At, a.name(seat))
 			}
 		}
 	}

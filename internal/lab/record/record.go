@@ -205,6 +205,7 @@ type Amendment struct {
 	Number uint32
 	Digest uint64 // the first bytes of the hash of the head that is said to have made it
 	Seats  []int
+	Raises []int // each new rating, in items a second
 }
 
 // Same reports whether two nodes took one amendment.

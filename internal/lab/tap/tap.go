@@ -108,8 +108,10 @@ func (t *Tap) reseated(amendments []*roster.Amendment) {
 		}
 		taken := record.Amendment{Number: a.Number, Digest: binary.BigEndian.Uint64(a.Head[:])}
 		for _, grant := range a.Grants {
-			if grant.Raise == (roster.Raise{}) { // the audit judges a raise by what is accepted
+			if grant.Raise == (roster.Raise{}) {
 				taken.Seats = append(taken.Seats, grant.Node)
+			} else {
+				taken.Raises = append(taken.Raises, grant.Raise.ItemsPerS)
 			}
 		}
 		t.observer.Amended(taken)
