@@ -89,7 +89,12 @@ func (c *checker) checkScenario(s *Scenario) {
 	if c.checkExpect(s.Expect); s.Expect.MaxExtraWork != nil {
 		c.checkSlowing(s)
 	}
-	c.require(s.KnownBug == nil || s.KnownBug.Number > 0 && len(s.KnownBug.Violations) > 0, "known_bug", "needs a number and its violations")
+	if mark := s.KnownBug; mark != nil {
+		c.require(mark.Number > 0 && len(mark.Violations) > 0, "known_bug", "needs a number and its violations")
+		for violation := range mark.Most {
+			c.require(slices.Contains(mark.Violations, violation), "known_bug.most", "has %q, which is not among the violations", violation)
+		}
+	}
 }
 
 func (c *checker) checkNetwork(n Network) {

@@ -101,6 +101,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{25, `up_mbit = 2`, "line 25: fault[0].up_mbit applies only to line"},
 		{25, `relays = "shard 1"`, `line 25: fault[0].relays "shard 1" names shard 1`},
 		{26, `builders = "shard 0"`, `line 26: fault[0].builders cannot be "shard 0"`},
+		{2, `known_bug = { number = 1, violations = ["late"], most = { lat = 1 } }`, `line 2: known_bug.most has "lat"`},
 		{6, `prover = "gpu"`, "line 6: network.prover"},
 		{6, `prooover = "rated"`, "line 6: unknown key network.prooover"},
 		{8, `block_interval = "soon"`, `line 8: "soon" is not a duration`},
