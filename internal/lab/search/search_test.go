@@ -91,7 +91,7 @@ func TestScenariosThatOnceFailed(t *testing.T) {
 			}
 			unexpected := result.Violations
 			if filepath.Base(path) == "all-feeds-at-once.toml" {
-				unexpected = result.Unexpected(240)
+				unexpected = result.Unexpected(result.Excused([]audit.Excuse{{Bug: 240, Percent: 3.2}})...)
 				knownbug.Expect(t, 240, len(unexpected) < len(result.Violations), "%v", result.Violations)
 			}
 			for _, v := range unexpected {
@@ -118,7 +118,7 @@ func TestClocksThatAreAllAnHourAheadLoseNoItem(t *testing.T) {
 		"a builder was not ready, with no excuse":              result.Builders,
 		"coverage was announced without a proof that verifies": result.Builders, // of an item that is dropped at the next tick
 	}
-	for _, v := range result.Unexpected(240, 241) {
+	for _, v := range result.Unexpected(result.Excused([]audit.Excuse{{Bug: 240, Percent: 4.6}, {Bug: 241, Percent: 1}})...) {
 		if count[v.What] = v.Count; v.Count > most[v.What] {
 			t.Error(v)
 		}
