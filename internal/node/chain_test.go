@@ -74,13 +74,13 @@ func (w *network) wantMetric(node *client.Node, line string) {
 }
 
 // newLoneChain has one builder, so that one lost disk is all of them.
-func newLoneChain(t *testing.T) *network {
-	return networkOf(t, fixture.NewChain(2, 1, 200*time.Millisecond).With(fixture.NoExitQueue))
+func newLoneChain(t *testing.T, changes ...func(*genesis.Genesis)) *network {
+	return networkOf(t, fixture.NewChain(2, 1, 200*time.Millisecond).With(changes...))
 }
 
 // newChainOfTwo has one relay too, which is then all the witnesses. The other's seat is vacant.
-func newChainOfTwo(t *testing.T) *network {
-	n := fixture.NewChain(2, 1, 200*time.Millisecond).With(fixture.NoExitQueue)
+func newChainOfTwo(t *testing.T, changes ...func(*genesis.Genesis)) *network {
+	n := fixture.NewChain(2, 1, 200*time.Millisecond).With(changes...)
 	n.Genesis.Relays[1] = genesis.Member{}
 	n.ID, n.Prover = n.Genesis.Network(), fixture.Must(proof.NewStandIn(n.Genesis)).Unmetered()
 	return networkOf(t, n)
@@ -370,7 +370,7 @@ func TestDamagedBatchesAreReportedAndFetchedAgain(t *testing.T) {
 
 func TestDamagedBatchesThatNobodyElseHasAreReportedAndLeftOut(t *testing.T) {
 	t.Parallel()
-	for name, open := range map[string]func(*testing.T) *network{"with a chain": newLoneChain, "without": newNetwork} {
+	for name, open := range map[string]func(*testing.T) *network{"with a chain": func(t *testing.T) *network { return newLoneChain(t) }, "without": newNetwork} {
 		t.Run(name, func(t *testing.T) {
 			w := open(t)
 			relay, _ := w.start(0, vfs.NewMem())

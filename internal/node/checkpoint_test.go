@@ -89,7 +89,7 @@ func TestABuilderWaitsForWhatItsDiskSaysIsWitnessedUntilItsOperatorGivesThatUp(t
 }
 
 func TestANewNodeThatHasHeardTwoHistoriesStopsUntilItHasACheckpoint(t *testing.T) {
-	j := newJury(t)
+	j := newJury(t, fixture.NoExitQueue)
 	founder := j.apis[juryBuilder]
 	q := j.Request(roster.New(j.Genesis), juryBuilder, fixture.Key(100).Builder("new:1"), fixture.Key(juryBuilder))
 	if err := founder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {

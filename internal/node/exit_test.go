@@ -4,6 +4,8 @@ package node
 
 import (
 	"encoding/json"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,4 +37,42 @@ func TestABuilderKeepsItsSeatForTheExitDelay(t *testing.T) {
 	}
 	time.Sleep(w.Genesis.Tick().Of(roster.LeadTicks))
 	w.awaitStatus("its leaving", builder, func(s client.Status) bool { return s.Roster == 2 && len(s.Links) == 2 })
+}
+
+func TestEveryBuildersKeyChangesThroughTheExitQueue(t *testing.T) {
+	for _, builders := range []int{1, 2} {
+		t.Run(fmt.Sprint(builders, " builders"), func(t *testing.T) {
+			w := networkOf(t, fixture.NewChain(2, builders, 2*time.Second))
+			relay, _ := w.start(0, vfs.NewMem())
+			w.start(1, vfs.NewMem())
+			q := &roster.Request{Network: w.ID}
+			apis, stops, disks := make([]*client.Node, builders), make([]func(), builders), make([]vfs.FS, builders)
+			for i := range builders {
+				disks[i] = vfs.NewMem()
+				apis[i], stops[i] = w.start(theBuilder+i, disks[i])
+				q.Changes = append(q.Changes, w.Request(roster.New(w.Genesis), theBuilder+i, fixture.Key(100+i).Builder(fmt.Sprint("new:", 1+i))).Changes...)
+			}
+			for i := range builders {
+				q.Sign(fixture.Key(theBuilder + i).Signer())
+				q.Accept(fixture.Key(100 + i))
+			}
+			w.awaitHeight(apis[0], 1)
+			if err := apis[0].RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+				t.Fatal(err)
+			}
+			w.awaitStatus("the announcement", relay, func(s client.Status) bool { return s.Roster == 1 })
+			time.Sleep(roster.ExitDelay)
+			before := w.submit(relay)
+			time.Sleep(w.Genesis.Tick().Of(roster.LeadTicks))
+			for _, api := range apis {
+				w.awaitStatus("the old key's end", api, func(s client.Status) bool { return strings.Contains(s.NotReady, "left the roster") })
+			}
+			for i, stop := range stops {
+				stop()
+				apis[i], _ = w.start(theBuilder+i, disks[i], func(o *Options) { o.Key = fixture.Key(100 + i) })
+			}
+			w.awaitFinal(apis[0], before)
+			w.awaitFinal(apis[0], w.submit(relay))
+		})
+	}
 }

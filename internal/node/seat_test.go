@@ -235,7 +235,7 @@ func (w *network) replaceAbsentRelay0(next genesis.Member) (builder *client.Node
 
 // The relay hears of the amendment, and of no block after it, from a builder whose old key is gone.
 func TestARelayFindsTheOnlyBuilderUnderItsNewKey(t *testing.T) {
-	w := newChainOfTwo(t)
+	w := newChainOfTwo(t, fixture.NoExitQueue)
 	_, stopRelay := w.start(0, vfs.Default)
 	builder, stop := w.start(theBuilder, vfs.Default)
 	w.awaitHeight(builder, 1)
@@ -254,7 +254,7 @@ func TestARelayFindsTheOnlyBuilderUnderItsNewKey(t *testing.T) {
 
 // rekeyedWithout gives the only builder a new key while one relay is away, and stops every node. It returns the chain's height.
 func rekeyedWithout(t *testing.T, away genesis.Node) (*network, uint64) {
-	w := newLoneChain(t)
+	w := newLoneChain(t, fixture.NoExitQueue)
 	_, stopOther := w.start(1-away, vfs.Default)
 	builder, stop := w.start(theBuilder, vfs.Default, givingUpOn(away))
 	w.awaitHeight(builder, 1)

@@ -40,8 +40,8 @@ type jury struct {
 
 const juryBuilder = 3
 
-func newJury(t *testing.T) *jury {
-	j := &jury{network: networkOf(t, fixture.NewChain(3, 1, 200*time.Millisecond).With(fixture.NoExitQueue))}
+func newJury(t *testing.T, changes ...func(*genesis.Genesis)) *jury {
+	j := &jury{network: networkOf(t, fixture.NewChain(3, 1, 200*time.Millisecond).With(changes...))}
 	j.up(0, 1, 2, juryBuilder)
 	j.awaitLaunch(j.apis[:]...)
 	for relay := range juryBuilder { // one that stopped before this would come back as if it had lost its disk

@@ -115,11 +115,18 @@ type seat struct {
 	applied  uint64
 }
 
-func newCouncil(t *testing.T, builders int, spare ...int) *council {
+func newCouncil(t *testing.T, builders int) *council { return councilOf(t, builders, nil) }
+
+// newChangingCouncil lets builders' seats change hands at once. The spare ones are vacant.
+func newChangingCouncil(t *testing.T, builders int, spare ...int) *council {
+	return councilOf(t, builders, spare, fixture.NoExitQueue)
+}
+
+func councilOf(t *testing.T, builders int, spare []int, changes ...func(*genesis.Genesis)) *council {
 	virtual.Time()
 	t.Parallel()
 	c := &council{
-		Network: fixture.NewChain(relays, builders, 200*time.Millisecond).With(fixture.NoExitQueue), t: t, began: time.Now(),
+		Network: fixture.NewChain(relays, builders, 200*time.Millisecond).With(changes...), t: t, began: time.Now(),
 		signed: map[signature]bool{}, made: map[string]bool{}, heads: map[uint64]chain.Head{}, cut: func(int, int) bool { return false },
 	}
 	for _, i := range spare {

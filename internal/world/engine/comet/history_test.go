@@ -67,7 +67,7 @@ func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
 // Each call takes three round trips, so the time before it votes depends on how many it makes.
 // All that came before it is former builders', whose notices are checked each by the one above.
 func TestANewBuilderFetchesManyHeightsInACall(t *testing.T) {
-	c := newCouncil(t, 4, 3)
+	c := newChangingCouncil(t, 4, 3)
 	founders, joiner := c.seats[:3], c.seats[3]
 	for _, s := range founders {
 		s.start()

@@ -67,7 +67,7 @@ func TestTrustAgreesWithCometBFTsLightClient(t *testing.T) {
 
 // The founder was a quorum by itself. It keeps its seat among five, and tells the last to start of another past.
 func TestANewBuilderTakesNoFalsePastFromAFormerQuorum(t *testing.T) {
-	c := newCouncil(t, 5, 1, 2, 3, 4)
+	c := newChangingCouncil(t, 5, 1, 2, 3, 4)
 	founder, others, late := c.seats[0], c.seats[1:4], c.seats[4]
 	founder.start()
 	c.advance(6, founder)

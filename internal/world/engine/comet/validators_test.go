@@ -49,7 +49,7 @@ func (s *seat) requireSameProposers() {
 }
 
 func TestBuildersJoinChangeKeysAndLeave(t *testing.T) {
-	c := newCouncil(t, 5, 4)
+	c := newChangingCouncil(t, 5, 4)
 	a, b, third, fourth, joiner := c.seats[0], c.seats[1], c.seats[2], c.seats[3], c.seats[4]
 	for _, s := range c.seats[:4] {
 		s.start()
@@ -89,7 +89,7 @@ func TestBuildersJoinChangeKeysAndLeave(t *testing.T) {
 
 // Three of four builders go back to disks from before the fourth was replaced. By those disks they are a quorum.
 func TestOldDisksDoNotBringBackAnOldSetOfBuilders(t *testing.T) {
-	c := newCouncil(t, 4)
+	c := newChangingCouncil(t, 4)
 	c.witnessed.Store(true)
 	c.start()
 	var backups []*vfs.MemFS
