@@ -105,7 +105,7 @@ func TestWhatABuilderVouchedForIsCarriedOnceThoughItsRelayHadBeenRemoved(t *test
 	const relays, builders = 5, 4
 	for name, c := range map[string]struct{ restarts, wipes bool }{"as they hear of it": {}, "from their disks": {true, false}, "from another builder's disk": {true, true}} {
 		t.Run(name, func(t *testing.T) {
-			s := stage.New(fixture.NewChain(relays, builders, time.Second))
+			s := stage.New(fixture.NewChain(relays, builders, time.Second).With(fixture.Dated))
 			finalize := lockedRemoval(s, 0)
 			var bodies []item.Body
 			for nonce := range 12 {
@@ -128,6 +128,9 @@ func TestWhatABuilderVouchedForIsCarriedOnceThoughItsRelayHadBeenRemoved(t *test
 			s.Ticks(24)
 			if lacking := slices.DeleteFunc(slices.Clone(bodies), s.Covered); len(lacking) > 0 || unproposed(t, s, bodies...) > 0 {
 				t.Errorf("the builder lacks %d of the %d items, or would not propose them", len(lacking), len(bodies))
+			}
+			if proposed := itemsIn(proposal(t, s, len(s.Nodes)-1)); proposed != len(bodies) {
+				t.Errorf("the builder would propose %d items for the %d", proposed, len(bodies))
 			}
 		})
 	}
@@ -178,7 +181,7 @@ func TestATwinsItemIsIncludedFromAnyOneDisk(t *testing.T) {
 	const holder = sagaBuilder + 1
 	for name, c := range map[string]struct{ survivor, restarts int }{"its own": {0, 0}, "a builder's that runs": {holder, 0}, "a builder's that restarts": {holder, 1}} {
 		t.Run(name, func(t *testing.T) {
-			s := sagaOf(t, fixture.NewChain(3, 4, time.Second))
+			s := sagaOf(t, fixture.NewChain(3, 4, time.Second).With(fixture.Dated))
 			s.Kill(sagaBuilder)
 			s.Ticks(12)
 			body := lasting(s.Stage, time.Minute)
@@ -290,7 +293,10 @@ func removalUnderLoad(t *testing.T, perTick int, life time.Duration, removes boo
 	lacking = unproposed(t, s, void[:len(void)-24]...) // the last two ticks' rows are not ripe
 	load(1, perTick, 4)
 	lacking += unproposed(t, s, void[len(void)-24:]...)
-	load(1, perTick, 116)
+	for ticks := 20; ticks <= 120; ticks += 20 { // no block is decided, so each must still have those that live
+		load(1, perTick, min(20, ticks-4))
+		lacking += unproposed(t, s, slices.DeleteFunc(slices.Clone(void), func(b item.Body) bool { return b.Expiry() <= s.Time().Add(2*time.Second) })...)
+	}
 	return lacking, refused
 }
 
@@ -409,7 +415,7 @@ func TestNoBatchHasWhatARemovedKeySignsAfterItsTerm(t *testing.T) {
 	t.Parallel()
 	const accomplice = sagaBuilder + 1
 	for _, halt := range []int{0, 30} {
-		s := sagaOf(t, fixture.NewChain(3, 4, time.Second))
+		s := sagaOf(t, fixture.NewChain(3, 4, time.Second).With(fixture.Dated))
 		s.Kill(0)
 		seats, limits := roster.New(s.Genesis), chain.LimitsOf(s.Genesis)
 		d := fixture.Must(s.ledger.Draft(s.ID, limits, 0, proof.Aggregate{Cutoff: s.Time()}))
@@ -517,7 +523,7 @@ func TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock(t *testing.T) {
 // includeTwins makes a block for each twin, with a pause of some ticks after the first. It counts the items that those lack.
 func includeTwins(t *testing.T, each, pause int) (left int) {
 	const twins, names = 3, 20
-	network := fixture.NewChain(3, twins+1, time.Second)
+	network := fixture.NewChain(3, twins+1, time.Second).With(fixture.Dated)
 	network.Genesis.RatedItemsPerS = 4000
 	s := sagaOf(t, network)
 	var bodies []item.Body

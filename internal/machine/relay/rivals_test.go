@@ -161,7 +161,7 @@ func TestTinyOrphansPushOutNoOtherOriginsOrphan(t *testing.T) {
 }
 
 // amidBequests offers each relay so many items in each tick, of a rating of 100. A hostile builder and a hostile relay meanwhile give every
-// builder twice the rating. It makes a block in every other tick, and reports what the relays accepted in a tick, and the items in its block.
+// builder eight times the rating. It makes a block in every other tick, and reports what the relays accepted in a tick, and the items in its block.
 func amidBequests(t *testing.T, perTick []int, ticks int, report func(s *stage.Stage, tick int, accepted []item.ID, decided int)) {
 	const relays, giver = 8, 8
 	network := fixture.NewChain(relays, 4, time.Second)
@@ -175,7 +175,7 @@ func amidBequests(t *testing.T, perTick []int, ticks int, report func(s *stage.S
 				s.Submit(relay, next())
 			}
 		}
-		offer := bequest.Offer{Assets: crumbs(s, []int{relays - 1}, 20, 10, next)}
+		offer := bequest.Offer{Assets: crumbs(s, []int{relays - 1}, 20, 40, next)}
 		for heir := giver + 1; heir < len(s.Nodes); heir++ {
 			if offer.Make(s.CallHeir(bequest.Giver{Seat: giver}, heir)).Failed {
 				t.Fatal("the bequest was refused")

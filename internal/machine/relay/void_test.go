@@ -120,7 +120,10 @@ func TestASeatsNextKeyCarriesWhatTheLastAcknowledgedTooLate(t *testing.T) {
 
 // removedInACut has relay 0 log an item in a cut, and the builders then remove all of its side.
 // The item is from before the removal, so its segment is good, and a peer that had a seat would carry it.
-func removedInACut(t *testing.T) (*stage.Stage, item.Body) {
+func removedInACut(t *testing.T) (*stage.Stage, item.Body) { return removedAndHeard(t, true) }
+
+// removedAndHeard is the same, but the removed relays' calls to hand on their items may never get through.
+func removedAndHeard(t *testing.T, heard bool) (*stage.Stage, item.Body) {
 	const side, builder = 3, 7
 	s := stage.New(fixture.NewChain(builder, 1, time.Second))
 	for n := side; n <= builder; n++ {
@@ -140,6 +143,9 @@ func removedInACut(t *testing.T) (*stage.Stage, item.Body) {
 	amended := chaintest.Commits{}.Sign(&d.Block).Amend(r)
 	s.Ticks(roster.LeadTicks + 2)
 	s.Intercept = func(from int, e core.Effect) core.Effect { // the others refuse their keys
+		if _, offers := e.(bequest.Offer); offers && !heard {
+			return nil
+		}
 		if dial, ok := e.(core.Dial); ok && from < side != (dial.Peer < side) {
 			s.Post(from, core.DialFailed{Peer: dial.Peer})
 			return nil
@@ -158,9 +164,11 @@ func removedInACut(t *testing.T) (*stage.Stage, item.Body) {
 }
 
 func TestALoggedItemOfARemovedRelayIsCarriedOrCalledLost(t *testing.T) {
-	s, body := removedInACut(t)
-	if story, _ := s.Relay(0).Story(body.ID()); !s.Covered(body) && story.State != core.StateLost {
-		t.Errorf("no member has the item, and its relay says %q", story.State)
+	for _, heard := range []bool{true, false} {
+		s, body := removedAndHeard(t, heard)
+		if story, _ := s.Relay(0).Story(body.ID()); s.Covered(body) != heard || !heard && story.State != core.StateLost {
+			t.Errorf("an heir was reached: %v; a member has the item: %v; its relay says %q", heard, s.Covered(body), story.State)
+		}
 	}
 }
 
