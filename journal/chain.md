@@ -4,7 +4,7 @@
 
 An item is carried "until it is included or expires", so 4,000 relays need a word that they can trust, at 200,000 items a
 block, for about 0.2 MB/s and a hundredth of a core each. The builders need to agree on a 60 MB batch without sending it,
-and none of this may delay the coverage of new items. [Section 13 of the protocol](../docs/protocol.md#13-the-chain) has the
+and none of this may delay the coverage of new items. [Section 13 of the protocol](../docs/protocol/chain.md) has the
 rules. This page has the reasons. Every figure is from a shared 32-core VM that other work kept busy.
 
 ## What a notice names

@@ -4,7 +4,7 @@
 With the true and complete history, `tidewater verify` called the founder's made-up batch final. We had written that a past quorum could mislead a *new* node, and believed that one
 which was up to date was safe. It wasn't: every check took the signers from the height that the head itself claimed, so a forger chose its own judges.
 
-This is the long-range attack, and CometBFT's light client was specified against it. [protocol.md](../docs/protocol.md#15-what-to-believe) has the rules that we took from there,
+This is the long-range attack, and CometBFT's light client was specified against it. [protocol.md](../docs/protocol/roster.md#what-to-believe) has the rules that we took from there,
 and [guarantees.md](../docs/guarantees.md#builders-who-have-left) what they do and don't give.
 
 ## Where a head comes in

@@ -2,7 +2,7 @@
 
 Starting a network among three organisations worked. After that, adding a relay or replacing a leaked key made a new network, and moving a node meant
 restarting everybody. The aim was to change the roster on a running network, at no cost to one whose roster never changes.
-[protocol.md](../docs/protocol.md#14-the-roster) has the rules, and [operations.md](../docs/operations.md#changing-the-roster) the commands.
+[protocol.md](../docs/protocol/roster.md) has the rules, and [operations.md](../docs/operations.md#changing-the-roster) the commands.
 
 Genesis fixes the *seats*, which are the grid's columns and the rings' places, and the chain says who has them. That much was plain. The hard part was the proof.
 

@@ -124,9 +124,9 @@ next read, and fetched again. One that is gone when the builder starts is just f
 
 The invariant is that *a builder signs nothing that conflicts with a signature of its own that still exists, and nothing at a height for which it can find a notice.*
 The signatures that exist are then those of one honest run of Tendermint, locks included, and that can't fork. A starting builder keeps it by waiting for a
-batch that was sealed after its start [by a quorum's clocks](../docs/protocol.md#dating-a-start), above which it can't have signed; or by collecting its signatures from every builder.
+batch that was sealed after its start [by a quorum's clocks](../docs/protocol/finality.md#dating-a-start), above which it can't have signed; or by collecting its signatures from every builder.
 A third way exists, so that the chain outlives a builder that is gone for good: it trusts a disk that neither a quorum nor its relays can fault.
-[The protocol](../docs/protocol.md#voting) has the rules, and [the journal](restored-builders.md) the reasons.
+[The protocol](../docs/protocol/chain.md#voting) has the rules, and [the journal](restored-builders.md) the reasons.
 
 **A witnessed batch is not replaced, whatever becomes of every builder's disk.** Unless the chain goes on without it, a starting builder also waits until over 55% of the jury have said that they have nothing higher.
 Those share more than a tenth of the jury with the batch's witnesses, so one is honest and has kept its disk, unless that many are hostile, or the operator has given up on them. A batch that is witnessed only after the survey is kept by its witnesses, who pledge across no gap in the heads. A node that may have forgotten counts only once the chain has gone on without it, or every relay and builder has answered or is given up on. That goes for an empty disk, for a copy of files where the file system shows that, and for a launch. A node on a volume's snapshot can't tell: see [the fault model](../docs/guarantees.md#the-fault-model). [The argument](bugs/bug-01-witnesses.md) has what it assumes.

@@ -119,4 +119,4 @@ This is the wording of docs/guarantees.md at e9d4227.
 | into that node's proof | no cover waits for ever, and folds never queue (`fold`) | feeds that offer more can't crowd it out |
 | to every other builder | its own builder exports it (`export`); what one honest builder has, every other asks for (`backfill`) | a shard that is mostly hostile can only make it take this way |
 
-In shards an export is the usual way, and takes 1.5 ticks at the median, or about 1.2 where builders [align](../docs/protocol.md#aligning) their feeds. The mesh takes about 2.2, and asking another builder 4 or more, so **the invariants say that an item arrives, and measurement says that it is in time**.
+In shards an export is the usual way, and takes 1.5 ticks at the median, or about 1.2 where builders [align](../docs/protocol/mempool.md#aligning) their feeds. The mesh takes about 2.2, and asking another builder 4 or more, so **the invariants say that an item arrives, and measurement says that it is in time**.

@@ -1,4 +1,4 @@
-"""What a hostile member says, in the words of section 7.
+"""What a hostile member says, in the words of docs/protocol/links.md.
 
 The tap has its key, and speaks in its place: its honest process goes on behind, and each trick changes, drops or adds to
 what that says. A trick has one instance for each link. None makes a proof that the prover's interface would not.

@@ -1,4 +1,4 @@
-"""Section 7: what one end of a link says. Only the messages that describe sets are read in full."""
+"""docs/protocol/links.md: what one end of a link says. Only the messages that describe sets are read in full."""
 
 from .codec import PROOF_BYTES, Reader, require
 from .commitments import heads_of, read_label

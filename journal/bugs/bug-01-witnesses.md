@@ -9,7 +9,7 @@ They made new batches at heights that clients had been served, and `verify` call
 
 ## The fix, and why it holds
 
-The missing invariant is that the two sets meet. The rules are in [the protocol](../../docs/protocol.md#witnessed), and the code is `internal/protocol/witness`.
+The missing invariant is that the two sets meet. The rules are in [the protocol](../../docs/protocol/finality.md#witnessed), and the code is `internal/protocol/witness`.
 
 Both are now counted against the *jury*, which follows from the roster alone, and both need `q = ⌊(n + ⌊n/10⌋)/2⌋ + 1` of its `n` relays. So they share `2q − n > n/10`.
 

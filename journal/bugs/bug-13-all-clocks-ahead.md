@@ -12,7 +12,7 @@
 - **A false date is avoided if it can be.** A builder whose time began over 130 s after the last batch proposes and seals only once it holds an item that is alive by that time, or relays that stayed up vouch for it, or 10 minutes have passed.
   Meanwhile, and for 13 ticks after its clock is set back, it denies no item, and relays refuse with a time to retry what they would reject.
 - **If one is taken, the chain comes back by itself.** The cleared time, up to which a head closes expiries, is no longer always its batch's date. After a leap of the dates it goes on by the builders' steady clocks
-  ([the rules](../../docs/protocol.md#leaps); `chain/leap.go`). So the items that a false date passes are not finally expired, the ledger forgets none, and dates can fall back with no command.
+  ([the rules](../../docs/protocol/chain.md#leaps); `chain/leap.go`). So the items that a false date passes are not finally expired, the ledger forgets none, and dates can fall back with no command.
   What is closed stays closed, and the ledger has every included item that is not, so nothing is included twice or after it was denied.
 - A segment that a false batch settled is carried again, since the batch may have left out items that are alive.
 

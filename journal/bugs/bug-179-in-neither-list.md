@@ -24,7 +24,7 @@ It keeps what the rating brings in two block intervals and two ticks. If it has 
 **Tests.** `TestNorDoThoseOfABuilderThatTheBlockHasNotReached` was expected to fail, and passes. `expired_test.go`, in `internal/protocol/builder`, has the restart and the bound.
 On real processes, with items that lived under 6 s, two builders of four were paused four times and three were slowed four times. Before the fix one item was in neither list and then included; after it none was. That was one run of each.
 
-**Cost.** An account's pool is 503 for up to a block interval after one of its items expires, and every account's for as long after a builder becomes ready. In a halt or a [leap](../../docs/protocol.md#leaps) that lasts as long as those do.
+**Cost.** An account's pool is 503 for up to a block interval after one of its items expires, and every account's for as long after a builder becomes ready. In a halt or a [leap](../../docs/protocol/chain.md#leaps) that lasts as long as those do.
 In that run's faults 533 answers of 3,477 were this 503, and 6 of 3,390 before. In its calm 12 s none was. The pool as a whole is given as before.
 
 **Attacked** by a tester who did not write it. On real processes, items that lived 3 to 5 s were sent for 110 s while builders were slowed, paused, cut off and killed, and an account's pool was read in pages before its included items. Before the fix 30 of 887 included items were in neither list at some time, and after it none of 883: one run each. The pool was 503 in 42% of the answers, and 31% before; in a calm run with short-lived items it never was.

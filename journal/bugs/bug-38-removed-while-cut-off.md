@@ -16,14 +16,14 @@ as the cut healed, every node refused its key. Its clients then waited until the
 
 **Cost.** A former key can have a node sign a hello and send a certificate, 90 KB with 40 builders, in each of the 8 turns a second that strangers share.
 
-**With two peers that have not heard either,** it acknowledges until it hears. So a receipt now binds its giver to more: a keeper whose copy turns out void [salvages](../../docs/protocol.md#salvage) the items, in a segment of its own.
+**With two peers that have not heard either,** it acknowledges until it hears. So a receipt now binds its giver to more: a keeper whose copy turns out void [salvages](../../docs/protocol/mempool.md#salvage) the items, in a segment of its own.
 The void segment is still in no batch. Its items were proven to get into it, so the aggregate that the keeper has synced stands for their proofs. That is a new kind of part in the relation.
 `TestTheKeepersCarryWhatARelayAcknowledgedAfterItsRemoval` failed before, and `conformance/run removed-with-two-peers` no longer breaks a promise.
 A relay also forgets the receipts of keys that have lost their seats, and asks others. Once its own term is over it says `lost` of what no member keeps: `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost` failed before.
 
 **Cost of that.** Every prover must implement sources. Each of about four keepers carries each item, on its own credit. A removed relay said `lost` of items that its keepers had had included, which was [bug 154](bug-154-a-removed-relay-says-lost.md). It now answers `removed` wherever this file has `lost`.
 
-**With keepers that are removed too, or are builders,** nobody salvaged. So a relay whose term is over now [bequeaths](../../docs/protocol.md#bequests) to two members what no member is known to keep, under its checkpoint's proof. They salvage the items.
+**With keepers that are removed too, or are builders,** nobody salvaged. So a relay whose term is over now [bequeaths](../../docs/protocol/mempool.md#bequests) to two members what no member is known to keep, under its checkpoint's proof. They salvage the items.
 A former key gains no more by that than a stranger has: the heir's application is asked, and the items take only spare room.
 `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried` was the expected failure, and `TestARemovedRelayHandsItsItemsToAMember` has whole nodes. `TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined` is for thieves.
 On real processes, builders were killed for 20 s as they voted to remove 8 relays of 10. Before, 21 and 30 acknowledged items were in no batch, in two runs. Now none was missing, in one.

@@ -8,7 +8,7 @@
 
 **Fix.** The process at the roster's address is the relay. One whose call is answered by another refuses items, calls again every 10 s, and takes over when the other has gone.
 One that can't reach that address, as behind a NAT, has three peers call it and say which run answered. Until one of them answers, its last finding stands, so one failed call is no longer taken for the twin's end. It accepts nothing before the first finding.
-The run that answers signs the relay's challenge, so no peer can invent a twin. A relay that sees a batch give the name of one of its segments to another [salvages](../../docs/protocol.md#salvage) its items, in a new segment. So do that segment's keepers, in case the process has gone. At first it said `covered` until they expired, and then `lost`.
+The run that answers signs the relay's challenge, so no peer can invent a twin. A relay that sees a batch give the name of one of its segments to another [salvages](../../docs/protocol/mempool.md#salvage) its items, in a new segment. So do that segment's keepers, in case the process has gone. At first it said `covered` until they expired, and then `lost`.
 
 **Tests.** `TestOfTwoRelaysWithOneKeyOnlyTheOneAtItsAddressAccepts`, and `TestARelayThatCannotReachItsTwinAcceptsNothing`, which failed before the peers called. `TestNoPeerMakesARelayThatTakesNoCallsBelieveInATwin` failed before the signature, and `TestARelayPutsTheItemsOfASegmentWhoseNameWentToATwinInAnother` and `TestATwinsItemIsIncludedFromAnyOneDisk` before salvage.
 

@@ -1,5 +1,5 @@
 // Unwrap ends TLS for the tap, since Python's has neither X25519MLKEM768 nor an exporter.
-// It follows section 7 of docs/protocol.md, and imports nothing of the implementation.
+// It follows docs/protocol/links.md, and imports nothing of the implementation.
 //
 // Its arguments are the nodes' key files. Its standard input is a Unix socket, on which each
 // packet has four descriptors: the connection from the dialler,
