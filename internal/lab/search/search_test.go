@@ -159,8 +159,9 @@ func TestSeedsDrawWhatTheyAlwaysHave(t *testing.T) {
 	} {
 		files := sha256.New()
 		for seed := range uint64(300) {
-			// Only the name of the traitors' bound on refusals has changed.
-			files.Write(bytes.Replace(family.Scenario(1+seed), []byte("max_refused_within_rating"), []byte("max_refused_share"), 1))
+			// The traitors' bound on refusals has another name, and their builders change seats at once only if the file says so.
+			file := bytes.Replace(family.Scenario(1+seed), []byte("no_exit_queue = true\n"), nil, 1)
+			files.Write(bytes.Replace(file, []byte("max_refused_within_rating"), []byte("max_refused_share"), 1))
 		}
 		if got := fmt.Sprintf("%x", files.Sum(nil)); got != want {
 			t.Errorf("seeds 1 to 300 of the %s family hash to %s, want %s", family, got, want)
@@ -220,6 +221,9 @@ func TestTheTraitorsDrawsReachEveryKindOfTrouble(t *testing.T) {
 		}
 		for _, c := range plan.PlannedChanges() {
 			drawn[fmt.Sprint(c.Kind, " ", plan.IsBuilder(c.Nodes[0]))] = true
+			if plan.IsBuilder(c.Nodes[0]) && !n.NoExitQueue {
+				t.Errorf("seed %d: a builder's %s would outlast the run in the exit queue", seed, c.Kind)
+			}
 		}
 		if hostile[true] == 0 || 3*hostile[true] >= n.Builders || hostile[false] > max(1, n.Relays/10) {
 			t.Errorf("seed %d: %d of %d builders and %d of %d relays are hostile", seed, hostile[true], n.Builders, hostile[false], n.Relays)

@@ -95,6 +95,7 @@ func (d *draft) reseat(builder bool) {
 		change("relays", scenario.ChangeKinds...)
 	}
 	if builder {
+		d.network += "no_exit_queue = true\n" // which takes minutes, where a change has changeTime
 		change("builders", scenario.Move, scenario.Rekey, scenario.Replace)
 	}
 }
