@@ -1,4 +1,4 @@
-"""docs/protocol/links.md in reverse: the messages that a hostile peer makes up. A segment here is (name, bodies).
+"""docs/protocol/links.md in reverse: the messages that a hostile peer makes up. A segment here is (name, bodies)."""
 
 from typing import NamedTuple
 
