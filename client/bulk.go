@@ -18,7 +18,7 @@ import (
 const bulkLifetime = item.MaxLifetime - 10*time.Second
 
 // After returns a client of the same relay whose submissions are never in an earlier batch than an item.
-// A relay that can't promise that refuses them as out_of_order.
+// A relay that can't promise that refuses them as out_of_order, as the item's own relay does until the item is replicated.
 func (n *Node) After(earlier item.ID) *Node {
 	ordered := *n
 	ordered.after = earlier

@@ -622,6 +622,7 @@ def a_relay_on_an_old_roster(record, facts):
 @caught_by(order.a_relays_items_keep_their_order)
 def an_item_that_overtakes(record, facts):
     first, *_, last = sorted(order.ordered(facts), key=lambda s: order.height(facts, s))
+    _change(record.submissions, facts.sent[last.id][0], ack="replicated", status=200, answered=last.answered, waited=0)
     _change(record.submissions, facts.sent[first.id][0], relay=last.relay, sent=last.answered + 1, answered=last.answered + 2, waited=0, expiry=last.expiry)
 
 

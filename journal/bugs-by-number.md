@@ -255,7 +255,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [372](bugs/bug-372-a-deal-before-the-hole-shows.md) | a starting builder dealt before it saw its hole | closed |
 | [373](bugs/bug-373-a-hostile-twin-never-voted.md) | a hostile twin never came to vote | in the lab; fixed |
 | [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late, and a twin's `replicated` item can expire | open, in whole or part |
-| [406](bugs/bug-406-vouchers-wait-for-a-late-backlog.md) | vouchers wait for a late backlog | open, in whole or part |
+| [406](bugs/bug-406-vouchers-wait-for-a-late-backlog.md) | vouchers wait for a late backlog | closed |
 | [410](bugs/bug-410-unheard-relays-flood-once.md) | relays that were never heard can flood a builder | open, in whole or part |
 | [420](bugs/bug-420-a-returning-builder-is-swamped.md) | a builder that returns with a third of the relays is late | open |
 | [430](bugs/bug-430-a-restarted-gateway-lacks-credit.md) | a restarted gateway lacks credit | open, in whole or part |
@@ -276,7 +276,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [477](bugs/bug-477-only-a-new-builder-in-reach.md) | a relay that can reach only a new builder stays cut off | open, in whole or part |
 | [485](bugs/bug-485-replicated-before-the-builder-had-it.md) | the audit saw `replicated` before the builder had the item | closed; the lab was late |
 | [490](reviews/second-review-of-fates-and-order.md) | builders that said `final` made up the quorum for `unseen` | closed, but for a case in the known issues |
-| [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed, but for a case in the known issues |
+| [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed |
 | [492](reviews/second-review-of-fates-and-order.md) | rivals that link to nothing went before vouched items | closed |
 | [493](reviews/second-review-of-fates-and-order.md) | `after=` was taken with no chain | closed |
 | [510](bugs/bug-510-an-old-never-was-repeated.md) | a relay repeated an old `never` of an included item | closed |

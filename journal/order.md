@@ -32,3 +32,29 @@ Of 136 simulated scenarios three showed overtaking, of 12 to 26 items each: one 
 | A hostile builder passed on B and not A. B was told as `replicated`, its relay died, and B had only its last seconds. | A builder vouches for B only after A. | `TestAReplicatedItemWaitsForNoSegmentThatOneDiskCanLose` |
 | A thief left a segment that no proposer takes, and the seat's next key linked to it. | A relay links only to its own key's segments. | `TestASeatsNextKeyWaitsForNoSegmentOfTheLast` |
 | A twin's segment that waited for a lost one kept the other twin's out of every block. | A segment that must wait claims no name. After 20 ticks it is listed to the other builders, which shows its rival up. | `TestASegmentThatMustWaitKeepsNoRivalOutOfABlock` |
+
+## Links only to replicated segments
+
+**The problem.** The design above kept neither promise whole. A `logged` item whose predecessor was lost waited until its last seconds, so it could expire after many honest blocks, against the fault model's row on time.
+And the last call let 121 items overtake after a plain cut, on real processes. It also made new items `unconfirmed` behind a backlog ([bug 406](bugs/bug-406-vouchers-wait-for-a-late-backlog.md)), and needed a guess at which segments a crash had lost (bug 491).
+
+**Both can't be kept for `logged` items.** A builder has B and lacks A. If A went with its relay's disk, B must be included; if the relay is only cut off, B must wait. No builder can tell which.
+The only way out is that nobody ever has B without A.
+
+| option | verdict, by reasoning |
+| --- | --- |
+| B leaves its relay, or is covered, only with A | New items wait behind a whole backlog, against promise 3. And a hostile builder can still pass on B alone, so each node would have to refuse B. |
+| A link to an unreplicated A that ends after six ticks | It keeps order while promise 3 holds. But blocks of 1 s give two honest ones in that time, and short-lived items need the last call again. |
+| Link to every replicated segment | After a cut, 200 segments that don't link to each other become replicated at once. A segment has room for ten links. |
+| Link only where a quorum has vouched | Then the default answer would not be enough for order. |
+| Link only where a client asks, with `after` | A client that names many segments could hold up the others' items. And a plain client would get no order. |
+| **Link to each segment that is replicated within six ticks, or while its client still waits** | Kept. |
+
+So order is promised after the answer `replicated`. A relay takes `after=A` only if it links to A, or a batch has A; otherwise the client waits for A's batch. That holds whichever answer the client asks for.
+
+**Can B still wait for A?** Only if no honest holder of A is in reach. Over a third of the builders vouched for A, so over a third are then hostile, wiped or away.
+Those that are away make no block, and hostile ones could as well halt the chain until B expires. Any link at all has such a case.
+
+**Restarts.** A restart puts the log's items in a new segment, before any voucher has come again. So each record of the log has the relay's ties, at about 12 bytes each beside a proof of 128 KB.
+An item that is sent after a restart has no link to one that was answered before it. That would take a sync before each answer, and `after` covers the case by refusing.
+Nothing links to an unreplicated segment, so the guess of bug 491 is deleted (`TestNewItemsWaitForNoSegmentThatACrashHasLost`).

@@ -120,6 +120,8 @@ type Story struct {
 	Segment set.Name  `json:"segment,omitzero"`
 	// Replicated is a relay's word that over a third of the builders have synced the item. It is not saved: vouchers come again.
 	Replicated bool `json:"replicated,omitempty"`
+	// Followed says that nothing which the relay logs from now on can be in an earlier batch than the item.
+	Followed bool `json:"-"`
 	// Renewed is for a relay's disk. A story that has outlasted its retention with no ending is kept as if it expired then.
 	Renewed item.Time `json:"-"`
 }

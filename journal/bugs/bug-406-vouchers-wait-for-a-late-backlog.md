@@ -1,4 +1,4 @@
-# Bug 406: vouchers wait for a late backlog (open)
+# Bug 406: vouchers wait for a late backlog (fixed)
 
 **Caused by** the mend of a loss: a builder now [vouches for a segment only after those that it links to](../order.md).
 
@@ -16,4 +16,7 @@ Of the requests for `replicated` in the 2 s after the heal, 61% end `unconfirmed
 The first guess was the quorum that denials now need, but a build that took a third showed it in two runs of three. A bisection found it in 1 of 3 runs at bb78b1e, which is this rule, in 2 of 3 at the next commit, and in none of 30 before.
 It may be why `sharded-faults` has four times the `unconfirmed` that it had; that is not tested.
 
-**Left to try.** `issuer.awaited` goes by the pool, so a restarted builder may wait for a segment that a batch had before its start. The ledger knows better.
+**The fix** was the third row, whose verdict was wrong for a client that waits for `replicated`: [a segment links only to replicated ones](../order.md#links-only-to-replicated-segments). Builders still vouch in the order of the links, but no link leads into a backlog.
+The scenario is back at 5.0% `unconfirmed` with no late story, and has its old mark again.
+
+**A wrong guess.** `seed-5300571-late-after-a-cut` was blamed on this bug too. It has no chain, and so no links.

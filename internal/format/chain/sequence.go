@@ -3,23 +3,18 @@ package chain
 import (
 	"fmt"
 	"maps"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// A relay's items must reach the chain in the order of its log, whoever proposes. So its segments have links (set.Link), and voters heed them.
+// A relay's items must not overtake those that it has replicated, whoever proposes. So its segments have links (set.Link), and voters heed them.
 //
 // Invariant: while a link binds, no batch has its segment before the one that it names.
 
 // aheadTicks is how far a segment's tick can be after the date of an honest quorum's batch: 2 for the row, 2 for the batch's age, and 1 for clocks.
 const aheadTicks = 5
-
-// LastCall is how long before its expiry an item stops waiting for a segment that could be lost: two blocks, and a round that fails.
-func LastCall(g *genesis.Genesis) time.Duration { return g.BlockInterval() + Stride(g) }
 
 // taken is the names that recent batches had.
 type taken struct {

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
 
@@ -21,4 +23,26 @@ func TestNoItemOvertakesAnotherOfItsRelay(t *testing.T) {
 	r.seal(1, 5*second, r.accepted(0, second))
 	r.sealDue(2, 7*second)
 	r.breaks(Inclusion, "overtook")
+}
+
+// The earlier item reaches the proposer last. That excuses nothing if it was replicated.
+func TestOnlyAnItemThatWasNotReplicatedMayBeOvertakenOnItsWay(t *testing.T) {
+	overtaking := func(loggedShare string) *run {
+		r := flawlessOn(t, strings.Replace(testNetwork, "[[load]]", "[[load]]\nlogged_share = "+loggedShare, 1), "2s")
+		later := r.accepted(0, 2*second)
+		for i := range r.Answers {
+			if a := &r.Answers[i]; a.Outcome == record.Accepted && loggedShare == "0" {
+				r.answerLater(a, second)
+			}
+		}
+		r.cover(builder0, later, 2*second)
+		for _, s := range r.atRelayOf(later, func(seq int32) bool { return seq < later.Seq }) {
+			r.cover(builder0, s, max(2*second+1, record.At(s.At)+second))
+		}
+		r.seal(1, 5*second, later)
+		r.sealDue(2, 7*second)
+		return r
+	}
+	overtaking("1").passes()
+	overtaking("0").breaks(Inclusion, "called replicated")
 }

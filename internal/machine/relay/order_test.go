@@ -1,13 +1,13 @@
 package relay_test
 
 import (
-	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
@@ -28,17 +28,12 @@ func (s *saga) vote(date item.Time, segments ...*set.Segment) error {
 	return err
 }
 
-// The chain halts, and the relay restarts meanwhile. At any later date, a hostile proposer leaves out one segment that is alive.
+// The chain halts. At any later date, a hostile proposer leaves out one segment that is alive.
 func TestNoBlockMayOvertakeAPendingSegment(t *testing.T) {
 	t.Parallel()
 	s, random := newSaga(t), rand.New(rand.NewPCG(1, 2))
 	var column []*set.Segment
-	for i := range 24 {
-		if i == 12 {
-			s.Ticks(14) // for a checkpoint
-			restart(s.Stage, 0)
-			s.Ticks(12)
-		}
+	for range 24 {
 		body := lasting(s.Stage, 4*time.Second+time.Duration(random.IntN(100_000))*time.Millisecond)
 		confirm(t, s.Stage, 0, body)
 		column = append(column, s.segmentOf(body))
@@ -58,51 +53,83 @@ func TestNoBlockMayOvertakeAPendingSegment(t *testing.T) {
 	}
 }
 
-func TestALoggedItemIsNotOvertakenUntilTheNextWouldExpire(t *testing.T) {
+// The first item could be lost with its relay.
+func TestNoItemWaitsForOneThatIsOnlyLogged(t *testing.T) {
 	s := newSaga(t)
 	s.Kill(sagaBuilder)
 	first, second := lasting(s.Stage, 100*time.Second), lasting(s.Stage, time.Minute)
 	accept(t, s.Stage, 0, first)
 	s.Ticks(1)
 	accept(t, s.Stage, 0, second)
-	later, pressed := s.segmentOf(second), second.Expiry().Add(-chain.LastCall(s.Genesis))
-	if early, late := s.vote(pressed-1, later), s.vote(pressed, later); !errors.Is(early, chain.ErrUnfit) || late != nil {
-		t.Errorf("a block of the second alone gives %v, and at its last call %v", early, late)
+	if later := s.segmentOf(second); s.vote(s.Time(), later) != nil || s.followed(first) {
+		t.Errorf("a block of the second alone gives %v; the first may be followed: %v", s.vote(s.Time(), later), s.followed(first))
 	}
 }
 
-// A pending segment links to one that a batch had before the relay restarted.
-func TestARestartKeepsOrderBehindAnIncludedSegment(t *testing.T) {
-	for _, alone := range []bool{false, true} {
-		s := newSaga(t)
-		s.blocks(4)
-		first, second, third := lasting(s.Stage, 100*time.Second), lasting(s.Stage, 101*time.Second), lasting(s.Stage, 102*time.Second)
-		confirm(t, s.Stage, 0, first)
-		s.Ticks(4)
-		accept(t, s.Stage, 0, second)
-		pending := s.segmentOf(second)
-		if s.blocks(1); s.included[first.ID()] == 0 || s.included[second.ID()] != 0 || pending.Links() == nil {
-			t.Fatal("the block should have only the first of two linked segments")
+// followed reports whether relay 0 would take a submission that names an item as `after`.
+func (s *saga) followed(body item.Body) bool {
+	story, _, _ := s.Relay(0).Tell(body.ID())
+	return story.Followed
+}
+
+// The restart takes the second item from the log, and puts it in a new segment before any voucher has come again.
+func TestARestartKeepsALoggedItemBehindAReplicatedOne(t *testing.T) {
+	s := newSaga(t)
+	first, second := lasting(s.Stage, 100*time.Second), lasting(s.Stage, time.Minute)
+	confirm(t, s.Stage, 0, first)
+	earlier := s.segmentOf(first)
+	if s.Ticks(14); !s.followed(first) { // for a checkpoint
+		t.Fatal("nothing may come after a replicated item")
+	}
+	accept(t, s.Stage, 0, second)
+	s.Kill(sagaBuilder)
+	restart(s.Stage, 0)
+	s.Ticks(12)
+	later := s.segmentOf(second)
+	for _, date := range []item.Time{s.Time(), second.Expiry() - 1} {
+		if alone, both := s.vote(date, later), s.vote(date, earlier, later); !errors.Is(alone, chain.ErrUnfit) || both != nil {
+			t.Errorf("a block of the second alone gives %v, and a block of both %v", alone, both)
 		}
-		if s.Ticks(14); alone { // for a checkpoint
-			s.Kill(sagaBuilder)
-			for relay := 1; relay < sagaBuilder; relay++ {
-				restart(s.Stage, relay)
-			}
+	}
+}
+
+// A backlog has more segments than a new one has room to link to.
+func TestNoItemOfABacklogIsFollowedWithoutALink(t *testing.T) {
+	s := newSaga(t)
+	s.Kill(sagaBuilder)
+	var bodies []item.Body
+	var backlog []*set.Segment
+	for range 2 * set.MaxLinks {
+		body := lasting(s.Stage, 100*time.Second)
+		accept(t, s.Stage, 0, body)
+		bodies, backlog = append(bodies, body), append(backlog, s.segmentOf(body))
+	}
+	s.Start(sagaBuilder)
+	s.Ticks(30)
+	last := lasting(s.Stage, time.Minute)
+	confirm(t, s.Stage, 0, last)
+	later := s.segmentOf(last)
+	for i, body := range bodies {
+		story, _, _ := s.Relay(0).Tell(body.ID())
+		overtaken := s.vote(s.Time(), slices.Concat(backlog[:i], backlog[i+1:], []*set.Segment{later})...) == nil
+		if !story.Replicated || story.Followed == overtaken {
+			t.Errorf("item %d may be overtaken: %v; its story is %+v", i, overtaken, story)
 		}
-		restart(s.Stage, 0)
-		s.Ticks(12)
-		accept(t, s.Stage, 0, third)
-		s.Ticks(1)
-		var later *set.Segment
-		for name := pending.Name(); name.Tick <= s.Genesis.Tick().At(s.Time()); name.Tick++ {
-			later = cmp.Or(s.Relay(0).Segment(name), later)
-		}
-		if later.Name() == pending.Name() {
-			t.Fatal("the third item is in no segment")
-		}
-		if err := s.vote(s.Time(), later); !errors.Is(err, chain.ErrUnfit) {
-			t.Errorf("the third item may overtake the second; all restarted: %v", alone)
-		}
+	}
+}
+
+// The relay's disk has a segment that links to one which a crash has lost, and no notice can show that.
+func TestNewItemsWaitForNoSegmentThatACrashHasLost(t *testing.T) {
+	s := newSaga(t)
+	name := set.Name{Tick: s.Genesis.Tick().At(s.Time())}
+	lost := set.NewLink(name.Tick, name.Tick-60, s.Time().Add(80*time.Second), s.Genesis.Tick())
+	s.Kill(0)
+	s.Nodes[0].Disk = core.Recovered{Checkpoint: core.Checkpoint{Column: s.Aggregate(fixture.Must(set.NewSegment(name, 0, lasting(s.Stage, 100*time.Second), lost)))}}
+	s.Start(0)
+	s.Ticks(12)
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, body)
+	if err := s.vote(s.Time().Add(time.Second), s.segmentOf(body)); err != nil {
+		t.Error(err)
 	}
 }

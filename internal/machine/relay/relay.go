@@ -123,14 +123,17 @@ func (r *Relay) followered(e follower.Checked) {
 // clients is the relay as its collector of vouchers sees it.
 type clients struct{ *Relay }
 
-func (r clients) Await(s *set.Segment) bool {
-	return r.ingress.Awaits(func(id item.ID) bool {
+func (r clients) Await(s *set.Segment) bool { return r.ingress.Awaits(r.isIn(s)) }
+
+func (r clients) isIn(s *set.Segment) func(item.ID) bool {
+	return func(id item.ID) bool {
 		story, known := r.status.Story(id)
 		return known && story.Segment == s.Name()
-	})
+	}
 }
 
 func (r clients) Vouched(s *set.Segment) {
+	r.outbox.Replicated(s, r.ingress.AwaitsFirst(r.isIn(s)))
 	r.status.Replicated(s.IDs())
 	r.ingress.Confirm()
 }
@@ -177,7 +180,9 @@ func (r *Relay) Story(id item.ID) (core.Story, bool) { return r.status.Story(id)
 
 // Tell is Story for clients. It returns core.ErrCatchingUp until it can vouch for the answer, and sets about that.
 func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
-	return r.status.Tell(id)
+	story, known, refusal := r.status.Tell(id)
+	story.Followed = story.Replicated && r.outbox.Follows(story.Segment)
+	return story, known, refusal
 }
 
 // Evidence returns the file that shows an item to be included, or nil until a builder has supplied it. The fate is the item's, and final.

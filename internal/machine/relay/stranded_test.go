@@ -38,14 +38,28 @@ func TestAReplicatedItemWaitsForNoSegmentThatOneDiskCanLose(t *testing.T) {
 		s.Post(builder, core.Received{Peer: hostile, Message: &wire.Proof{Proof: fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())}})
 	}
 	code := answer(t)(s.Await(0, sent.Request))
-	if code == core.CodeUnconfirmed {
-		return
-	}
 	s.Kill(0)
 	s.Intercept = nil
 	s.blocks(40)
-	if s.included[second.ID()] == 0 {
+	if code != "" || s.included[second.ID()] == 0 {
 		t.Errorf("its relay answered %q, and the item is in none of %d honest blocks", code, s.ledger.Tip().Height-6)
+	}
+}
+
+// Or else the later item's safety would rest on other disks than those that vouched for it.
+func TestABuilderVouchesForNoSegmentWhoseLinkItLacks(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(4)
+	name, body := set.Name{Tick: s.Genesis.Tick().At(s.Time())}, lasting(s.Stage, 100*time.Second)
+	lacked := set.NewLink(name.Tick, name.Tick-1, s.Time().Add(15*time.Second), s.Genesis.Tick())
+	s.Kill(0)
+	s.Nodes[0].Disk.Column = s.Aggregate(fixture.Must(set.NewSegment(name, 0, body, lacked)))
+	s.Start(0)
+	for _, lapsed := range []bool{false, true} {
+		s.Ticks(24)
+		if story, _, _ := s.Relay(0).Tell(body.ID()); story.Replicated != lapsed {
+			t.Errorf("the link has lapsed: %v; the story is %+v", lapsed, story)
+		}
 	}
 }
 

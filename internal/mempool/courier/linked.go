@@ -45,8 +45,7 @@ func (c *Courier) Waits(s *set.Segment) bool {
 func (is *issuer) awaited(s *set.Segment) (set.Name, bool) {
 	for _, link := range s.Links() {
 		name, until := link.Target(s.Name(), is.cfg.Genesis.Tick())
-		row := is.mesh.Pool().Find(name.Row())
-		if gone := row.Known.Has(name.Origin) && !row.Live.Has(name.Origin); !gone && is.mesh.Time() < until && !is.synced[name.Row()].Has(name.Origin) {
+		if !is.mesh.Pool().Gone(name) && is.mesh.Time() < until && !is.synced[name.Row()].Has(name.Origin) {
 			return name, true
 		}
 	}

@@ -94,3 +94,8 @@ func (in *Ingress) lookAgainFor(q *request) {
 func (in *Ingress) Awaits(passes func(item.ID) bool) bool {
 	return slices.ContainsFunc(in.confirming, func(q *request) bool { return passes(q.awaited) })
 }
+
+// AwaitsFirst is Awaits for the submissions that the relay logged, and not their repeats.
+func (in *Ingress) AwaitsFirst(passes func(item.ID) bool) bool {
+	return slices.ContainsFunc(in.confirming, func(q *request) bool { return q.took && passes(q.awaited) })
+}

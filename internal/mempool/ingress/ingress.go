@@ -21,6 +21,8 @@ import (
 type Outbox interface {
 	// Reserve returns the Seq of a new record in the log, of so many items. Enqueue or Cancel follows.
 	Reserve(items int) uint64
+	// Ties is what that record's items must follow.
+	Ties() []core.Tie
 	Cancel(seq uint64)
 	Enqueue(core.Log)
 	Backlog() Backlog

@@ -69,9 +69,7 @@ type Outbox struct {
 func New(cfg core.Config, m *mesh.Mesh, ledger *credit.Ledger, status boundary.Progress, owner Owner, disk core.Recovered) *Outbox {
 	o := &Outbox{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), mesh: m, ledger: ledger, status: status, owner: owner}
 	o.lineup, o.earlier = newLineup(disk), disk.Names
-	for _, row := range disk.Column.Set.Rows() {
-		o.linking.lastSaved = max(o.linking.lastSaved, row.ID().Tick)
-	}
+	o.linking.followed = map[set.Name]bool{}
 	o.publisher = publish.New(cfg.Genesis, cfg.Self, m.Pool(), cfg.Random, m.Fetcher().Offered)
 	o.publisher.SetUplink(cfg.Uplink)
 	return o
@@ -101,7 +99,6 @@ func (o *Outbox) Handle(event core.Event) bool {
 // Proven takes a segment of the relay's column that has become live. It reports whether an earlier life of this key made it.
 func (o *Outbox) Proven(s *set.Segment) (returned bool) {
 	o.ownItems += s.Len()
-	o.linking.column.add(s, s.Name() == o.closedName)
 	o.lastName = max(o.lastName, s.Name().Tick) // peers remember what a lost disk forgot
 	if returned = s.Name() != o.closedName && s.Term() == o.cfg.Term; returned {
 		o.noteUnvouched(s.Name(), true)
@@ -112,7 +109,7 @@ func (o *Outbox) Proven(s *set.Segment) (returned bool) {
 // Dropped takes a segment of the relay's column that has ceased to be live.
 func (o *Outbox) Dropped(s *set.Segment) {
 	o.ownItems -= s.Len()
-	o.linking.column.remove(s)
+	delete(o.linking.followed, s.Name())
 }
 
 // Delivered reports whether a builder has had the last of the relay's live segments.

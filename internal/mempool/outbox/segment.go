@@ -84,6 +84,7 @@ func (o *Outbox) Backlog() ingress.Backlog {
 // Recover lines up the items of the log whose proofs are good, and that are in no checkpoint.
 func (o *Outbox) Recover(items []core.Log) {
 	o.unfolded = records{}
+	o.recoverTies(items)
 	for _, logged := range items {
 		o.unfolded.add(logged.Seq, len(logged.Bodies))
 		o.enqueue(logged)
@@ -200,7 +201,7 @@ func (o *Outbox) closeSegment() *proof.Own {
 
 func (o *Outbox) sign(name set.Name, demand uint16, parts []proof.Part, bodies []item.Body) *proof.Own {
 	title := set.TitleOf(o.cfg.Term, o.mesh.Roster().Title(o.cfg.Self, o.cfg.Term))
-	segment, err := set.NewTitledSegment(name, title, demand, slices.Concat(bodies...), o.links(name.Tick, bodies)...)
+	segment, err := set.NewTitledSegment(name, title, demand, slices.Concat(bodies...), o.links(name.Tick)...)
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}

@@ -252,6 +252,12 @@ func (p *Pool) Settle(id set.RowID, origins set.Bitmap, settles func(*set.Segmen
 	return dropped
 }
 
+// Gone reports whether a name has left the pool, as it does when a batch takes it.
+func (p *Pool) Gone(name set.Name) bool {
+	r := p.Find(name.Row())
+	return r.Known.Has(name.Origin) && !r.Live.Has(name.Origin)
+}
+
 // DropAll drops the live segments that match.
 func (p *Pool) DropAll(match func(*set.Segment) bool) (dropped []*set.Segment) {
 	for _, r := range p.rows {

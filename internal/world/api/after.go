@@ -15,7 +15,7 @@ const (
 )
 
 // checkAfter fails unless a submission can't be in an earlier batch than the item that it names as `after`. Order holds only among one relay's
-// items, and a client can't tell which relay a balancer has picked. So this relay must have logged that item, or the item must be in the chain.
+// items, and a client can't tell which relay a balancer has picked. So this relay must link its new segments to that item's, or the item must be in the chain.
 func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 	query := r.URL.Query()
 	if !query.Has("after") {
@@ -39,10 +39,13 @@ func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 	case story.State == core.StateIncluded:
 		return nil
 	case story.State == core.StateAccepted, story.State == core.StateCovered:
-		if s.Genesis.Ordered {
-			return nil
+		if !s.Genesis.Ordered {
+			return core.Refuse(codeOutOfOrder, "item %v is pending, and this network's genesis promises no order; send this again once that item is final", after)
 		}
-		return core.Refuse(codeOutOfOrder, "item %v is pending, and this network's genesis promises no order; send this again once that item is final", after)
+		if !story.Followed {
+			return core.Refuse(codeOutOfOrder, "item %v is not replicated yet, or was late; send this again once that item is replicated, or else final", after)
+		}
+		return nil
 	case story.State == core.StateExpired:
 		return core.Reject(codeOrderBroken, "item %v has expired without being included, so nothing can come after it", after)
 	}

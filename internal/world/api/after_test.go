@@ -17,6 +17,17 @@ func TestAnItemThatOnlyBuildersHoldIsNoneToComeAfter(t *testing.T) {
 	wantProblem(t, err, 429, codeOutOfOrder)
 }
 
+func TestAnItemThatItsRelayDoesNotLinkToIsNoneToComeAfter(t *testing.T) {
+	r, earlier, later := newRig(t), newBody().ID(), newBody()
+	for _, replicated := range []bool{false, true} {
+		r.change(func() {
+			r.stories[earlier] = core.Story{ID: earlier, State: core.StateCovered, Segment: r.segments[0].Name(), Replicated: replicated}
+		})
+		_, err := r.client.After(earlier).Submit(t.Context(), later, proofOf(later))
+		wantProblem(t, err, 429, codeOutOfOrder)
+	}
+}
+
 func TestASubmissionIsTakenOnlyAfterTheItemThatItNames(t *testing.T) {
 	r := newRig(t)
 	for state, want := range map[core.State]core.Code{
@@ -25,7 +36,9 @@ func TestASubmissionIsTakenOnlyAfterTheItemThatItNames(t *testing.T) {
 	} {
 		earlier, later, before := newBody().ID(), newBody(), r.submits.Load()
 		if state != "" {
-			r.change(func() { r.stories[earlier] = core.Story{ID: earlier, State: state, Segment: r.segments[0].Name()} })
+			r.change(func() {
+				r.stories[earlier] = core.Story{ID: earlier, State: state, Segment: r.segments[0].Name(), Followed: true}
+			})
 		}
 		_, err := r.client.After(earlier).Submit(t.Context(), later, proofOf(later))
 		p, taken := client.AsProblem(err), r.submits.Load() > before

@@ -15,10 +15,21 @@ import (
 // bundleMark is where an item has its kind, and is no kind.
 const bundleMark = 0
 
-// itemRecord is the sequence number, the bodies and the proof. A bundle's bodies follow a mark and their count.
+// tiesMark reads as a bundle of no items, which no record has.
+var tiesMark = []byte{bundleMark, 0}
+
+// itemRecord is the sequence number, any ties, the bodies and the proof. Ties, and a bundle's bodies, follow a mark and their count.
 func itemRecord(entry core.Log) record {
 	w := codec.AppendTo(nil)
-	if w.Uint(entry.Seq); len(entry.Bodies) > 1 {
+	if w.Uint(entry.Seq); len(entry.Ties) > 0 {
+		w.Bytes(tiesMark)
+		w.Count(len(entry.Ties))
+	}
+	for _, t := range entry.Ties {
+		w.Int(int64(t.Tick))
+		w.Int(int64(t.Until))
+	}
+	if len(entry.Bodies) > 1 {
 		w.Uint(bundleMark)
 		w.Count(len(entry.Bodies))
 	}
@@ -32,6 +43,15 @@ func itemRecord(entry core.Log) record {
 func decodeItem(payload []byte) (core.Log, error) {
 	r := codec.NewReader(payload)
 	entry, items := core.Log{Seq: r.Uint()}, 1
+	if ahead := r; bytes.Equal(ahead.Bytes(len(tiesMark)), tiesMark) {
+		r = ahead
+		for range r.Count("ties", set.MaxLinks, 2) {
+			entry.Ties = append(entry.Ties, core.Tie{Tick: set.Tick(r.Int()), Until: item.Time(r.Int())})
+		}
+		if entry.Ties == nil {
+			r.Failf("a mark has no ties")
+		}
+	}
 	if ahead := r; ahead.Uint() == bundleMark {
 		r.Uint()
 		if items = r.Count("items", item.MaxBundle, item.HeaderSize); items < 2 {
