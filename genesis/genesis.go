@@ -330,14 +330,28 @@ func (g *Genesis) RatedPerTick() float64 {
 	return float64(g.RatedItemsPerS) * g.Tick().Length().Seconds()
 }
 
+const (
+	// leastPoolSeconds of the rating fit in any default pool: a block's interval, and as long again for the block to be decided and heard of.
+	leastPoolSeconds = 20
+	// MostShardParts is how many equal parts of the rating one shard may have. More would pass the bound on its relays' bytes.
+	MostShardParts = 4
+)
+
 // PoolLimit is the number of pending items at which relays refuse. By default
 // it lets the rating live as long as any item can, up to about 400 MB of bodies.
 func (g *Genesis) PoolLimit() int {
 	if g.PoolItems > 0 {
 		return g.PoolItems
 	}
-	return min(150*g.RatedItemsPerS, max(1_250_000, 20*g.RatedItemsPerS))
+	return min(150*g.RatedItemsPerS, max(1_250_000, leastPoolSeconds*g.RatedItemsPerS))
 }
 
-// ShardPoolLimit is the number of pending items in its own shard at which a relay refuses. Shards are not equally busy.
-func (g *Genesis) ShardPoolLimit() int { return min(g.PoolLimit(), 2*g.PoolLimit()/g.ShardCount()) }
+// ShardPoolLimit is the number of pending items in its own shard at which a relay refuses. Shards are not equally busy,
+// so each may hold twice its equal part. By default it may also hold leastPoolSeconds of all that it may accept.
+func (g *Genesis) ShardPoolLimit() int {
+	parts := 2 * g.PoolLimit()
+	if g.PoolItems == 0 {
+		parts = max(parts, MostShardParts*leastPoolSeconds*g.RatedItemsPerS)
+	}
+	return min(g.PoolLimit(), parts/g.ShardCount())
+}

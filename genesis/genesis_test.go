@@ -197,3 +197,15 @@ func BenchmarkRosterEntry(b *testing.B) {
 		fixture.Key(0).Relay("")
 	}
 }
+
+func TestAShardsPoolHoldsTwoBlocksOfAllThatItMayAccept(t *testing.T) {
+	for _, rating := range []int{200, 20_000, 50_000, 100_000} {
+		g := &genesis.Genesis{Shards: 16, RatedItemsPerS: rating}
+		if pending := 20 * genesis.MostShardParts * rating / g.Shards; g.ShardPoolLimit() < pending {
+			t.Errorf("at %d items/s, a shard may hold %d items of the %d that it accepts in 20 s", rating, g.ShardPoolLimit(), pending)
+		}
+		if g.PoolItems = 1600; g.ShardPoolLimit() != 200 {
+			t.Errorf("a shard may hold %d of a pool that is set to 1600", g.ShardPoolLimit())
+		}
+	}
+}

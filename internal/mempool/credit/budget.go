@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -36,8 +37,7 @@ const (
 	// longRun, in items, is an excess that rated load adds up to about once in 1,000 tries, whatever the rating is.
 	longRun = 35
 
-	// mostParts is how many equal parts of the rating one shard may have. More would pass the bound on its relays' bytes.
-	mostParts = 4
+	mostParts = genesis.MostShardParts
 )
 
 // Terms are what each relay may accept. They are the same for all.
