@@ -76,6 +76,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.ingress = ingress.New(cfg, ingress.Relay{
 		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.timekeeper.Corroborated,
 	})
+	r.ingress.Gate().WarmUp(recovered.Column.Set.Segments())
 	r.custody = custody.New(cfg, custody.Relay{Mesh: r.mesh, Outbox: r.outbox, Status: r.status, Replicated: r.vouchers.Enough, NotReady: r.notReady}, recovered)
 	return r
 }
@@ -238,6 +239,8 @@ func (r *Relay) notReady() string {
 		return "its key is leaving the roster"
 	case r.custody.Recovering() || r.outbox.Recovering():
 		return "it is proving again the items in its log"
+	case r.ingress.Gate().WarmingUp():
+		return "it is earning again the credit for its usual load"
 	case r.behindTheChain():
 		return "its clock is behind the time of the last batch"
 	case r.outbox.NamesRunOut():

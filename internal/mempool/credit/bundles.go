@@ -29,9 +29,16 @@ func (l *Ledger) bundleSavings() float64 {
 
 // SegmentRoom is the most items that the relay's next segment should have, so that its balance or the others' reserves pay for it. The gate
 // sees to that for new items. But a gateway's log has passed the gate of an earlier life, and all at once would be taken for a flood.
-func (l *Ledger) SegmentRoom() int {
-	return int(max(l.own.balance/l.slack/l.own.weigh(1), 2*l.own.asked, genesis.SmallCeiling))
+// The first items can't be split, so they have room in any case, unless they can wait for a warm-up's credit.
+func (l *Ledger) SegmentRoom(first int) int {
+	if l.warmUp.on() {
+		return int(l.afforded())
+	}
+	return max(first, int(max(l.afforded(), 2*l.own.asked, genesis.SmallCeiling)))
 }
+
+// afforded is how many items the relay's own balance pays for.
+func (l *Ledger) afforded() float64 { return l.own.balance / l.slack / l.own.weigh(1) }
 
 // lumps is the bundles that a gate was offered, in this tick and then in those before.
 type lumps [span]struct{ largest, variance float64 }

@@ -149,7 +149,7 @@ func TestWhatAGateTookInSeveralTicksIsNotDeferredInOneSegment(t *testing.T) {
 func TestARecoveredLogIsSoonSentAndNeverDeferred(t *testing.T) {
 	p, left := newPair(), 20_000
 	for range span {
-		items := min(left, p.own.SegmentRoom(), 8000)
+		items := min(left, p.own.SegmentRoom(1), 8000)
 		if p.tick(items); len(p.other.deferred[0]) > 0 {
 			t.Fatalf("a segment is deferred, with %d items left", left)
 		}

@@ -63,6 +63,7 @@ func (g *Gate) Tick(steady time.Duration) {
 	if g.returning--; l.behind() {
 		g.Away()
 	}
+	g.warm(steady)
 	// What clients sent to a relay that was paused comes in a bunch, before its late tick or after it.
 	stretch := math.Round(float64(steady-g.tickedAt) / float64(l.cadence.Length()))
 	g.undeclared = g.undeclared/2 + float64(g.offered)/max(1, stretch, g.stretch) // old demand would be news of an overload that has ended
@@ -195,7 +196,7 @@ func (g *Gate) Room(steady time.Duration) int {
 	}
 	l := g.ledger
 	reserve := min(l.leap(l.own), 2*l.own.asked+4*leastDepth) // what the others' reserves pay for, if its balance doesn't
-	believed := max(reserve, l.own.balance/l.slack/l.own.weigh(1)) - max(float64(g.items)+g.whole, float64(g.unclosed))
+	believed := max(reserve, l.afforded()) - max(float64(g.items)+g.whole, float64(g.unclosed))
 	return min(int(max(0, g.tokens))+g.unspent, int(max(0, believed)))
 }
 
@@ -222,7 +223,7 @@ func (g *Gate) Depth() int { return int(g.depth) }
 // Declare returns the demand field of the segment that is being closed: the items offered in the
 // last tick, and a fading part of those before it that no segment has told of.
 func (g *Gate) Declare() uint16 {
-	demand := min(math.Round(g.undeclared), math.MaxUint16)
+	demand := min(math.Round(max(g.undeclared, g.ledger.formerDemand())), math.MaxUint16)
 	g.undeclared = 0
 	return uint16(demand)
 }

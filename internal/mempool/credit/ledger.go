@@ -83,6 +83,7 @@ type Ledger struct {
 	bonuses []float64 // that the origins would like; nil with no fee market
 
 	counsel counsel
+	warmUp  warmUp // of the relay that keeps the ledger
 	queue
 }
 

@@ -136,7 +136,7 @@ func (o *Outbox) join(runs []run) (parts []proof.Part, joined run) {
 // takeOldest removes as many of the first runs as are proven and fit a segment, and joins them.
 func (o *Outbox) takeOldest(g *genesis.Genesis) (parts []proof.Part, joined run) {
 	n, items, submissions := 0, g.SegmentCeiling(), g.SegmentSubmissions()
-	items = min(items, max(o.ledger.SegmentRoom(), len(o.waiting[0].IDs)))
+	items = min(items, o.ledger.SegmentRoom(len(o.waiting[0].IDs)))
 	for _, w := range o.waiting[:min(len(o.waiting), o.mostParts())] {
 		if items, submissions = items-len(w.IDs), submissions-len(w.seqs); w.job != nil || items < 0 || submissions < 0 {
 			break
