@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -24,7 +25,19 @@ var (
 	size   = flag.Int("bundle", 1, "items in each submission")
 	warmUp = flag.Duration("warm-up", 5*time.Second, "load that is not counted")
 	length = flag.Duration("for", 10*time.Second, "load that is")
+	polite = flag.Bool("ask-first", false, "hold each upload back until the relay wants it")
 )
+
+// asking sends Expect: 100-continue, if the flag says so.
+type asking struct{ *http.Transport }
+
+func (a asking) RoundTrip(r *http.Request) (*http.Response, error) {
+	if *polite && r.Body != nil {
+		r = r.Clone(r.Context())
+		r.Header.Set("Expect", "100-continue")
+	}
+	return a.Transport.RoundTrip(r)
+}
 
 // A tally is the answers to one kind of acknowledgement.
 type tally struct {
@@ -36,6 +49,9 @@ type tally struct {
 func (t *tally) note(err error, took time.Duration) {
 	t.Lock()
 	defer t.Unlock()
+	if took > core.ClientPatience {
+		t.codes["of all, over 2 s"] += *size
+	}
 	switch problem := client.AsProblem(err); {
 	case err == nil:
 		t.times = append(t.times, took)
@@ -59,7 +75,7 @@ func (t *tally) String() string {
 func main() {
 	flag.Parse()
 	ctx := context.Background()
-	relay := client.NewNode(*url, &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 14}})
+	relay := client.NewNode(*url, &http.Client{Timeout: 5 * time.Second, Transport: asking{&http.Transport{MaxIdleConnsPerHost: 1 << 14, ExpectContinueTimeout: time.Minute}}})
 	g, err := relay.Genesis(ctx)
 	if err != nil {
 		log.Fatal(err)

@@ -59,8 +59,13 @@ func (s *Server) answer(h handler) http.HandlerFunc {
 			w.Header().Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(problem.RetryAfter().Seconds())))))
 		}
 		w.Header().Set("Content-Type", "application/problem+json")
+		text, _ := jsonLine(problem) // plain data, which always encodes
+		w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 		w.WriteHeader(problem.Status)
-		_ = json.NewEncoder(w).Encode(problem) // a failure means that the client has gone
+		_, _ = w.Write(text) // a failure means that the client has gone
+		if midway, ok := errors.AsType[midwayRefusal](err); ok {
+			midway.discardRest()
+		}
 	}
 }
 

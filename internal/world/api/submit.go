@@ -66,13 +66,15 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request, items int) ([]core
 	if err != nil {
 		return nil, err
 	}
-	upload := &io.LimitedReader{R: r.Body, N: maxDiscardBytes}
+	upload, uploadBy := &io.LimitedReader{R: r.Body, N: maxDiscardBytes}, time.Now().Add(s.Limits.UploadTimeout)
 	stories, err := s.withinQuota(w.Header(), callerOf(r), items, func() ([]core.Story, error) { return s.submit(w.Header(), r, ack, items, upload) })
 	outcome, code := labelsOf(err)
 	if err != nil && asksFirst(r) && upload.N == maxDiscardBytes {
 		if outcome == "refused" { // for nothing but a few headers
 			s.awaitTurn(r)
 		}
+	} else if outcome == "refused" && r.ProtoMajor == 1 && r.ContentLength > int64(s.Genesis.ProofSizes().Least) && r.ContentLength < maxDiscardBytes {
+		err = s.refuseMidway(w, err, upload, uploadBy)
 	} else {
 		s.discardRest(w, r, upload, outcome, code)
 	}
@@ -108,6 +110,31 @@ func (s *Server) discardRest(w http.ResponseWriter, r *http.Request, upload *io.
 	} else if outcome == "refused" && maxDiscardBytes-upload.N < int64(s.Genesis.ProofSizes().Least) {
 		s.awaitTurn(r) // a chunked body can be refused before it is seen to have no proof
 	}
+}
+
+// A midwayRefusal does not wait for its upload, which crawls if the relay's cores or its line are full.
+// The rest is read after the answer, since a reset could take the answer from its client.
+type midwayRefusal struct {
+	error
+	discardRest func()
+}
+
+func (m midwayRefusal) Unwrap() error { return m.error }
+
+func (s *Server) refuseMidway(w http.ResponseWriter, refusal error, upload io.Reader, uploadBy time.Time) error {
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex() // net/http's own writer always can
+	if _, code := labelsOf(refusal); code == string(codeSlowUpload) {
+		w.Header().Set("Connection", "close")
+		_ = control.SetReadDeadline(uploadBy) // if this fails, so does the read
+	}
+	return midwayRefusal{refusal, func() {
+		_ = control.Flush() // a failure means that the client has gone
+		n, cutOff := io.Copy(io.Discard, upload)
+		if s.metrics.uploadBytes.Add(float64(n)); cutOff != nil {
+			panic(http.ErrAbortHandler) // or the rest could be read as a request
+		}
+	}}
 }
 
 func ackOf(r *http.Request) (core.Ack, error) {

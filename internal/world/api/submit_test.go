@@ -124,6 +124,31 @@ func TestRefusalsComeBeforeTheCheckAndKeepTheConnection(t *testing.T) {
 	}
 }
 
+func TestARefusalDoesNotWaitForAnUploadThatCrawls(t *testing.T) {
+	r := newRig(t, func(s *Server) { s.Limits.UploadTimeout = time.Hour })
+	r.change(func() { r.refusal = core.Refuse(core.CodeProverBusy, "not now") })
+	conn := r.dial()
+	conn.upload(newBody(), 1)
+	must(0, conn.SetReadDeadline(time.Now().Add(readTimeout)))(t)
+	resp, answer := conn.answer()
+	wantAnswer(t, resp, answer, 429, core.CodeProverBusy)
+}
+
+func TestAnUploadThatLosesItsPlaceIsNotReset(t *testing.T) {
+	r := newRig(t, func(s *Server) { s.uploads = edge.NewPool(1) })
+	slow := r.dial()
+	slow.upload(newBody(), 0)
+	awaitTaken(t, r.server.uploads, 1)
+	must(0, r.submitGood())(t)
+	must(slow.answers.Peek(1))(t)
+	for piece := range slices.Chunk(make([]byte, proof.Size), proof.Size/32) {
+		must(slow.Write(piece))(t)
+		time.Sleep(time.Millisecond)
+	}
+	resp, answer := slow.answer()
+	wantAnswer(t, resp, answer, 503, codeSlowUpload)
+}
+
 func TestAStuckOrBrokenRelayStillAnswers(t *testing.T) {
 	r := newRig(t)
 	r.change(func() { r.onSubmit = func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() } })
