@@ -5,8 +5,26 @@
 **How it shows.** The busiest gateway left 57,000 items unanswered, and refused 81,000 as `upload_too_slow`. Promise 5 wants a refusal within 2 s.
 Its host stole 3.4 of its 8 cores, so the audit counted those items apart.
 
-**The cause is unknown.** The lab's clients ran on the same cores, so it may be they that gave way.
+Its clients were on other machines. It cut off 14,204 uploads to make room for others, and only about 9,600 of their clients heard the refusal.
 
-**Left to try.** Starve one gateway whose clients have cores of their own.
+**The cause.** A refusal costs the whole upload, unless its client asks first. Once a relay can't even read the uploads, they pile up, and it cuts off the oldest connections.
+These are real processes under `experiments/gateway`, for 15 s. The relay was told that it had 8 cores, and was offered 5,700 items a second in bundles besides the single ones. Its clients had other cores, on a busy machine.
+The line is `tc`'s `tbf` on the loopback, so peers and answers share it. Each row is one run, but the first is two.
 
-**Test.** None yet.
+| it really had | single items a second | before: answered late or never; never | with the two mends below |
+| --- | --- | --- | --- |
+| one core | 1,400 | 0 and 0.05%; none | 0.13 and 0.01%; none |
+| one core | 2,600 | 75%; 32% | 72%; 20% |
+| two cores, and 700 Mbit/s | 900, which need 950 Mbit/s | 55%; 32% | 48%; 27% |
+| the same, with `-ask-first` | 900 | | 12%; 1% |
+
+So a starved prover alone leads to refusals, as it should.
+
+**Mended.** A refusal no longer waits for the rest of its upload. And an upload that loses its place is read to its end, where a reset could take the refusal from its client.
+
+**What failed.** Hanging up on a refused upload that took over 250 ms cost more than reading it, since its client dialled again: 17% went unanswered at 2,000 a second on one core, where none had.
+With that, more threads for Go did no better. Nor could we see a gain from counting a check's deadline from the request's arrival. None of the three was kept.
+
+**Left to try.** Have the Go client ask first after a refusal. Check no proofs while uploads pile up: that is a quarter of the one core.
+
+**Tests.** `TestARefusalDoesNotWaitForAnUploadThatCrawls` and `TestAnUploadThatLosesItsPlaceIsNotReset`, in `api`. `TestASubmissionThatLosesItsConnectionToOthersIsRefused` is expected to fail.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -147,6 +148,19 @@ func TestAnUploadThatLosesItsPlaceIsNotReset(t *testing.T) {
 	}
 	resp, answer := slow.answer()
 	wantAnswer(t, resp, answer, 503, codeSlowUpload)
+}
+
+func TestASubmissionThatLosesItsConnectionToOthersIsRefused(t *testing.T) {
+	r := newRig(t, func(s *Server) { s.connections = edge.NewPool(2) })
+	var crawling []*rawConn
+	for i := range 2 {
+		crawling = append(crawling, r.dial())
+		crawling[i].upload(newBody(), 1)
+		awaitTaken(t, r.server.uploads, i+1)
+	}
+	must(0, r.submitGood())(t)
+	_, err := crawling[0].answers.Peek(1)
+	knownbug.Expect(t, 432, err != nil, "the oldest upload got no answer: %v", err)
 }
 
 func TestAStuckOrBrokenRelayStillAnswers(t *testing.T) {
