@@ -12,8 +12,8 @@ import (
 // The versions of the protocol between peers that this build speaks. Two nodes
 // use the newest that both do. docs/protocol.md says when each must rise.
 const (
-	OldestProtocol = 6 // version 5 has other rules for a batch and for the roster, so the two can't share a network
-	Protocol       = 6
+	OldestProtocol = 7 // version 6 has other messages for searches, so the two can't share a network
+	Protocol       = 7
 )
 
 // stamp is the commit as '.ci/run build' gives it to the linker. The toolchain's own
