@@ -39,3 +39,12 @@ Muting for 8 ticks only: each return to exports fills the line again, and shows 
 **Both thin lines are mended** by [flow control for proofs](../full-lines.md), and are in `scenarios/regressions`. One seed in nine of each still has up to five late pairs, at the moment that the line fills. `scenarios/open/a-full-line-shows-late.toml` is one of those.
 
 **Rarer, and with no mark.** After [the short critical path](../short-critical-path.md), `a-full-line-shows-late` passes, and is a regression. One other seed of 30 was late, at 6.34 ticks, and an unrelated change ended that too. Nothing that we did addresses the cause.
+
+**A mark that does not rest on a seed.** None of seeds 1 to 45 of that scenario has a late pair now, in the simulator. So we made its lines thinner, with four seeds each:
+
+| the two builders' lines, down and up, in Mbit/s | seeds that fail |
+| --- | --- |
+| 30 and 25, or 40 and 10 | none |
+| 22 and 25 | all: 1.3% to 5.3% of the pairs in the shortage are late, and 1% may be |
+
+`scenarios/open/a-thinner-line-fills-at-a-heal.toml` is the first seed of the last row.
