@@ -146,6 +146,12 @@ def a_segment_in_another_shard(record, facts):
     record.announcements.append(record.announcements[0]._replace(shard=127))
 
 
+@caught_by(sealing.segments_keep_their_seats)
+def an_item_from_before_a_removal_in_another_seat(record, facts):
+    item = next((s for s in facts.accepted if s.relay in roster.vacancies(facts) and len(facts.sent[s.id]) == 1), _calm_item(facts))
+    record.announcements.append(record.announcements[-1]._replace(origin=len(record.relays), items=[item.id]))
+
+
 @caught_by(sealing.sealed_once)
 def a_seal_repeated(record, facts):
     download, batch = _seal(facts)
@@ -724,6 +730,25 @@ def a_fate_with_another_height(record, facts):
 @caught_by(fates.fates_are_told)
 def a_final_item_is_unseen(record, facts):
     _tell_fate(record, facts, state="unseen", final=False)
+
+
+def _long_after(record, facts, **fields):
+    """Adds a call for fates when every fault has long been mended, at a node that still runs."""
+    node, at = facts.builders[0], record.end + 1000 * TICK
+    _change(record.lives, facts.lives[node][-1], ready=record.end, end=NEVER)
+    record.faults = [fault._replace(end=min(fault.end, record.end)) for fault in record.faults]
+    record.fates.append(record.fates[0]._replace(node=node, sent=at, answered=at, **fields))
+
+
+@caught_by(fates.fates_are_told)
+def no_fates_after_the_faults(record, facts):
+    _long_after(record, facts, status=503, told=[])
+
+
+@caught_by(fates.fates_are_told)
+def an_expired_item_stays_pending(record, facts):
+    record.submissions.append(item := _calm_item(facts)._replace(id="00" * 32))
+    _long_after(record, facts, status=200, questions=[[item.id, item.expiry]], told=[{"id": item.id, "state": "pending"}])
 
 
 @caught_by(bundles.bundles_are_answered)

@@ -50,4 +50,5 @@ BY_CHANCE = {
 }
 
 # Any scenario with faults may meet these. None is a wrong answer, and none is outside repair or without a fault.
-IN_ANY = {240: {"few_unconfirmed": ANY, "23: too many `unconfirmed` in all": ANY}, 241: {"14: not told as replicated, after a fault": ANY}}
+# Beside each is the most misses that it excuses, as a share of the scenario's valid requests for `replicated`.
+IN_ANY = {240: {"few_unconfirmed": 0.05, "23: too many `unconfirmed` in all": 0.05}, 241: {"14: not told as replicated, after a fault": 0.01}}

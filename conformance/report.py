@@ -25,7 +25,7 @@ def _judge_script(record):
     lines = [f"{len(record.sends)} submissions, {len(record.asks)} questions, {len(record.lives)} processes in {(record.end - record.start) / 1000:.0f} s; "
              f"the cores were {sum(busy) / len(busy):.0%} busy, and {busy[-1]:.0%} at most; the checker stalled for {facts.stalled(record.start, record.end):.0f} ms"]
     lines += facts.figures + record.notes + [f"{n} {what}" for what, n in facts.seen.items() if isinstance(what, str)]
-    return Result(record.name, lines, facts.seen, misses)
+    return Result(record.name, lines, facts.seen, misses, _for_replicated(facts))
 
 
 def _judge_timetable(record):
@@ -38,7 +38,11 @@ def _judge_timetable(record):
     blind += found.pop(evidence.enough_was_seen)
     lines = [*_figures(facts), f"{len(found)} checks, tried on {len(forgeries)} doctored records", *(f"{FAILED}: {why}" for why in blind)]
     misses = [Miss(PROMISE_OF[check.__name__], f"{check.__name__}: {check.__doc__}", text) for check, texts in found.items() for text in texts]
-    return Result(record.scenario, lines, Counter(PROMISE_OF[check.__name__] for check in found), misses)
+    return Result(record.scenario, lines, Counter(PROMISE_OF[check.__name__] for check in found), misses, _for_replicated(facts))
+
+
+def _for_replicated(facts):
+    return sum(s.ack == "replicated" for s in facts.valid)
 
 
 def _figures(facts):

@@ -30,7 +30,7 @@ BY_SCENARIO = {
     80: {"rating-is-raised": ALL},
 }
 
-Result = namedtuple("Result", "name lines seen misses", defaults=[Counter(), ()])
+Result = namedtuple("Result", "name lines seen misses for_replicated", defaults=[Counter(), (), 0])
 
 
 def show(result):
@@ -93,7 +93,8 @@ def surprises(result):
         yield "the checker itself failed, or saw too little"
         return
     marks, broken = KNOWN_BUGS.get(result.name, {}), markable(result, False)
-    caps = {mark: cap for chances in (IN_ANY | BY_CHANCE.get(result.name, {})).values() for mark, cap in chances.items()}
+    caps = {mark: int(share * result.for_replicated) for chances in IN_ANY.values() for mark, share in chances.items()}
+    caps |= {mark: cap for chances in BY_CHANCE.get(result.name, {}).values() for mark, cap in chances.items()}
     certain = [miss for miss in result.misses if not any(fits(miss, mark) for mark in caps)]
     for mark, cap in caps.items():
         if (count := sum(fits(miss, mark) and not miss.starved for miss in result.misses)) > cap:

@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 from typing import Any
 
+from acks import REPAIR_LASTS
 from record import NEVER, Fates
 
-from .facts import SIX_TICKS, Facts
+from .facts import ATTACKS, SIX_TICKS, Facts, overlap
 
 ANSWER_WITHIN = 2000
 ENDS_WITHIN = 25_000  # of its expiry, as for a story
@@ -37,22 +38,30 @@ def fates_are_true(facts: Facts) -> Iterator[str]:
 
 
 def fates_are_told(facts: Facts) -> Iterator[str]:
-    """in a healthy network every node answers within 2 s; none calls an item unseen or pending 6 ticks after it was final"""
-    start, end = facts.healthy
-    taken = {s.id: s.answered for s in facts.taken}
+    """outside faults and repair every node answers within 2 s, and no fate stays open; none calls an item unseen or pending 6 ticks after it was final"""
     for call in facts.record.fates:
         due = call.sent + ANSWER_WITHIN
         late = not call.status or facts.lateness(due, call.answered) > 0
-        if call.status not in (0, 200, 503) or start < call.sent and due < end and (late or call.status != 200):
+        if call.status not in (0, 200, 503) or (late or call.status != 200) and _calm(facts, call.node, call.sent, due):
             yield f"{_describe(facts, call)}: {call.status}, after {call.answered - call.sent:.0f} ms"
+    taken = {s.id: s.answered for s in facts.taken}
     for call, item, stated, fate in _told(facts):
         if fate["state"] not in ("unseen", "pending"):
             continue
+        own = facts.sent[item][0].expiry if item in facts.sent else stated
         stale = facts.lateness(_final_at(facts, item) + SIX_TICKS, call.sent) > 0
-        if start < call.sent and call.answered < end and fate["state"] == "unseen":
-            stale |= taken.get(item, NEVER) + SIX_TICKS < call.sent < facts.sent[item][0].expiry if item in facts.sent else stated + ENDS_WITHIN < call.sent
+        stale |= max(own, stated) + ENDS_WITHIN < call.sent and _calm(facts, call.node, call.sent, call.answered)
+        if fate["state"] == "unseen" and taken.get(item, NEVER) + SIX_TICKS < call.sent and call.answered < own:  # a fault since then may have lost it
+            stale |= _calm(facts, call.node, min(call.sent, max(taken[item], facts.healthy[0])), call.answered)
         if stale:
             yield f"{_describe(facts, call)}: {fate}"
+
+
+def _calm(facts: Facts, node: int, start: float, end: float) -> bool:
+    """Whether a member ran all that time, with no overload, fault or repair. An attack on another node counts only as it begins, when the tap ends links."""
+    faults = [f for f in facts.faults(start - REPAIR_LASTS, end) if f.kind not in ATTACKS or node in f.nodes or start < f.start + SIX_TICKS]
+    return bool(facts.healthy[0] <= start and facts.running(node, start, end) and not facts.faults(0, end, node, {"leave", "remove"})
+                and not overlap(facts.record.overloads, start - SIX_TICKS, end) and not faults)
 
 
 def counts(facts: Facts) -> dict[str, int]:

@@ -84,11 +84,17 @@ def one_segment_per_name(facts):
 
 
 def segments_keep_their_seats(facts):
-    """a segment has only items that were sent to the relay whose seat it is in, or to one that had been removed by then"""
+    """a segment has only items that were sent to the relay whose seat it is in, or that a relay took after its term had ended"""
     vacant_from = vacancies(facts)
+
+    def void_before(s, tick):
+        """An item goes in a segment of the tick in which it is taken, or of the next. A request with no answer may have been taken."""
+        vacant = vacant_from.get(s.relay, NEVER)
+        return vacant < tick and (s.taken or not s.status) and vacant <= s.answered // TICK + 1
+
     for a in facts.record.announcements:
         for item in a.items:
-            if any(vacant_from.get(s.relay, a.tick) < a.tick for s in facts.sent.get(item, [])):
+            if any(void_before(s, a.tick) for s in facts.sent.get(item, [])):
                 continue
             if item in facts.sent and (a.shard, a.origin) not in {facts.seats[s.relay] for s in facts.sent[item]} | facts.hostile_seats:
                 yield f"segment {a.name} has {item[:12]}"

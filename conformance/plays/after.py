@@ -10,6 +10,7 @@ from spec.commitments import Item
 
 from .faults import churn
 from .play import play, sleep, together
+from .roster import expect_included
 
 SECONDS, LIFETIME_S = 45, 60
 
@@ -36,7 +37,7 @@ async def send_chain(n, draw):
 async def chained_with_after(n):
     """In two shards, through power cuts, kills, pauses and cuts, six senders chain bundles with after= at relays that they pick at random."""
     _, *chains = await together(churn(n, SECONDS, ["power", "kill", "pause", "cut"]), *(send_chain(n, random.Random(n.play.seed + 100 * i)) for i in range(6)))
-    await sleep(15)
+    await expect_included(n, [item for chain in chains for item in chain])
     for chain in chains:
         heights = [(item, (await n.builders[0].api.call(f"/v1/items/{item}")).json().get("height")) for item in chain]
         included = [(item, height) for item, height in heights if height]

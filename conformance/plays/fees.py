@@ -5,6 +5,7 @@ from rig.clients import Prover
 from spec.codec import Reader
 from spec.commitments import Item
 
+from .gateway import judge_overload
 from .play import play, together
 from .roster import expect_included
 
@@ -52,6 +53,7 @@ async def paying_gets_in(n):
     for fee, reply in outpriced:
         said = reply.json()
         n.expect(77, reply.status == 429 and "retry-after" in reply.headers and fee < int(said["min_fee"]) <= int(said["suggested_fee"]), f"a fee of {fee} gets {said}")
+    judge_overload(n, [reply for _, reply in spam + rich + advised])
     await expect_included(n, [reply.json()["id"] for _, reply in spam + rich + advised if reply.status == 202])
     after = (await n.hostile[0].api.call("/v1/fees")).json()
     n.expect(77, after == {"market": True, "min_fee": "0", "suggested_fee": "0"}, f"after the overload the estimate is {after}")

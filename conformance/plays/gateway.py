@@ -32,6 +32,16 @@ async def customer(n, prover, header, per_second):
     return await together(*(send(2 + i / per_second) for i in range(int(SECONDS * per_second))))
 
 
+def judge_overload(n, replies):
+    """Promise 21 for a relay that the shared judges skip. Its clients overload the network from their first request on."""
+    logged = [r.answered for r in replies if r.status == 202] + list({s.id: s.synced for s in reversed(n.record.sends) if s.taken}.values())
+    settled = min(r.sent for r in replies) + 5000
+    most = max(sum(start <= at < start + WINDOW_MS for at in logged) for start in logged if start >= settled)
+    share = most / (n.play.rating * WINDOW_MS / 1000)
+    n.note(f"at most {share:.0%} of the rating was accepted in 10 s")
+    n.expect(21, share <= 1.25, f"{share:.0%} of the rating was accepted in 10 s")
+
+
 def judge_quota(n, replies):
     accepted = [r for r in replies if r.status == 202]
     over = [r for r in replies if r.json().get("code") == "over_quota"]
@@ -64,4 +74,5 @@ async def customers_of_one_proxy(n):
     n.note(f"{taken} were accepted of {[len(spam), len(modest), len(metered)]}")
     n.expect(73, taken[1] >= 0.9 * len(modest), f"{taken[1]} of the modest customer's {len(modest)} items were accepted")
     judge_quota(n, metered)
+    judge_overload(n, spam + modest + metered)
     await expect_included(n, [r.json()["id"] for r in spam + modest + metered if r.status == 202])

@@ -48,7 +48,7 @@ async def flood(host, api, peers, seconds, forgery):
 
     attacks = [(2100, hold, "silent connections", api, b""),
                (300, hold, "slow uploads", api, post[:4096]),
-               (80, hold, "streams", api, b"GET /v1/stream HTTP/1.1\r\nHost: x\r\n\r\n"),
+               (1040, hold, "streams", api, b"GET /v1/stream HTTP/1.1\r\nHost: x\r\n\r\n"),
                (40, ask, "bad proofs", api, post),
                (600, hold, "silent peers", peers, b""),
                (100, hold, "false handshakes", peers, b"\x16\x03\x01\x3f\xff" + bytes(1000))]
