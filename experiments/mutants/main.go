@@ -98,7 +98,7 @@ func (m mutant) try() (test string, _ error) {
 			return "", err
 		}
 	}
-	cmd := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-timeout=30m"}, strings.Fields(m.tests)...)...)
+	cmd := exec.Command("go", append([]string{"test", "-vet=off", "-tags=sweeps", "-failfast", "-timeout=30m"}, strings.Fields(m.tests)...)...)
 	cmd.Env = append(os.Environ(), "GOFLAGS=-overlay="+overlay+" "+os.Getenv("GOFLAGS")) // so that tests which compile have it too
 	out, err := cmd.CombinedOutput()
 	switch failed, hung := failure.FindSubmatch(out), hang.FindSubmatch(out); {

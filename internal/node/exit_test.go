@@ -1,4 +1,4 @@
-//go:build !realtime
+//go:build !realtime && sweeps
 
 package node
 

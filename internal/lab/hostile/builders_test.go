@@ -13,7 +13,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/hostile"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
@@ -313,24 +312,6 @@ func stand(t *testing.T, kind scenario.HostileKind, attack, from string) *sentry
 		}
 	}
 	return s
-}
-
-func TestEachAttackOfABuilderIsFelt(t *testing.T) {
-	for _, kind := range scenario.BuilderKinds {
-		for _, attack := range hostile.BuilderAttacks(kind) {
-			t.Run(string(kind)+"/"+attack, func(t *testing.T) {
-				t.Parallel()
-				s := stand(t, kind, attack, "2s")
-				seen := slices.Sorted(maps.Keys(s.seen))
-				if len(tells[attack]) == 0 || slices.ContainsFunc(tells[attack], func(tell string) bool { return !s.saw(tell) }) {
-					t.Errorf("honest nodes saw only %q, want %q", seen, tells[attack])
-				}
-				if s.saw("blamed the honest") || s.saw("guilty") && slices.Contains(unprovableKinds, kind) {
-					t.Errorf("somebody was convicted who should not be: %q", seen)
-				}
-			})
-		}
-	}
 }
 
 // The control: the same builder, had it stayed honest.

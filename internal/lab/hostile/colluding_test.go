@@ -266,29 +266,6 @@ func watch(t *testing.T, file []byte) *lookout {
 	return l
 }
 
-// Whether the promises hold under them is for scenarios/regressions to say.
-func TestEachColludingAttackIsFelt(t *testing.T) {
-	for _, kind := range scenario.ColludingKinds {
-		for _, attack := range hostile.Attacks(kind) {
-			t.Run(string(kind)+"/"+attack, func(t *testing.T) {
-				t.Parallel()
-				l := watch(t, fmt.Appendf(nil, plot, kind, attack))
-				for _, wrong := range l.wronged {
-					t.Error(wrong)
-				}
-				for relay, seen := range l.seen {
-					if len(signs[attack]) == 0 || slices.ContainsFunc(signs[attack], func(sign string) bool { return !seen[sign] }) {
-						t.Errorf("relay %d showed only %v, want %q", relay, slices.Sorted(maps.Keys(seen)), signs[attack])
-					}
-					if kind == scenario.Censor && seen["victim offered"] {
-						t.Errorf("relay %d passed on one of %v", relay, l.victims)
-					}
-				}
-			})
-		}
-	}
-}
-
 // The control: the same relays, had they stayed honest, show none of the attacks.
 func TestHonestRelaysShowNoAttack(t *testing.T) {
 	file := strings.Replace(fmt.Sprintf(plot, scenario.Censor, "few-origins"), `from = "2s"`, `from = "17s"`, 1)

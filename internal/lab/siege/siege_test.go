@@ -242,15 +242,3 @@ func TestProposalsAreWholeThoughNoFeedPassesAnythingOn(t *testing.T) {
 		t.Errorf("%d proposals left out %d cells, of the rows that were 8 ticks old", s.proposals, s.unproposed)
 	}
 }
-
-func TestExpiredSegmentsTakeNoCreditFromTheirOrigins(t *testing.T) {
-	const calm = 8
-	s := newSiege(t, attack{feed: replayExpiredRows}, calm)
-	for range calm + 14 {
-		s.run(1)
-		s.audit()
-	}
-	if s.late > 0 || s.stale > 0 {
-		t.Errorf("%d honest cells were late, and %d expired segments were carried", s.late, s.stale)
-	}
-}

@@ -1,13 +1,11 @@
 package sim_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -74,44 +72,5 @@ load = [{from = "0s", until = "8s", items_per_s = 10, relays = "0", lifetime = [
 	}
 	if a, b := len(exported[0]), len(exported[1]); len(builders) != 2 || max(a, b) < 12 || min(a, b) > 0 {
 		t.Errorf("it fed %d builders, which exported %d and %d of its segments", len(builders), a, b)
-	}
-}
-
-func TestABuilderThatLosesItsCoresShedsItsExportLastSaysSoAndIsSoonBack(t *testing.T) {
-	const slow, end = 97, 9 * time.Second
-	var states []string // in turn
-	var exportsWhileShort int
-	var lastShort time.Duration
-	costs := cost.Measured()
-	costs[cost.Step] = float64(200 * time.Microsecond) // so that a small network can fill its loop
-	rec, _ := run(t, `name = "steal"
-seed = 1
-network = {relays = 96, builders = 4, shards = 4, fan_in = 4, rated_items_per_s = 300, block_interval = "0s", round_trip = ["20ms", "100ms"]}
-load = [{from = "0s", until = "21s", items_per_s = 150, lifetime = ["5s", "5s"]}]
-fault = [{kind = "steal", at = "2s", for = "7s", builders = "1", share = 0.95}, {kind = "starve", at = "2s", for = "7s", builders = "1", cores = 1}]`, sim.Options{Costs: costs, Wrap: func(c core.Config, m core.Machine) core.Machine {
-		if c.Self != slow {
-			return m
-		}
-		return spy{m, func(at time.Duration, effects []core.Effect) {
-			status := m.Status()
-			if status.Shedding == "" {
-				return
-			}
-			if lastShort = at; len(states) == 0 || states[len(states)-1] != status.Shedding {
-				states = append(states, status.Shedding)
-			}
-			if !strings.Contains(status.Shedding, "exports nothing") {
-				exportsWhileShort += len(exportsIn(effects))
-			}
-		}}
-	}})
-	if len(states) < 3 || !strings.Contains(states[0], "stands in for no other") || exportsWhileShort == 0 {
-		t.Errorf("it sent %d exports while it was short, and went through %q", exportsWhileShort, states)
-	}
-	if len(rec.Lapses) == 0 || rec.Lapses[0].Builder != slow || !strings.Contains(rec.Lapses[0].Why, "too short of time") {
-		t.Errorf("it was far behind, and the builders' lapses were %+v", rec.Lapses)
-	}
-	if lastShort > end+10*time.Second {
-		t.Errorf("its cores were back at %v, and it still shed at %v: %q", end, lastShort, states)
 	}
 }

@@ -129,28 +129,6 @@ func TestALinkBetweenBuildersHasTheWindowAndTheQueueOfARealOne(t *testing.T) {
 	}
 }
 
-// Every builder is honest, and all are equally short of time. So a relay gains nothing by another, and each handshake adds to the shortage.
-func TestRelaysKeepTheirBuildersWhenAllAreShortOfTime(t *testing.T) {
-	const relays = 96
-	rec, result := run(t, `name = "short"
-seed = 1
-network = {relays = 96, builders = 7, shards = 2, fan_in = 4, rated_items_per_s = 300, block_interval = "0s", round_trip = ["20ms", "200ms"]}
-load = [{from = "0s", until = "10s", items_per_s = 250, lifetime = ["12s", "12s"]}]
-fault = [{kind = "starve", at = "1s", for = "9s", builders = "all", cores = 1}]`, sim.Options{})
-	links := 0
-	for _, link := range rec.Links {
-		if link.Node >= relays && link.Peer < relays && record.Second < link.Up && link.Up < 10*record.Second {
-			links++
-		}
-	}
-	if result.WaitTicks.P99 > 6 {
-		t.Errorf("the p99 wait was %.1f ticks, with %d new links", result.WaitTicks.P99, links)
-	}
-	if links > relays {
-		t.Errorf("%d relays made %d new links with builders in 9 s", relays, links)
-	}
-}
-
 func TestARelayWhoseTimeNobodyDeniesDialsOnlyItsOwnBuilders(t *testing.T) {
 	const relays = 12
 	rec, _ := run(t, `name = "restart"

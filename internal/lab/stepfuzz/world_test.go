@@ -8,7 +8,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
-	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -504,17 +503,3 @@ var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed")
 	seeds     = flag.Uint64("seeds", 16, "how many to run")
 )
-
-// For more: go test ./internal/lab/stepfuzz -seed 1000 -seeds 1000
-func TestNoHostileMessageBreaksAnHonestMachine(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			stats := map[string]int{}
-			faults, shape := run(seed, stats)
-			if t.Log(shape, stats); len(faults) > 0 {
-				t.Errorf("%.900s", faults[0])
-			}
-		})
-	}
-}

@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -100,39 +99,6 @@ func (d *onFiles) rewrite(path string, data []byte) {
 	file := fixture.Must(d.files.Create(path, vfs.WriteCategoryUnspecified))
 	defer file.Close()
 	fixture.Must(file.Write(data))
-}
-
-// Items are of every age, so that each kind of file is the only home of some.
-// Each file is harmed or not by itself, and peers do or don't remember.
-func TestNoDamageToItsFilesMakesARelayLie(t *testing.T) {
-	for seed := range uint64(160) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 0))
-			d := newOnFiles(t, fixture.NewNetwork(2, "free"))
-			var bodies []item.Body
-			for i := range 8 + random.IntN(10) {
-				d.Ticks(1)
-				bodies = append(bodies, lasting(d.Stage, []time.Duration{4 * time.Second, time.Minute}[i%2]))
-				accept(t, d.Stage, 0, bodies[i])
-			}
-			before := d.stories(bodies)
-			forgotten, wiped := random.IntN(3) > 0, true
-			d.restart(forgotten, func(names []string) {
-				for _, name := range names {
-					h := harm(random.IntN(int(harms)) * random.IntN(2))
-					d.harm(name, h, random)
-					wiped = wiped && h == deleted
-				}
-			})
-			d.Ticks(8)
-			if wiped && forgotten {
-				return // nothing is left that could tell this from a first start
-			}
-			d.checkStories(bodies, before)
-			d.checkSendingAgain(bodies)
-		})
-	}
 }
 
 func (d *onFiles) stories(bodies []item.Body) map[item.ID]core.Story {

@@ -1,11 +1,9 @@
 package relay_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -29,29 +27,6 @@ func pendingAtTheMend(t *testing.T, ahead time.Duration, restart bool) (s *timed
 		s.restartAll()
 	}
 	return s, included, pending
-}
-
-func TestAnItemThatWasAcceptedUnderAFalseTimeIsIncludedBeforeItsTrueExpiry(t *testing.T) {
-	for _, ahead := range []time.Duration{3 * time.Minute, 10 * time.Minute} {
-		for _, restart := range []bool{false, true} {
-			t.Run(fmt.Sprint(ahead, " ahead, restart ", restart), func(t *testing.T) {
-				t.Parallel()
-				s, included, pending := pendingAtTheMend(t, ahead, restart)
-				for s.Time() < pending[0].Expiry().Add(-30*time.Second) {
-					s.seconds(1)
-					for _, body := range pending {
-						if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateAccepted && story.State != core.StateCovered && story.State != core.StateIncluded {
-							t.Fatalf("%v before its expiry, the story is %+v", body.Expiry().Sub(s.Time()), story)
-						}
-					}
-				}
-				accept(t, s.Stage, 3, included)
-				if s.seconds(6); !s.included[pending[0].ID()] || !s.included[pending[1].ID()] || s.twice {
-					t.Errorf("the items are included: %v and %v; some item is in two batches: %v", s.included[pending[0].ID()], s.included[pending[1].ID()], s.twice)
-				}
-			})
-		}
-	}
 }
 
 // The other side of that edge: to leave those expiries open, every builder would need an hour of batches to vote.

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -63,27 +61,6 @@ func TestAnOriginWhoseLoadLeapsIsSoonBelievedAndNeverDeferred(t *testing.T) {
 			t.Fatalf("in tick %d it took %d items, and %d of its segments are deferred", tick, taken, len(p.other.deferred[0]))
 		}
 	}
-}
-
-func TestNoLoanForBundlesGetsASegmentDeferred(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		p := newPair()
-		if !p.gate.MayBorrowWhole(item.MaxBundle, item.MaxBundle*item.MaxSize) {
-			t.Fatal("a quiet relay can't take the largest bundle")
-		}
-		for tick := range window {
-			taken := 0
-			for _, items := range rapid.SliceOfN(rapid.IntRange(2, item.MaxBundle), 0, 4).Draw(t, "bundles") {
-				if p.gate.Offered(items); p.gate.BorrowWhole(items, 300*items) {
-					taken += items
-				}
-			}
-			p.other.reserve = 0 // hostile origins have spent it
-			if p.tick(taken); len(p.other.deferred[0]) > 0 {
-				t.Fatalf("a segment is deferred in tick %d", tick)
-			}
-		}
-	})
 }
 
 func TestBundlesAreDemandAndAFloodIsNone(t *testing.T) {

@@ -1,0 +1,31 @@
+//go:build sweeps
+
+package credit
+
+import (
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/item"
+	"pgregory.net/rapid"
+)
+
+func TestNoLoanForBundlesGetsASegmentDeferred(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p := newPair()
+		if !p.gate.MayBorrowWhole(item.MaxBundle, item.MaxBundle*item.MaxSize) {
+			t.Fatal("a quiet relay can't take the largest bundle")
+		}
+		for tick := range window {
+			taken := 0
+			for _, items := range rapid.SliceOfN(rapid.IntRange(2, item.MaxBundle), 0, 4).Draw(t, "bundles") {
+				if p.gate.Offered(items); p.gate.BorrowWhole(items, 300*items) {
+					taken += items
+				}
+			}
+			p.other.reserve = 0 // hostile origins have spent it
+			if p.tick(taken); len(p.other.deferred[0]) > 0 {
+				t.Fatalf("a segment is deferred in tick %d", tick)
+			}
+		}
+	})
+}
