@@ -254,7 +254,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [371](bugs/bug-371-a-removed-key-started-for-ended-items.md) | a removed key started for items that had ended | closed |
 | [372](bugs/bug-372-a-deal-before-the-hole-shows.md) | a starting builder dealt before it saw its hole | closed |
 | [373](bugs/bug-373-a-hostile-twin-never-voted.md) | a hostile twin never came to vote | in the lab; fixed |
-| [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late, and a twin's `replicated` item can expire | open, in whole or part |
+| [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late, and a twin's `replicated` item can expire | closed |
 | [406](bugs/bug-406-vouchers-wait-for-a-late-backlog.md) | vouchers wait for a late backlog | closed |
 | [410](bugs/bug-410-unheard-relays-flood-once.md) | relays that were never heard can flood a builder | open, in whole or part |
 | [420](bugs/bug-420-a-returning-builder-is-swamped.md) | a builder that returns with a third of the relays is late | open |
@@ -282,3 +282,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [510](bugs/bug-510-an-old-never-was-repeated.md) | a relay repeated an old `never` of an included item | closed |
 | [511](reviews/review-from-outside-of-fates.md) | an overload was accepted at 32% while most relays restarted | open; not traced |
 | [512](reviews/review-from-outside-of-fates.md) | a relay that leaves a replaced branch refuses for seconds | open |
+| [520](bugs/bug-520-large-orphans-are-late.md) | large orphans take over six ticks to reach every builder | open |

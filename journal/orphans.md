@@ -46,4 +46,4 @@ Now the cap counts only segments that no quorum has said it holds. The answers t
 
 In the simulator, once each, `private-blocks` kept its p99 of 2.05 ticks, and a builder took 0.060 core where it had taken 0.027. `membership` did not change.
 
-**Since then,** the trusting period has given way to [a far shorter bound](removed-keys.md), and [bug 305](bugs/bug-305-orphans-travel-slowly.md) is fixed. What is left is only time: [bug 405](bugs/bug-405-many-orphans-are-late.md).
+**Since then,** the trusting period has given way to [a far shorter bound](removed-keys.md), and [bug 305](bugs/bug-305-orphans-travel-slowly.md) is fixed. What was left, [bug 405](bugs/bug-405-many-orphans-are-late.md), could still lose an item. [Allowances](allowances.md) mend that, and have builders pass on some secondhand orphans after all.

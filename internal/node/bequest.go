@@ -95,13 +95,13 @@ func (n *node) hearGiver(ctx context.Context, key item.Hash) func([]byte) ([]byt
 	var from bequest.Giver
 	from.Seat, from.Term, _ = n.currentRoster().Find(key) // the handshake has found it
 	heir := bequest.Heir{Prover: n.prover, Inherit: func(b bequest.Bequest) { n.post(bequest.Received{From: from, Bequest: b}) }}
-	heir.Lacks = func(stubs []*set.Segment) (set.Bitmap, bool) {
-		var lacking set.Bitmap
+	heir.Read = func(list []bequest.Listed) (bequest.Answer, bool) {
+		var answer bequest.Answer
 		var ok bool
-		if n.call(ctx, func() { lacking, ok = n.role.(*builderRole).builder.Lacks(from, stubs) }) != nil {
-			return nil, false
+		if n.call(ctx, func() { answer, ok = n.role.(*builderRole).builder.Answer(from, list) }) != nil {
+			return bequest.Answer{}, false
 		}
-		return lacking, ok
+		return answer, ok
 	}
 	return heir.Answer
 }

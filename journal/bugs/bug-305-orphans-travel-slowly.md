@@ -1,6 +1,6 @@
 # Bug 305: hostile rivals kept a twin's item out until it expired (fixed)
 
-**Found** by two reviews, by calculation. [Bug 405](bug-405-many-orphans-are-late.md) is what is left. That seemed to cost only time, but a burst of rivals can still make such an item expire.
+**Found** by two reviews, by calculation. [Bug 405](bug-405-many-orphans-are-late.md) is what was left. That seemed to cost only time, but a burst of rivals could still make such an item expire.
 
 **How it showed.** Two processes have one relay's key, and die. Each has told an item as `replicated`, in segments of one name. The second segment must reach a quorum in bequests, or get some of a block's 2,048 places for what voters may lack.
 Hostile relays give each builder another version of every segment. Their rivals filled both, the smallest first, for as long as they liked.

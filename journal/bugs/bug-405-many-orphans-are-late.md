@@ -1,8 +1,10 @@
-# Bug 405: many orphans are late (open)
+# Bug 405: many orphans are late (fixed)
 
 **Found** while [orphans](../orphans.md) replaced heirs. It was part of [bug 305](bug-305-orphans-travel-slowly.md).
 
-**How it shows.** An orphan that every builder has is in the next block. One that only a few builders have must first reach the others, and promise 3 gives that six ticks. These take longer:
+**Fixed** by [an allowance for each origin](../allowances.md). What is left is [bug 520](bug-520-large-orphans-are-late.md).
+
+**How it showed.** An orphan that every builder has is in the next block. One that only a few builders have must first reach the others, and promise 3 gives that six ticks. These take longer:
 
 | case | bound | source |
 | --- | --- | --- |
@@ -13,11 +15,7 @@
 | `logged` items of a removed relay that can dial no builder | They wait until it can. | read |
 
 An item that reaches the builders too late expires, like any late item. Nobody is told anything false.
-But the item may be `replicated`, with no disk lost and honest blocks all along. `TestABurstOfRivalsOutlastsNothingThatWasVouchedFor` shows that for items that live 6 s, and is expected to fail.
+But the item may be `replicated`, with no disk lost and honest blocks all along. `TestABurstOfRivalsOutlastsNothingThatWasVouchedFor` showed that for items that live 6 s.
 By calculation, one holder of 40 sends each heir 24,000 large items in 120 s. So 400 hostile relays that each spend 60 items at once can outlast any larger segment, unless its holder's own turn includes it.
 
-**Test.** `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` is expected to fail. Three twins have 10,000 items each, and each twin's are at one builder. After three blocks 12,000 are left, in virtual time, and all are included within eight more.
-
 **Why the pace is there.** Hostile relays can give each builder another version of every segment. With no bound, 40 builders would each send 39 others all of those.
-
-**Left to try.** A pace that rises while few origins have orphans, since one relay's twins need far less than a hostile tenth can make. A quota at the door for former keys.

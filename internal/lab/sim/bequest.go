@@ -31,8 +31,8 @@ func (p *process) bequeath(offer bequest.Offer) {
 	p.countOut(heir, listed)
 	p.network.start(p.charge(cost.Handshake, 1), nothing)
 	answer := func(to *process) {
-		lacking, ok := to.builder.Lacks(key, offer.Stubs())
-		b, outcome := offer.Draw(lacking)
+		reply, ok := to.builder.Answer(key, offer.Listed())
+		b, outcome := offer.Draw(reply)
 		if heir.countIn(giver, listed+outcome.Bytes); outcome.Bytes > 0 {
 			to.later(trip, func() { to.step(bequest.Received{From: key, Bequest: b}) })
 		} else if !ok {

@@ -10,9 +10,9 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Lacks is the builder's answer to a giver's list: see orphan.Pool.Lacks.
-func (b *Builder) Lacks(from bequest.Giver, stubs []*set.Segment) (set.Bitmap, bool) {
-	return b.orphans.Lacks(from, stubs)
+// Answer is to a giver's list: see orphan.Pool.Answer.
+func (b *Builder) Answer(from bequest.Giver, list []bequest.Listed) (bequest.Answer, bool) {
+	return b.orphans.Answer(from, list)
 }
 
 // Orphans returns the segments of a name that the builder holds apart from its pool.
@@ -20,7 +20,7 @@ func (b *Builder) Orphans(name set.Name) []*set.Segment { return b.orphans.Named
 
 // tendOrphans is for each tick. With no chain nothing is settled, and no builder takes bequests.
 func (b *Builder) tendOrphans() {
-	if b.noteExpired(b.orphans.Tick(b.will.Available())); b.cfg.Genesis.BlockInterval() > 0 {
+	if b.noteExpired(b.orphans.Tick(b.will.Available(), !b.ration.overdrawn)); b.cfg.Genesis.BlockInterval() > 0 {
 		orphans, lapsed := b.orphans.Estate()
 		b.resubmitter.Tick(lapsed, b.mesh.Roster(), b.mesh.Time())
 		b.will.Tick(b.estate(orphans), b.mesh.Roster())

@@ -147,7 +147,7 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 		b.budget.Included(e.Notice.Head)
 		b.expired.apply(e.Notice.Head)
 		b.finality.Finalized(e)
-		b.ration.spend(e.Notice, b.orphans.Drop(e.Notice.Settlement.Settles))
+		b.ration.spend(b.mesh.Rated(), b.mesh.Time(), e.Notice, b.orphans.Drop(e.Notice.Settlement.Settles))
 	case bequest.Offered:
 		b.will.Offered(e)
 	case resubmit.Answered:
@@ -312,7 +312,8 @@ func (b role) Proven(c fold.Claim, segments []*set.Segment) {
 		b.oldAt = b.mesh.Steady()
 	}
 	b.index.add(segments)
-	b.replicas.Covered(b.will.Vouchable(segments, b.equivocates))
+	b.orphans.Covered(segments)
+	b.replicas.Covered(b.will.Vouchable(segments, b.equivocates, b.orphans.Strained))
 	b.route(c, segments)
 	b.mesh.Emit(core.Covered{Segments: segments})
 }

@@ -78,7 +78,7 @@ func (b *Builder) propose(e core.Propose) {
 		return urgent[r.ID]
 	})
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
-	c := caution{ripe: ripe, available: b.will.Available(), had: b.will.Had(), unavailable: e.Unavailable, ration: int(b.ration)}
+	c := caution{ripe: ripe, available: b.will.Available(), had: b.will.Had(), unavailable: e.Unavailable, ration: int(b.ration.items)}
 	for shard := range b.shards {
 		c.equivocators = append(c.equivocators, b.Equivocators(shard))
 	}
@@ -99,7 +99,7 @@ func (b *Builder) propose(e core.Propose) {
 			return named[s.Name()] || !gathering.Reaches(s.Name()) || !fits(s.Segment)
 		})
 		for _, o := range orphans {
-			candidates = append(candidates, pending{Segment: o.Segment, late: true, inherited: !o.Own(), secondhand: o.Secondhand})
+			candidates = append(candidates, pending{Segment: o.Segment, late: true, inherited: !o.Own(), rationed: o.Rationed(), reserved: o.Secondhand && o.Reserved})
 		}
 		waiting := inSequence(q, c.choose(inSequence(q, candidates), limits))
 		result := selected{request: e.Request, lead: e.Lead, inputs: gathering.Inputs}
@@ -198,8 +198,8 @@ func (b *Builder) proveProposal(e selected) {
 type pending struct {
 	*set.Segment
 	late bool // its row was no longer fresh when it came
-	// inherited is for an orphan that was never live here, and secondhand if a builder with a seat gave it.
-	inherited, secondhand bool
+	// inherited is for an orphan that was never live here. One that a builder with a seat gave is rationed, or else has room reserved.
+	inherited, rationed, reserved bool
 }
 
 func (s pending) seat() genesis.Seat { return genesis.SeatOf(s.Name()) }
@@ -208,10 +208,11 @@ func (s pending) seat() genesis.Seat { return genesis.SeatOf(s.Name()) }
 // relay can give each builder a block's worth that no other has: in old rows, or as rivals, which nobody would ask for.
 //
 // Invariant: a block has at most rivalItems of rows that aren't ripe, and of those segments of known equivocators and inherited orphans
-// that no quorum is known to hold. It has at most sureItems of those and of secondhand orphans; and once a proposal has been
+// that no quorum is known to hold. It has at most sureItems of those and of rationed orphans; and once a proposal has been
 // unavailable, of all that came late too. If more are, blocks shrink until one passes, and shows up the rivals.
 //
 // That room is too small for a segment of every origin's, so the origins share it over many blocks.
+// Reserved orphans that a quorum holds have all that the rest leaves of the block.
 type caution struct {
 	equivocators []set.Bitmap         // by shard
 	available    map[item.Hash]bool   // the digests of those of their segments, and of the orphans, that a quorum holds
@@ -222,31 +223,40 @@ type caution struct {
 }
 
 func (c caution) choose(waiting []pending, limits chain.Limits) []*set.Segment {
-	var usual, late, rivals []*set.Segment
-	secondhand, ration := map[*set.Segment]bool{}, c.ration
+	var usual, late, rivals, reserved []*set.Segment
+	rationed, ration := map[*set.Segment]bool{}, c.ration
 	for _, s := range waiting {
 		switch name := s.Name(); {
 		case (c.equivocators[name.Shard].Has(name.Origin) || s.inherited) && !c.available[s.Digest()] || name.Tick > c.ripe:
 			rivals = append(rivals, s.Segment)
-		case s.late && c.unavailable > 0 || s.secondhand:
+		case s.late && c.unavailable > 0 || s.rationed:
 			late = append(late, s.Segment)
+		case s.reserved:
+			reserved, ration = append(reserved, s.Segment), ration-s.Len()
 		default:
 			usual, ration = append(usual, s.Segment), ration-s.Len()
 		}
-		if s.secondhand {
-			secondhand[s.Segment] = true
+		if s.rationed {
+			rationed[s.Segment] = true
 		}
 	}
 	doubtful := append(shareAfter(c.had, rivals, chain.Limits{Items: min(rivalItems, limits.Items), Segments: limits.Segments}), late...)
 	sure := chain.Limits{Items: min(sureItems, limits.Items), Segments: limits.Segments}
 	doubtful = slices.DeleteFunc(shareAfter(c.had, doubtful, sure), func(s *set.Segment) bool {
-		if secondhand[s] {
+		if rationed[s] {
 			ration -= s.Len()
 		}
-		return secondhand[s] && ration < 0
+		return rationed[s] && ration < 0
 	})
 	limits.Items = max(sure.Items, limits.Items>>max(0, c.unavailable-excusedProposals))
-	return share(append(doubtful, usual...), limits)
+	chosen := share(append(doubtful, usual...), limits)
+	for _, s := range chosen {
+		limits.Items, limits.Segments = limits.Items-s.Len(), limits.Segments-1
+	}
+	if limits.Items == 0 || limits.Segments == 0 {
+		return chosen
+	}
+	return append(chosen, share(reserved, limits)...)
 }
 
 // byArrival puts first the segments that came first. An origin chooses its rows, so by their order it could put off for ever what it had already sent.

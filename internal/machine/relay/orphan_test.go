@@ -368,10 +368,24 @@ func itemsIn(a proof.Aggregate) (items int) {
 // A hostile builder and a hostile relay can make any number of segments that no voter has.
 func TestEndlessBequestsTakeASmallPartOfABlockAndKeepNoItemOut(t *testing.T) {
 	t.Parallel()
-	const relays, hostileRelay, hostileBuilder, mostDoubtful = 4, 3, 4, 2048
+	const mostDoubtful = 2048
+	if items := blockAmidBequests(t, ignoreOffers); items > mostDoubtful {
+		t.Errorf("the block has %d items that no voter has", items)
+	}
+	// The builder passes on the relay's allowance: 9/8 of a bundle of the largest items, and 4 ticks of the rating, of which a twentieth comes back in each tick.
+	const allowance = 625*item.MaxSize*9/8/bequest.ItemWeight + 4*500 + 30*500/20
+	if items := blockAmidBequests(t, func(*stage.Stage) {}); items > mostDoubtful+allowance {
+		t.Errorf("the block has %d of the hostile relay's items", items)
+	}
+}
+
+// blockAmidBequests returns how many items a block has beside the honest ones.
+func blockAmidBequests(t *testing.T, prepare func(*stage.Stage)) int {
+	const relays, hostileRelay, hostileBuilder = 4, 3, 4
 	network := fixture.NewChain(relays, 4, time.Second)
 	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 1000, 4<<10
 	s := stage.New(network)
+	prepare(s)
 	next, honest := newItems(s), []item.Body(nil)
 	for range 24 {
 		honest = append(honest, next())
@@ -382,9 +396,10 @@ func TestEndlessBequestsTakeASmallPartOfABlockAndKeepNoItemOut(t *testing.T) {
 	honest = append(honest, next())
 	give(s, hostileBuilder+1, forge(s, ripeName(s, 1), 1, func() item.Body { return honest[len(honest)-1] }))
 	s.Ticks(3)
-	if lacking, items := unproposed(t, s, honest...), itemsIn(proposal(t, s, len(s.Nodes)-1)); lacking > 0 || items > len(honest)+mostDoubtful {
-		t.Errorf("the block has %d items, and lacks %d honest ones", items, lacking)
+	if lacking := unproposed(t, s, honest...); lacking > 0 {
+		t.Errorf("the block lacks %d honest items", lacking)
 	}
+	return itemsIn(proposal(t, s, len(s.Nodes)-1)) - len(honest)
 }
 
 // A thief has the key of relay 0, which has been removed. It dates its segments within that key's term.
@@ -517,7 +532,7 @@ func TestBusyTwinsTakeNoMoreBlocksOnceEveryBuilderHasTheirSegments(t *testing.T)
 func TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock(t *testing.T) {
 	t.Parallel()
 	left := includeTwins(t, 500, 0)
-	knownbug.Expect(t, 405, left > 0, "%d items need further blocks", left)
+	knownbug.Expect(t, 520, left > 0, "%d items need further blocks", left)
 }
 
 // includeTwins makes a block for each twin, with a pause of some ticks after the first. It counts the items that those lack.

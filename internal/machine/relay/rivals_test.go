@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/machine/builder"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -117,8 +118,16 @@ func TestABuilderVouchesForNoMoreRivalsThanItCanPassOn(t *testing.T) {
 	for _, r := range stage.Effects[core.Replica](last) {
 		synced = append(synced, r.Segments...)
 	}
-	if !slices.Equal(synced, []*set.Segment{common}) {
-		t.Errorf("it has vouched for %d segments, want only the one that every builder holds", len(synced))
+	if !slices.Contains(synced, common) {
+		t.Error("it has not vouched for the segment that every builder was given")
+	}
+	for _, node := range s.Nodes[hostileBuilder:] {
+		for _, vouched := range synced {
+			b, same := node.Machine.(*builder.Builder), func(held *set.Segment) bool { return held != nil && held.Digest() == vouched.Digest() }
+			if !slices.ContainsFunc(append(b.Orphans(vouched.Name()), b.Segment(vouched.Name())), same) {
+				t.Fatalf("it has vouched for %d segments, want only those that every builder holds", len(synced))
+			}
+		}
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -135,8 +134,9 @@ func TestRivalsThatLinkToNothingHoldUpNothingThatWasVouchedFor(t *testing.T) {
 
 func TestABurstOfRivalsOutlastsNothingThatWasVouchedFor(t *testing.T) {
 	t.Parallel()
-	left := twinsThatExpire(8, 6*time.Second)
-	knownbug.Expect(t, 405, left > 0, "%d of the two segments have expired, through 12 honest blocks", left)
+	if left := twinsThatExpire(8, 6*time.Second); left > 0 {
+		t.Errorf("%d of the two segments have expired, through 12 honest blocks", left)
+	}
 }
 
 // twinsThatExpire plants two twins' segments after so many ticks of hostile rivals, with a block in each tick.
@@ -167,10 +167,7 @@ func twinsThatExpire(siege int, life time.Duration, links ...set.Link) int {
 		s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name) bool { return ledger.Had(name, s.Genesis.Tick()) }})
 		s.Ticks(1)
 		decided := finalize(s, &ledger, stage.Effects[core.Proposed](s.Nodes[proposer])[0].Aggregate)
-		owed = slices.DeleteFunc(owed, func(o *set.Segment) bool {
-			taken := decided.Segment(o.Name())
-			return taken != nil && taken.Digest() == o.Digest()
-		})
+		owed = slices.DeleteFunc(owed, func(o *set.Segment) bool { return holds(decided, o) })
 	}
 	return len(owed)
 }

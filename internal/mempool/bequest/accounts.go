@@ -10,11 +10,10 @@ import (
 
 // Hostile relays can give each builder another version of every segment, which is far more than builders can pass on or blocks can hold.
 //
-// Invariant: a builder vouches for no more than it can deliver. Once it has fallen behind with an origin's rivals, it vouches only for
-// those of that origin's segments that a quorum holds, until the rivals have expired. So what it has vouched for waits behind a few
-// ticks' worth of each hostile origin's credit, however long the attack lasts.
+// Invariant: a builder vouches at once only for an origin whose allowance (package orphan) it takes to be nearly whole. While an origin
+// that has made rivals is strained, or the builder is behind with its rivals, the builder vouches only once a quorum has room for the segment.
 
-// A builder is behind with a segment that it has failed to bring to a quorum in arrearsTicks, and with all if they would take that long.
+// A builder is behind with a segment for which a quorum has had no room in arrearsTicks, and with all if they would take that long to send.
 const arrearsTicks = 3 * seatedTicks
 
 // accounts has the origins that have lately had rivals or orphans, so it is bounded by the seats.
@@ -55,7 +54,7 @@ func (w *Will) noteArrears() {
 	var undelivered []*entry
 	bytes := 0
 	for _, e := range w.order {
-		if !e.Inherited && !e.lackers.Empty() && !w.available(e) {
+		if !e.Inherited && !e.lackers.Empty() && !w.secured(e) {
 			undelivered, bytes = append(undelivered, e), bytes+len(e.Bodies())
 		}
 	}
@@ -68,13 +67,16 @@ func (w *Will) noteArrears() {
 }
 
 // Vouchable returns those of some new live segments that the builder may vouch for at once. Released returns the others in time.
-func (w *Will) Vouchable(segments []*set.Segment, equivocates func(genesis.Seat) bool) []*set.Segment {
-	if len(w.accounts) == 0 {
+func (w *Will) Vouchable(segments []*set.Segment, equivocates, strained func(genesis.Seat) bool) []*set.Segment {
+	doubtful := func(s *set.Segment) bool {
+		seat := genesis.SeatOf(s.Name())
+		return equivocates(seat) && (strained(seat) || w.accounts[seat] != nil && w.accounts[seat].arrears > 0)
+	}
+	if !slices.ContainsFunc(segments, doubtful) {
 		return segments
 	}
 	return slices.DeleteFunc(slices.Clone(segments), func(s *set.Segment) bool {
-		seat := genesis.SeatOf(s.Name())
-		if a := w.accounts[seat]; a == nil || a.arrears == 0 || !equivocates(seat) { // the seat may have changed hands
+		if !doubtful(s) {
 			return false
 		}
 		w.enter(s).withheld = true
@@ -82,11 +84,11 @@ func (w *Will) Vouchable(segments []*set.Segment, equivocates func(genesis.Seat)
 	})
 }
 
-// Released returns, once, each segment that Vouchable has kept back and that a quorum now holds.
+// Released returns, once, each segment that Vouchable has kept back and that a quorum now has room for.
 func (w *Will) Released() (segments []*set.Segment) {
 	for _, e := range w.order {
-		if e.withheld && w.available(e) {
-			e.withheld, segments = false, append(segments, e.Segment)
+		if e.withheld && w.secured(e) {
+			e.withheld, e.released, segments = false, true, append(segments, e.Segment)
 		}
 	}
 	return segments

@@ -2,14 +2,16 @@
 //
 // The mesh has one segment for each name, and none that is void, and it has no link with a key that has left the roster.
 // So whoever holds such segments, the giver, calls each builder, its heir. The giver lists what it has, the heir says
-// which of those it lacks, and the giver sends them under a proof.
+// which of those it lacks and which it has room reserved for, and the giver sends them under a proof.
 //
-// Invariant: an heir promises nothing. The giver keeps the segments, and goes on listing them until they are settled or expire.
+// Invariant: an heir syncs nothing. The giver keeps the segments, and goes on listing them until they are settled or expire.
 package bequest
 
 import (
 	"cmp"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -26,7 +28,12 @@ const (
 	bequestBytes = 1 << 20
 	// stubBytes is the most that a name and a digest take.
 	stubBytes = 48
+	// ItemWeight is the least that an item weighs: a little over the bytes of a usual one.
+	ItemWeight = 330
 )
+
+// Weight is the room that a segment takes as an orphan: its bytes, or more if its items are small.
+func Weight(s *set.Segment) int { return max(len(s.Bodies()), ItemWeight*s.Len()) }
 
 // MaxBytes bounds an encoded list or bequest: bodies and stubs, a proof, and heads and names for over an hour of rows.
 func MaxBytes(g *genesis.Genesis) int {
@@ -47,6 +54,11 @@ type Asset struct {
 	Inherited bool
 	// Waits says that it links to a segment which the giver lacks, so the giver has not vouched for it either.
 	Waits bool
+	// Reserved says that it is inherited, and has room of its origin's at the giver.
+	Reserved bool
+
+	since    int  // the tick at which it came into the estate
+	pressing bool // it may have been vouched for, and this heir has never had it
 }
 
 // Under appends some segments that are under one proof.
@@ -62,15 +74,32 @@ type (
 	Offer struct {
 		Heir   genesis.Node
 		Assets []Asset
-		// ListOnly says that the giver may send this heir no bequest yet.
-		ListOnly bool
+		// Paced says that for now the giver may send this heir only what that has room for.
+		Paced bool
+
+		turn uint64 // differs between givers, and rises with each bequest to this heir
+	}
+	// Listed is one place of an offer's list.
+	Listed struct {
+		Stub   *set.Segment
+		Weight int
+	}
+	// An Answer is an heir's to a list, by its places.
+	Answer struct {
+		Lacking set.Bitmap
+		// Room has what the heir will keep and propose whatever else comes, or would if it were sent now.
+		Room set.Bitmap
+		Busy bool // it takes no bequest from this giver now
 	}
 	// Offered is an event at the giver.
 	Offered struct {
 		Offer
-		Failed  bool
-		Bytes   int        // of the bequest
-		Lacking set.Bitmap // the places in the list of what the heir still lacks
+		Failed bool
+		Bytes  int // of the bequest
+		Answer     // as it would be after the bequest
+
+		unpaced int // those of the bytes that the heir had room for
+		backlog int // the bytes of pressing assets that it has room for, and still lacks
 	}
 	// Received is an event at the heir. The bequest's proof has verified.
 	Received struct {
@@ -79,56 +108,90 @@ type (
 	}
 )
 
-// List encodes the stubs of what is offered.
+// List encodes what is offered.
 func (o Offer) List() []byte {
-	w := codec.AppendTo(nil)
-	w.Segments(o.Stubs())
+	w, list := codec.AppendTo(nil), o.Listed()
+	stubs := make([]*set.Segment, len(list))
+	for i, l := range list {
+		stubs[i] = l.Stub
+	}
+	w.Segments(stubs)
+	for _, l := range list {
+		w.Count(l.Weight)
+	}
 	return w.Buffer()
 }
 
-// Stubs is what List encodes.
-func (o Offer) Stubs() []*set.Segment {
-	stubs := make([]*set.Segment, len(o.Assets))
+// Listed is what List encodes.
+func (o Offer) Listed() []Listed {
+	list := make([]Listed, len(o.Assets))
 	for i, a := range o.Assets {
-		stubs[i] = set.Stub(a.Name(), a.Digest())
+		list[i] = Listed{set.Stub(a.Name(), a.Digest()), Weight(a.Segment)}
 	}
-	return stubs
+	return list
 }
 
 // parseList decodes an offer's List.
-func parseList(encoded []byte) ([]*set.Segment, error) {
+func parseList(encoded []byte) (list []Listed, _ error) {
 	r := codec.NewReader(encoded)
-	stubs := r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: 1, Bytes: MaxListed * stubBytes, Count: MaxListed})
-	return stubs, r.Finish()
+	for _, stub := range r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: 1, Bytes: MaxListed * stubBytes, Count: MaxListed}) {
+		list = append(list, Listed{stub, r.Index("weight", math.MaxInt32)})
+	}
+	return list, r.Finish()
 }
 
-// Draw makes a bequest of those assets that the heir lacks, by their places in the list, as far as one proof and its room reach.
-// The bequest has no proof if the heir lacks none. The event is the outcome if the heir takes it.
-func (o Offer) Draw(lacking set.Bitmap) (b Bequest, _ Offered) {
-	var under *proof.Input
-	var places []int
+// wanted returns the places of what may be sent, in order. What the heir has room for goes first, and by lot, so that each heir
+// gets another part of a backlog and passes it on. The smaller a segment, the better its chance.
+func (o Offer) wanted(answer Answer) (reserved, others []int) {
+	lottery, lots := rand.New(rand.NewPCG(o.turn, uint64(o.Heir))), make([]float64, len(o.Assets))
 	for i, a := range o.Assets {
-		if lacking.Has(i) && !o.ListOnly && a.Under != nil && a.Under == cmp.Or(under, a.Under) {
-			under, places = a.Under, append(places, i)
+		switch {
+		case answer.Busy || !answer.Lacking.Has(i) || a.Under == nil:
+		case answer.Room.Has(i):
+			reserved, lots[i] = append(reserved, i), lottery.Float64()*float64(Weight(a.Segment))
+		case !o.Paced:
+			others = append(others, i)
 		}
 	}
+	slices.SortStableFunc(reserved, func(a, b int) int { return cmp.Compare(lots[a], lots[b]) })
+	// The first chooses the proof. In every other bequest that is one of the oldest, or it could wait for as long as new proofs kept coming.
+	if len(reserved) > 0 && o.turn%2 == 1 {
+		oldest := slices.Index(reserved, slices.MinFunc(reserved, func(a, b int) int { return cmp.Compare(o.Assets[a].since, o.Assets[b].since) }))
+		reserved[0], reserved[oldest] = reserved[oldest], reserved[0]
+	}
+	return reserved, others
+}
+
+// Draw makes a bequest of those assets that the heir lacks, as far as one proof and its size reach.
+// The bequest has no proof if there is nothing to send. The event is the outcome if the heir takes it.
+func (o Offer) Draw(answer Answer) (b Bequest, outcome Offered) {
+	reserved, others := o.wanted(answer)
+	outcome = Offered{Offer: o, Answer: answer}
+	outcome.Lacking = slices.Clone(answer.Lacking)
+	var under *proof.Input
 	var whole []*set.Segment
-	lacking, bytes, opened := slices.Clone(lacking), 0, map[set.RowID]bool{}
-	for _, i := range places {
-		if bytes > bequestBytes {
-			break
+	bytes, opened := 0, map[set.RowID]bool{}
+	for _, i := range slices.Concat(reserved, others) {
+		a, row := o.Assets[i], o.Assets[i].Name().Row()
+		if under = cmp.Or(under, a.Under); a.Under != under || bytes > bequestBytes {
+			if a.pressing && answer.Room.Has(i) {
+				outcome.backlog += len(a.Bodies())
+			}
+			continue
 		}
-		s, row := o.Assets[i].Segment, o.Assets[i].Name().Row()
-		if whole, bytes = append(whole, s), bytes+len(s.Bodies()); !opened[row] {
+		if whole, bytes = append(whole, a.Segment), bytes+len(a.Bodies()); !opened[row] {
 			opened[row], bytes = true, bytes+len(under.Open.Row(row).Segments())*stubBytes
 		}
-		lacking.Remove(i)
+		if outcome.Lacking.Remove(i); answer.Room.Has(i) {
+			outcome.unpaced += len(a.Bodies())
+		}
 	}
 	if under != nil {
 		b.Input = *under
 		b.Open, _ = set.Of(codec.OpeningOf(*under, whole).Cells...) // they come from a set
 	}
-	return b, Offered{Offer: o, Bytes: b.Size(), Lacking: lacking}
+	outcome.Bytes = b.Size()
+	return b, outcome
 }
 
 // Failure is the outcome of a call that the heir has not answered.
@@ -180,13 +243,13 @@ type Call func(request []byte) (answer []byte, _ error)
 
 // Make is the giver's side of a call.
 func (o Offer) Make(call Call) Offered {
-	answer, err := call(o.List())
-	r := codec.NewReader(answer)
-	lacking := r.Bitmap(MaxListed)
+	encoded, err := call(o.List())
+	r := codec.NewReader(encoded)
+	answer := Answer{r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bool()}
 	if cmp.Or(err, r.Finish()) != nil {
 		return o.Failure()
 	}
-	b, outcome := o.Draw(lacking)
+	b, outcome := o.Draw(answer)
 	if outcome.Bytes > 0 {
 		_, err := call(b.Bytes())
 		outcome.Failed = err != nil
@@ -194,10 +257,10 @@ func (o Offer) Make(call Call) Offered {
 	return outcome
 }
 
-// An Heir is the other side. Lacks reports false if the builder takes nothing from this giver now.
+// An Heir is the other side. Read reports false if the builder hears nothing from this giver now.
 type Heir struct {
 	Prover  proof.System
-	Lacks   func(stubs []*set.Segment) (set.Bitmap, bool)
+	Read    func([]Listed) (Answer, bool)
 	Inherit func(Bequest)
 
 	listed, lacked bool
@@ -217,15 +280,17 @@ func (h *Heir) Answer(request []byte) ([]byte, error) {
 	if h.listed {
 		return nil, errNotWanted
 	}
-	stubs, err := parseList(request)
+	list, err := parseList(request)
 	if h.listed = true; err != nil {
 		return nil, err
 	}
-	lacking, ok := h.Lacks(stubs)
-	if h.lacked = !lacking.Empty(); !ok {
+	answer, ok := h.Read(list)
+	if h.lacked = !answer.Lacking.Empty() && !answer.Busy; !ok {
 		return nil, errNotWanted
 	}
 	w := codec.AppendTo(nil)
-	w.Bitmap(lacking)
+	w.Bitmap(answer.Lacking)
+	w.Bitmap(answer.Room)
+	w.Bool(answer.Busy)
 	return w.Buffer(), nil
 }

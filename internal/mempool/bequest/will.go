@@ -19,6 +19,8 @@ const (
 	// Relays that sign rivals can give a builder an estate without end. So one that has its seat calls each other builder once in
 	// seatedTicks, and bequeaths seatedBytes in a tick to all of them together. A node that has left has nothing else to do.
 	seatedTicks, seatedBytes = 4, 2 << 20
+	// What the heirs have room for is bounded by their allowances, so a backlog of that goes at reservedBytes a tick: a third of 1 Gbit/s.
+	reservedBytes = 20 << 20
 )
 
 // Pace is how many bytes a builder that has its seat bequeaths to each other builder in a tick.
@@ -40,13 +42,15 @@ type Will struct {
 
 type entry struct {
 	Asset
-	holders set.Bitmap // the builders that have last said so
-	told    set.Bitmap // those of them that need no reminder yet
-	lackers set.Bitmap // those that have last said that they lack it
-	// The first and the last tick at which it was in the estate.
-	since, heldAt int
-	withheld      bool // see Will.Vouchable
-	rank          rank // as of the last sorting
+	holders            set.Bitmap // the builders that have last said so
+	told               set.Bitmap // those of them that need no reminder yet
+	keepers            set.Bitmap // those of them that have room for it
+	lackers            set.Bitmap // the builders that have last said that they lack it, or room for it
+	reached            set.Bitmap // the builders that have ever been holders
+	secured            bool       // a quorum have been keepers
+	heldAt             int        // the last tick at which it was in the estate
+	withheld, released bool       // see Will.Vouchable
+	rank               rank       // as of the last sorting
 }
 
 // A rank is how likely it is that a client was told `replicated` on this builder's word. What a bequest has room for goes by rank first.
@@ -55,6 +59,7 @@ type rank int
 const (
 	widelyHeld rank = iota // it has vouched for the segment, and over a third of the builders hold that
 	vouchedFor             // the others may be hostile, or have lost their disks
+	reserved               // another builder may have
 	unvouched
 	onlyListed
 )
@@ -63,6 +68,8 @@ func (w *Will) rankOf(e *entry) rank {
 	switch {
 	case e.Under == nil:
 		return onlyListed
+	case e.Reserved:
+		return reserved
 	case e.Inherited || e.withheld || e.Waits:
 		return unvouched
 	case 2*(1+e.holders.Len()) >= w.quorum:
@@ -126,7 +133,7 @@ func (w *Will) remind(index int) {
 
 func (w *Will) enter(s *set.Segment) *entry {
 	if w.entries[s.Digest()] == nil {
-		e := &entry{Asset: Asset{Segment: s}, since: w.ticks}
+		e := &entry{Asset: Asset{Segment: s, since: w.ticks}}
 		w.entries[s.Digest()], w.order = e, append(w.order, e)
 	}
 	return w.entries[s.Digest()]
@@ -137,6 +144,7 @@ func (w *Will) hold(estate []Asset) (grown bool) {
 	for _, a := range estate {
 		e := w.enter(a.Segment)
 		if grown = grown || e.heldAt == 0; e.heldAt != w.ticks || e.Under == nil {
+			a.since = e.since
 			e.Asset, e.heldAt = a, w.ticks
 		}
 	}
@@ -171,7 +179,7 @@ func (w *Will) sortFairly() {
 
 func (w *Will) call(index int) {
 	h := &w.heirs[index]
-	offer := Offer{Heir: len(w.cfg.Genesis.Relays) + index, ListOnly: w.ticks < h.sendAt}
+	offer := Offer{Heir: len(w.cfg.Genesis.Relays) + index, Paced: w.ticks < h.sendAt, turn: uint64(w.cfg.Self)<<32 + uint64(h.bequests)}
 	list := w.list(index)
 	if len(list) == 0 {
 		h.done, h.remindAt = true, w.ticks+remindTicks
@@ -185,7 +193,9 @@ func (w *Will) call(index int) {
 		return cmp.Compare(a.since, b.since)
 	})
 	for _, e := range list {
-		offer.Assets = append(offer.Assets, e.Asset)
+		a := e.Asset
+		a.pressing = e.rank <= reserved && !e.reached.Has(index)
+		offer.Assets = append(offer.Assets, a)
 	}
 	if h.calling = true; w.seated {
 		h.callAt = w.ticks + seatedTicks
@@ -221,23 +231,32 @@ func (w *Will) Offered(o Offered) {
 	index := o.Heir - len(w.cfg.Genesis.Relays)
 	h := &w.heirs[index]
 	if h.calling = false; w.seated && o.Bytes > 0 {
-		h.sendAt, h.bequests = w.ticks+o.Bytes/Pace(w.cfg.Genesis), h.bequests+1
+		h.sendAt, h.bequests = max(h.sendAt, w.ticks)+(o.Bytes-o.unpaced)/Pace(w.cfg.Genesis), h.bequests+1
+		if o.backlog > w.cfg.Genesis.ProofSizes().Most { // so a further bequest is worth its proof
+			h.callAt = w.ticks + o.Bytes*len(w.heirs)/reservedBytes
+		}
 	}
 	if o.Failed {
 		h.callAt = max(h.callAt, w.ticks+retryTicks)
 		return
 	}
 	for i, a := range o.Assets {
-		switch e := w.entries[a.Digest()]; {
-		case e == nil:
-		case o.Lacking.Has(i):
-			e.holders.Remove(index)
-			e.lackers.Add(index)
-		default:
-			e.lackers.Remove(index)
-			e.holders.Add(index)
-			e.told.Add(index)
+		if e := w.entries[a.Digest()]; e != nil {
+			holds := !o.Lacking.Has(i)
+			keeps := holds && o.Room.Has(i)
+			mark(&e.holders, index, holds)
+			mark(&e.reached, index, holds || e.reached.Has(index))
+			mark(&e.keepers, index, keeps)
+			mark(&e.lackers, index, !keeps)
+			e.secured = w.secured(e)
+			mark(&e.told, index, keeps || holds && (e.Inherited || e.secured))
 		}
+	}
+}
+
+func mark(builders *set.Bitmap, index int, is bool) {
+	if builders.Remove(index); is {
+		builders.Add(index)
 	}
 }
 
@@ -253,4 +272,7 @@ func (w *Will) Available() map[item.Hash]bool {
 	return available
 }
 
-func (w *Will) available(e *entry) bool { return 1+e.holders.Len() >= w.quorum }
+// available stays true of a segment that the builder has vouched for on a quorum's word, or hostile builders could take theirs back.
+func (w *Will) available(e *entry) bool { return e.released || 1+e.holders.Len() >= w.quorum }
+
+func (w *Will) secured(e *entry) bool { return e.secured || 1+e.keepers.Len() >= w.quorum }

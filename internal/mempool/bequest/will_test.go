@@ -50,7 +50,7 @@ func TestABacklogOfRivalsHidesNoSegmentThatEveryBuilderHas(t *testing.T) {
 					lacking.Add(i)
 				}
 			}
-			b, outcome := offer.Draw(lacking)
+			b, outcome := offer.Draw(bequest.Answer{Lacking: lacking})
 			for _, s := range b.Segments() {
 				given[copyAt{offer.Heir, s.Name()}] = true
 			}

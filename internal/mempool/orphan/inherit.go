@@ -55,19 +55,30 @@ func (p *Pool) spent(from *giver) bool {
 	return from.given >= ceiling+min(ceiling, 1.25*g.RatedPerTick())*float64(item.MaxLifetime/g.Tick().Length())
 }
 
-// Lacks returns the places in a giver's list of the segments that the builder would take. It reports false if it takes nothing from that giver now.
-func (p *Pool) Lacks(key bequest.Giver, stubs []*set.Segment) (lacking set.Bitmap, ok bool) {
+// Answer is to a giver's list. It reports false if the builder hears nothing from that giver now.
+func (p *Pool) Answer(key bequest.Giver, list []bequest.Listed) (a bequest.Answer, ok bool) {
 	from := p.giver(key)
-	if from.lists++; from.lists > listsInTick || from.ahead > bequest.MaxBytes(p.cfg.Genesis) || p.spent(from) || p.mesh.Removed() {
-		return nil, false
+	if from.lists++; from.lists > listsInTick || p.spent(from) || p.mesh.Removed() {
+		return a, false
 	}
-	settled := p.settlements()
-	for i, s := range stubs {
-		if p.lacks(key, s, settled) {
-			lacking.Add(i)
+	a.Busy = from.ahead > bequest.MaxBytes(p.cfg.Genesis)
+	settled, invited := p.settlements(), map[genesis.Seat]int{}
+	for i, l := range list {
+		room := true
+		if p.lacks(key, l.Stub, settled) {
+			a.Lacking.Add(i)
+			seat := genesis.SeatOf(l.Stub.Name())
+			if room = p.hasRoom(key, l.Stub.Name(), invited[seat]+l.Weight); room {
+				invited[seat] += l.Weight
+			}
+		} else if o := p.find(l.Stub); o != nil {
+			room = o.Own() || o.Reserved || p.isLive(l.Stub)
+		}
+		if room {
+			a.Room.Add(i)
 		}
 	}
-	return lacking, true
+	return a, true
 }
 
 // lacks takes from a relay only its own seat's segments.
@@ -80,10 +91,9 @@ func (p *Pool) lacks(key bequest.Giver, s *set.Segment, settled settlements) boo
 		return false
 	}
 	if o := p.find(s); o != nil {
-		return o.Secondhand && p.former(key) // or a hostile builder could hold it back by passing it on first
+		return o.Rationed() && p.former(key) // or a hostile builder could hold it back by passing it on first
 	}
-	live := p.mesh.Live(name)
-	return (live == nil || live.Digest() != s.Digest()) && !settled.settle(s)
+	return !p.isLive(s) && !settled.settle(s)
 }
 
 func (p *Pool) former(key bequest.Giver) bool {
@@ -97,6 +107,7 @@ func (p *Pool) inherit(e bequest.Received) {
 	segments, bytes := e.Segments(), e.Size()
 	if !former {
 		from.ahead += bytes
+		defer p.excuse(e)
 	}
 	if len(segments) > bequest.MaxListed {
 		return
@@ -115,15 +126,16 @@ func (p *Pool) inherit(e bequest.Received) {
 	}
 	g, covered := &gift{e.From, bytes}, core.Covered{}
 	for _, a := range bequest.Under(nil, e.Input, segments) {
-		if o := p.find(a.Segment); o != nil {
+		o := p.find(a.Segment)
+		if o != nil {
 			o.Asset, o.Secondhand, o.gift = a, false, g
 		} else {
-			p.add(&Orphan{Asset: a, Secondhand: !former, gift: g})
+			o = &Orphan{Asset: a, Secondhand: !former, gift: g}
+			p.add(o)
 			covered.Segments = append(covered.Segments, a.Segment)
 		}
-		if name, live := a.Name(), p.mesh.Live(a.Name()); live != nil && live.Title() == a.Title() && live.Digest() != a.Digest() {
-			p.mesh.Pool().Shard(name.Shard).Equivocators.Add(name.Origin)
-		}
+		p.reserve(o)
+		p.showUp(a.Segment)
 	}
 	if covered.Segments != nil {
 		p.mesh.Emit(covered)
@@ -132,32 +144,45 @@ func (p *Pool) inherit(e bequest.Received) {
 	p.thinOut()
 }
 
-// thinOut forgets the newest inherited orphans of the origins that have most.
+// excuse leaves a bequest's reserved orphans out of its giver's pace, once each. Another giver's copy may have come just before.
+func (p *Pool) excuse(e bequest.Received) {
+	from, sender := p.giver(e.From), e.From.Seat-len(p.cfg.Genesis.Relays)
+	for _, s := range e.Segments() {
+		if o := p.find(s); o != nil && o.Reserved && sender >= 0 && !o.senders.Has(sender) {
+			o.senders.Add(sender)
+			from.ahead -= len(s.Bodies())
+		}
+	}
+}
+
+// thinOut forgets the newest unreserved orphans of the origins that have most.
 func (p *Pool) thinOut() {
 	if len(p.orphans) <= inheritedOrphans {
 		return
 	}
-	counts, places := map[genesis.Seat]int{}, map[*Orphan]int{}
+	counts, places, most := map[genesis.Seat]int{}, map[*Orphan]int{}, inheritedOrphans
 	for _, o := range p.orphans {
-		if seat := genesis.SeatOf(o.Name()); !o.Own() {
+		if seat := genesis.SeatOf(o.Name()); o.Reserved {
+			most = max(0, most-1)
+		} else if !o.Own() {
 			counts[seat]++
 			places[o] = counts[seat]
 		}
 	}
-	if len(places) > inheritedOrphans {
-		tooMany := slices.Sorted(maps.Values(places))[inheritedOrphans]
+	if len(places) > most {
+		tooMany := slices.Sorted(maps.Values(places))[most]
 		p.drop(func(o *Orphan) bool { return places[o] >= tooMany })
 	}
 }
 
-// makeRoom forgets the oldest bequests of whichever giver has the most here.
+// makeRoom forgets the oldest bequests of whichever giver has the most here, but for their reserved orphans.
 func (p *Pool) makeRoom() {
 	for {
 		var most bequest.Giver
 		total, held, oldest := 0, map[bequest.Giver]int{}, map[bequest.Giver]*gift{}
 		counted := map[*gift]bool{nil: true}
 		for _, o := range p.orphans {
-			if counted[o.gift] {
+			if counted[o.gift] || o.Reserved {
 				continue
 			}
 			counted[o.gift], total, oldest[o.from] = true, total+o.bytes, cmp.Or(oldest[o.from], o.gift)
@@ -168,6 +193,6 @@ func (p *Pool) makeRoom() {
 		if total <= inheritedBytes {
 			return
 		}
-		p.drop(func(o *Orphan) bool { return o.gift == oldest[most] })
+		p.drop(func(o *Orphan) bool { return o.gift == oldest[most] && !o.Reserved })
 	}
 }

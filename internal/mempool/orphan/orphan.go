@@ -4,13 +4,15 @@
 // A batch may have any proven segment that has not lapsed, since the ledger includes each item once. So its items need no new segment, and no credit.
 //
 // Invariant: the builder's own orphans stay until they are settled or expire, and it offers them to every other builder
-// meanwhile (package bequest). What others have given it takes bounded room (inherit.go), since they offer it again.
+// meanwhile (package bequest). What others have given it stays likewise if its origin has room reserved (reserve.go).
+// The rest takes bounded room (inherit.go), since they offer it again.
 package orphan
 
 import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
@@ -34,6 +36,8 @@ type Orphan struct {
 	// Secondhand says that a builder with a seat gave it. Nothing bounds how many of those a hostile one can make up.
 	Secondhand bool
 	*gift      // nil if it is the builder's own
+
+	senders set.Bitmap // the builders that have sent it while it was reserved
 }
 
 // A gift is the bequest that an orphan came in. All of it may stay in memory while any of its orphans does.
@@ -45,6 +49,9 @@ type gift struct {
 // Own reports whether the orphan has been live at this builder, and so has had its origin's credit.
 func (o Orphan) Own() bool { return o.gift == nil }
 
+// Rationed reports whether nothing has paid for the orphan: neither its origin's credit, nor its allowance, nor a former key's.
+func (o Orphan) Rationed() bool { return o.Secondhand && !o.Reserved }
+
 // Pool is a builder's orphans.
 type Pool struct {
 	cfg  core.Config
@@ -55,6 +62,9 @@ type Pool struct {
 	byItem  map[item.ID][]*Orphan
 	givers  map[bequest.Giver]*giver
 	merging bool
+
+	allowances *allowances
+	reserved   reservations
 }
 
 // merged is some orphans under one new proof.
@@ -62,7 +72,10 @@ type merged struct{ proof.Aggregate }
 
 // New returns a pool with no orphans.
 func New(cfg core.Config, m *mesh.Mesh) *Pool {
-	return &Pool{cfg: cfg, mesh: m, byName: map[set.Name][]*Orphan{}, byItem: map[item.ID][]*Orphan{}, givers: map[bequest.Giver]*giver{}}
+	return &Pool{
+		cfg: cfg, mesh: m, byName: map[set.Name][]*Orphan{}, byItem: map[item.ID][]*Orphan{}, givers: map[bequest.Giver]*giver{},
+		allowances: newAllowances(cfg.Genesis), reserved: newReservations(),
+	}
 }
 
 // settlements is the recent notices, in any order.
@@ -109,13 +122,15 @@ func (p *Pool) Owns(s *set.Segment) bool {
 	return o != nil && o.Own()
 }
 
-// Adopt takes segments that have been live at this builder, in this life or an earlier one.
+// Adopt takes segments that have been live at this builder, in this life or an earlier one. They need no room here, but draw on their origins' allowances as they will elsewhere.
 func (p *Pool) Adopt(under proof.Input, segments []*set.Segment) {
 	settled := p.settlements()
 	for _, a := range bequest.Under(nil, under, segments) {
 		if o := p.find(a.Segment); o != nil {
 			*o = Orphan{Asset: a}
 		} else if a.Expiry() > p.mesh.Time() && !settled.settle(a.Segment) {
+			seat := genesis.SeatOf(a.Name())
+			p.allowances.draw(seat, min(bequest.Weight(a.Segment), max(0, p.allowances.left(seat))))
 			p.add(&Orphan{Asset: a})
 		}
 	}
@@ -172,8 +187,8 @@ func unlist[K comparable](index map[K][]*Orphan, keys map[K]bool, gone map[*Orph
 }
 
 // Tick adopts the live segments whose names a batch has given to others, and returns the orphans that have expired.
-// It is told what bequest.Will.Available returns.
-func (p *Pool) Tick(available map[item.Hash]bool) (expired []*set.Segment) {
+// It is told what bequest.Will.Available returns, and whether recent blocks have had room to spare.
+func (p *Pool) Tick(available map[item.Hash]bool, spare bool) (expired []*set.Segment) {
 	var outrivalled []*set.Segment
 	for _, r := range p.mesh.Pool().Rows() {
 		if r.Outrivalled.Common(r.Live) > 0 {
@@ -183,47 +198,68 @@ func (p *Pool) Tick(available map[item.Hash]bool) (expired []*set.Segment) {
 	p.adoptFromPool(outrivalled)
 	p.tickGivers()
 	expired = p.Drop(func(s *set.Segment) bool { return s.Expiry() <= p.mesh.Time() })
+	p.allowances.tick(p.mesh.Rated(), spare)
+	p.tickReservations()
 	p.merge(available)
 	return expired
 }
 
-// merge puts the estate under fewer proofs, so that a bequest reaches all of it. If the secondhand orphans that are ready for a block
-// have more proofs than that, and than a proposal can spare, it merges those. No set has two segments of one name.
+// toMerge returns the lots of the estate's layer that has most, so that a bequest reaches all of it. If the rationed orphans that are ready for a block have more,
+// and more than a proposal can spare, it returns those. In every other tick it goes by the oldest bequest that a reserved orphan keeps in memory.
+func (p *Pool) toMerge(available map[item.Hash]bool) [][]*Orphan {
+	layers := p.layers(func(o *Orphan) bool { return !o.Rationed() })
+	if i := slices.IndexFunc(p.orphans, func(o *Orphan) bool { return o.Reserved && o.bytes > 0 }); i >= 0 && p.mesh.Ticks()%2 == 0 {
+		return layers[slices.IndexFunc(layers, func(lots [][]*Orphan) bool { return slices.Contains(slices.Concat(lots...), p.orphans[i]) })]
+	}
+	lots := slices.MaxFunc(layers, func(a, b [][]*Orphan) int { return cmp.Compare(len(a), len(b)) })
+	if ready := p.layers(func(o *Orphan) bool { return o.Rationed() && available[o.Digest()] })[0]; len(ready) > max(len(lots), MaxProofs/2) {
+		return ready
+	}
+	if len(lots) < 2 {
+		return nil
+	}
+	return lots
+}
+
+// merge puts some orphans under one new proof.
 func (p *Pool) merge(available map[item.Hash]bool) {
 	if p.merging {
 		return
 	}
-	isReady := func(o *Orphan) bool { return o.Secondhand && available[o.Digest()] }
-	ready := p.lots(func(o *Orphan) bool {
-		return isReady(o) && p.byName[o.Name()][slices.IndexFunc(p.byName[o.Name()], isReady)] == o
-	})
-	lots := p.lots(func(o *Orphan) bool { return !o.Secondhand })
-	if len(ready) > max(len(lots), MaxProofs/2) {
-		lots = ready
-	}
+	lots := p.toMerge(available)
 	var e fold.Extract
-	most, named := max(2, p.mesh.Folder().Within(p.cfg.Genesis.Tick().Of(mergeTime))), map[set.Name]bool{}
-	for _, lot := range lots {
-		if len(e.Inputs) == most || slices.ContainsFunc(lot, func(o *Orphan) bool { return named[o.Name()] }) {
-			continue
-		}
-		e.Inputs = append(e.Inputs, *lot[0].Under)
-		for _, o := range lot {
-			e.Segments, named[o.Name()] = append(e.Segments, o.Segment), true
-		}
+	for _, lot := range lots[:min(len(lots), max(2, p.mesh.Folder().Within(p.cfg.Genesis.Tick().Of(mergeTime))))] {
+		e.Inputs, e.Segments = append(e.Inputs, *lot[0].Under), append(e.Segments, segmentsOf(lot)...)
 	}
-	if p.merging = len(e.Inputs) > 1; p.merging {
+	if p.merging = e.Inputs != nil; p.merging {
 		p.mesh.Emit(e.Task(core.LaneSpare, 0, func(a proof.Aggregate) core.Event { return merged{a} }))
 	}
 }
 
-// lots groups some orphans by their proofs, in the order that they came.
-func (p *Pool) lots(picks func(*Orphan) bool) (lots [][]*Orphan) {
-	places := map[*proof.Input]int{}
-	for _, o := range p.orphans {
-		if !picks(o) {
-			continue
+// layers returns the lots of some orphans' first versions of each name, then of their second, and so on. No set has two segments of one name.
+func (p *Pool) layers(picks func(*Orphan) bool) (layers [][][]*Orphan) {
+	versions, seen := make([][]*Orphan, 1), map[set.Name]int{}
+	for _, o := range p.pick(picks) {
+		n := seen[o.Name()]
+		if seen[o.Name()]++; n == len(versions) {
+			versions = append(versions, nil)
 		}
+		versions[n] = append(versions[n], o)
+	}
+	for _, orphans := range versions {
+		layers = append(layers, lotsOf(orphans))
+	}
+	return layers
+}
+
+func (p *Pool) pick(picks func(*Orphan) bool) []*Orphan {
+	return slices.DeleteFunc(slices.Clone(p.orphans), func(o *Orphan) bool { return !picks(o) })
+}
+
+// lotsOf groups some orphans by their proofs, in the order that they came.
+func lotsOf(orphans []*Orphan) (lots [][]*Orphan) {
+	places := map[*proof.Input]int{}
+	for _, o := range orphans {
 		if _, listed := places[o.Under]; !listed {
 			places[o.Under], lots = len(lots), append(lots, nil)
 		}
@@ -241,7 +277,9 @@ func (p *Pool) Handle(event core.Event) bool {
 		under := e.Input()
 		for s := range e.Set.Segments() {
 			if o := p.find(s); o != nil {
-				o.Under = &under
+				if o.Under = &under; o.Reserved { // nothing else of its bequest need stay
+					o.gift = &gift{from: o.from}
+				}
 			}
 		}
 		p.merging = false
@@ -251,12 +289,12 @@ func (p *Pool) Handle(event core.Event) bool {
 	return true
 }
 
-// Estate is what the builder offers to the others. A secondhand orphan is only listed, since its giver sends it to them.
+// Estate is what the builder offers to the others. A rationed orphan is only listed, since its giver sends it to them.
 // Its own orphans that have lapsed are returned apart: their items need another relay (package resubmit).
 func (p *Pool) Estate() (estate, lapsed []bequest.Asset) {
 	for _, o := range p.orphans {
 		a := o.Asset
-		if a.Inherited = !o.Own(); o.Secondhand {
+		if a.Inherited = !o.Own(); o.Rationed() {
 			a.Under = nil
 		}
 		if !p.lapsed(o.Segment) {
@@ -272,11 +310,11 @@ func (p *Pool) Estate() (estate, lapsed []bequest.Asset) {
 // claim on a proof and on a name, also before a live segment that no quorum holds. The others yield to any live segment that fits.
 func (p *Pool) Proposable(proofs int, available map[item.Hash]bool, fits func(*set.Segment) bool) (orphans []Orphan) {
 	lots := func(ready bool) [][]*Orphan {
-		return inTurns(p.lots(func(o *Orphan) bool {
+		return inTurns(lotsOf(p.pick(func(o *Orphan) bool {
 			live := p.mesh.Live(o.Name())
 			return available[o.Digest()] == ready && (live == nil || (ready && !available[live.Digest()] || !fits(live)) && live.Title() == o.Title()) &&
 				p.mesh.Pool().Current(o.Name().Row()) && !p.lapsed(o.Segment) && fits(o.Segment)
-		}))
+		})))
 	}
 	named, folded := map[set.Name]bool{}, map[*proof.Input]bool{}
 	for _, lot := range append(lots(true), lots(false)...) {
@@ -290,11 +328,11 @@ func (p *Pool) Proposable(proofs int, available map[item.Hash]bool, fits func(*s
 	return orphans
 }
 
-// inTurns puts the builder's own lots first. The givers then take turns, so that none keeps another's orphans out.
+// inTurns puts the builder's own lots first, and those that it has merged for their reserved orphans. The givers then take turns, so that none keeps another's orphans out.
 func inTurns(lots [][]*Orphan) [][]*Orphan {
 	turns, had := map[*Orphan]int{}, map[bequest.Giver]int{}
 	for _, lot := range lots {
-		if first := lot[0]; !first.Own() {
+		if first := lot[0]; !first.Own() && first.bytes > 0 {
 			had[first.from]++
 			turns[first] = had[first.from]
 		}

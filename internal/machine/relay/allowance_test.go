@@ -1,0 +1,94 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+func TestAHostileBuilderSpendsNoHonestAllowanceByPassingSegmentsOnEarly(t *testing.T) {
+	t.Parallel()
+	s := withHostile()
+	s.Kill(0)
+	early := forge(s, set.Name{Tick: s.Genesis.Tick().At(s.Time())}, 1000, newItems(s))
+	if !give(s, hostileBuilder, early) {
+		t.Fatal("the bequest was refused")
+	}
+	plant(s, len(s.Nodes)-1, early[0].Segment)
+	s.Ticks(2)
+	s.Builder().ShowUp([]*set.Segment{early[0].Segment})
+	if !vouchesAtOnce(s) {
+		t.Error("the mesh has brought the segment, and its relay is still strained")
+	}
+}
+
+// vouchesAtOnce gives the last builder a segment of relay 0's, which it can pass on to nobody.
+func vouchesAtOnce(s *stage.Stage) bool {
+	ignoreOffers(s)
+	last := len(s.Nodes) - 1
+	segment := fixture.Must(set.NewSegment(set.Name{Tick: s.Genesis.Tick().At(s.Time())}, 0, lasting(s, time.Minute)))
+	plant(s, last, segment)
+	s.Ticks(1)
+	return slices.ContainsFunc(stage.Effects[core.Replica](s.Nodes[last]), func(r core.Replica) bool { return slices.Contains(r.Segments, segment) })
+}
+
+// The last builder has only ever had the included version live. The hostile builder now brings the other twin's segments to it alone.
+func TestNoBuilderVouchesAtOnceForATwinThatHasDrawnItsAllowance(t *testing.T) {
+	t.Parallel()
+	for items, want := range map[int]bool{10: true, 1000: false} {
+		s := withHostile()
+		s.Kill(0)
+		next, name := newItems(s), set.Name{Tick: s.Genesis.Tick().At(s.Time())}
+		included, hidden := forge(s, name, 1, next)[0].Segment, forge(s, name, items, next)[0].Segment
+		for i, segment := range []*set.Segment{included, hidden, included, included} {
+			plant(s, hostileBuilder+i, segment)
+		}
+		s.Intercept = func(from int, e core.Effect) core.Effect { // no relay shows one builder another's version
+			if _, sends := e.(core.Send); sends && from == hostileBuilder+1 {
+				return nil
+			}
+			return e
+		}
+		s.Ticks(3)
+		decide(t, s, new(chain.Ledger), len(s.Nodes)-1)
+		if s.Ticks(2); len(s.Builder().Orphans(name)) == 0 {
+			t.Fatal("the builder lacks the second segment")
+		}
+		if got := vouchesAtOnce(s); got != want {
+			t.Errorf("after an orphan of %d items, the builder vouches at once: %v", items, got)
+		}
+	}
+}
+
+func TestAReservedOrphanOutlastsItsGiversOtherBequests(t *testing.T) {
+	t.Parallel()
+	s := withHostile()
+	s.Kill(0)
+	ignoreOffers(s)
+	twins := forge(s, ripeName(s, 0), 1, newItems(s))
+	give(s, hostileBuilder, twins)
+	maker := burstStage{Stage: s}
+	bodies := maker.segment(ripeName(s, 0), item.MaxBundle).Bodies()
+	var first *set.Segment
+	for version := range uint16(240) { // 150 MB, with their proofs
+		rival := []*set.Segment{fixture.Must(set.NewSegment(ripeName(s, hostileTenth[0]), version, bodies))}
+		if version == 2 {
+			first = rival[0]
+		}
+		s.Post(len(s.Nodes)-1, bequest.Received{From: bequest.Giver{Seat: hostileBuilder}, Bequest: bequest.Bequest{Input: maker.prove(rival).Input()}})
+	}
+	if s.Settle(); slices.Contains(s.Builder().Orphans(first.Name()), first) {
+		t.Error("the builder has not forgotten the first rival that had no room")
+	}
+	if len(s.Builder().Orphans(twins[0].Name())) == 0 {
+		t.Error("the builder has forgotten the twin's segment")
+	}
+}

@@ -1,0 +1,203 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/machine/builder"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A burst is the worst that can befall some twins' items among 40 builders. One honest builder and the 13 hostile ones have vouched for them,
+// and that builder gets no turn. Hostile relays give each honest builder another version of a segment in the same tick,
+// and the hostile builders bequeath further rivals without end. They take every bequest, and say that they hold nothing.
+type burst struct {
+	shards             int  // of 250 relays
+	twins, rows, items int  // each twin has a segment of so many items in each of so many rows
+	before             int  // ticks in which its relay had that load, and no twin
+	hostile, rivals    int  // relays, and the items in each one's rival
+	repeats            int  // further ticks in which they do so
+	unfit              bool // the rivals link to nothing, so no block takes them away
+}
+
+const burstBuilders, burstHonest, burstBlockTicks = 40, 27, 8
+
+type burstStage struct {
+	*stage.Stage
+	first int // the first builder, which alone has the twins' second segments
+	nonce uint64
+	sent  map[int]int // bytes in this tick, by giver
+}
+
+func (s *burstStage) name(row set.Tick, relay int) set.Name {
+	seat := s.Genesis.Seat(relay)
+	return set.Name{Tick: row, Shard: seat.Shard, Origin: seat.Origin}
+}
+
+func (s *burstStage) segment(name set.Name, items int, links ...set.Link) *set.Segment {
+	var bodies []byte
+	payload := make([]byte, item.MaxPayload)
+	if items > item.MaxBundle { // a gateway's, which has credit for items of the usual size
+		payload = payload[:300-item.HeaderSize]
+	}
+	for range items {
+		s.nonce++
+		it := item.Item{Kind: item.Transaction, Network: s.ID, Expiry: s.Time().Add(110 * time.Second), Nonce: s.nonce, Payload: payload}
+		bodies = append(bodies, fixture.Must(it.Encode())...)
+	}
+	return fixture.Must(set.NewSegment(name, uint16(items), bodies, links...))
+}
+
+func (s *burstStage) prove(segments []*set.Segment) proof.Aggregate {
+	a := proof.Aggregate{Set: fixture.Must(set.Of(segments...))}
+	a.Proof = fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())
+	return a
+}
+
+func (s *burstStage) export(to int, segments []*set.Segment) {
+	a, from := s.prove(segments), s.first+(to-s.first+1)%burstHonest
+	s.Post(to, core.Received{Peer: from, Message: &wire.Export{Set: a.Set}})
+	s.Post(to, core.Received{Peer: from, Message: &wire.Proof{Proof: a.Proof}})
+}
+
+func (s *burstStage) builder(n int) *builder.Builder { return s.Nodes[n].Machine.(*builder.Builder) }
+
+// call encodes nothing, so that the builders share the segments' memory.
+func (s *burstStage) call(from int, offer bequest.Offer) bequest.Offered {
+	answer, ok := bequest.Answer{}, true
+	if offer.Heir < s.first+burstHonest {
+		answer, ok = s.builder(offer.Heir).Answer(bequest.Giver{Seat: from}, offer.Listed())
+	} else {
+		for i := range offer.Assets {
+			answer.Lacking.Add(i)
+			answer.Room.Add(i)
+		}
+	}
+	if !ok {
+		return offer.Failure()
+	}
+	b, outcome := offer.Draw(answer)
+	if s.sent[from] += outcome.Bytes; outcome.Bytes > 0 {
+		s.Post(offer.Heir, bequest.Received{From: bequest.Giver{Seat: from}, Bequest: b})
+	}
+	return outcome
+}
+
+// play fails the test unless the twins' items are in so many blocks, after the one that has the last of their names.
+func (b burst) play(t *testing.T, blocks int) {
+	running := 2 * burstBuilders * min(b.shards, 2) // relays, which confirm the builders' clocks
+	network := fixture.NewChain(250*b.shards, burstBuilders, burstBlockTicks*set.DefaultTick)
+	network.Genesis.Shards, network.Genesis.SegmentItems = b.shards, 2500
+	s := &burstStage{first: len(network.Genesis.Relays), sent: map[int]int{}}
+	s.Stage = stage.NewWith(network, func(n int) bool { return n < running || s.first <= n && n < s.first+burstHonest })
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if offer, offers := e.(bequest.Offer); offers {
+			s.Post(from, s.call(from, offer))
+			return nil
+		}
+		return e
+	}
+	s.Ticks(16)
+	var links []set.Link
+	if b.unfit {
+		links = append(links, set.Link{100, 0xff})
+	}
+	rivals := func(row set.Tick, items, first, step int) (segments []*set.Segment) {
+		for i := first; i < b.hostile; i += step {
+			segments = append(segments, s.segment(s.name(row, running+b.twins+i), items, links...))
+		}
+		return segments
+	}
+	var ledger chain.Ledger
+	var owed []*set.Segment
+	most, shown := 0, b.rows+3 // by then the last row is ripe
+	for tick := -b.before; tick <= shown+blocks*burstBlockTicks; tick++ {
+		row := s.Genesis.Tick().At(s.Time())
+		var ours, theirs []*set.Segment
+		for twin := 0; twin < b.twins && tick < b.rows; twin++ {
+			name, items := s.name(row, running+twin), b.items>>max(0, -tick/2-b.before/8) // a builder defers a load that leaps
+			ours, theirs = append(ours, s.segment(name, items)), append(theirs, s.segment(name, items))
+		}
+		if tick < 0 {
+			ours = theirs
+		} else {
+			owed = append(owed, ours...)
+		}
+		decoys := rivals(row, 1, 0, 1)
+		for i := range burstHonest {
+			segments, first, step := theirs, i-1, burstHonest-1
+			if i == 0 {
+				segments, first, step = ours, 0, 1
+			}
+			if 0 <= tick && tick <= b.repeats {
+				versions := slices.Clone(decoys)
+				for j, rival := range rivals(row, b.rivals, first, step) {
+					versions[first+j*step] = rival
+				}
+				segments = slices.Concat(segments, versions)
+			}
+			if i == 0 && tick == 0 {
+				ours = segments
+			}
+			if segments != nil {
+				s.export(s.first+i, segments)
+			}
+		}
+		if b.hostile > 0 && tick >= 0 {
+			offer := bequest.Offer{}
+			junk := rivals(row, b.rivals, tick%b.hostile, max(1, b.hostile/4))
+			offer.Assets = bequest.Under(nil, s.prove(junk).Input(), junk)
+			for offer.Heir = s.first; offer.Heir < s.first+burstHonest; offer.Heir++ {
+				s.call(s.first+burstHonest+tick%(burstBuilders-burstHonest), offer)
+			}
+		}
+		proposer, proposes := s.first+1+tick/burstBlockTicks, tick >= shown && (tick-shown)%burstBlockTicks == 0
+		if proposes {
+			s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name) bool { return ledger.Had(name, s.Genesis.Tick()) }})
+		}
+		s.Ticks(1)
+		for _, o := range ours {
+			if tick >= 0 && s.builder(s.first).Segment(o.Name()) != o {
+				t.Fatalf("in tick %d the first builder had no credit for %d items", tick, o.Len())
+			}
+		}
+		for _, bytes := range s.sent {
+			most = max(most, bytes)
+		}
+		if clear(s.sent); proposes {
+			p := stage.Effects[core.Proposed](s.Nodes[proposer])[0]
+			if p.Refusal != nil {
+				t.Fatal(p.Refusal)
+			}
+			decided := finalize(s.Stage, &ledger, p.Aggregate)
+			owed = slices.DeleteFunc(owed, func(o *set.Segment) bool { return holds(decided, o) })
+			t.Logf("tick %d: a block of %d items leaves %d of the twins' segments; a builder has sent up to %d MB in a tick", tick, itemsIn(p.Aggregate), len(owed), most/1e6)
+		}
+		if tick >= shown && len(owed) == 0 {
+			return
+		}
+		for _, node := range s.Nodes {
+			node.Effects = nil
+		}
+	}
+	t.Errorf("%d of the twins' segments are in none of %d blocks", len(owed), blocks)
+}
+
+func holds(block set.Set, s *set.Segment) bool {
+	taken := block.Segment(s.Name())
+	return taken != nil && taken.Digest() == s.Digest()
+}
+
+func TestATwinsBundleThatOneBuilderHasIsWithinTwoBlocksAmidABurst(t *testing.T) {
+	t.Parallel()
+	burst{shards: 1, twins: 1, rows: 1, items: 1000, hostile: 25, rivals: 500}.play(t, 2)
+}

@@ -1,0 +1,112 @@
+package orphan
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A builder vouches for a segment before it can know that the segment will be an orphan, and hostile nodes can make far more orphans than
+// any chain includes. So every builder keeps room for each origin's orphans, which no other origin can use (allowance.go).
+//
+// Invariant: an orphan that has room reserved stays until it is settled or expires. It is passed on to the other builders ahead of
+// their pace, and no ration keeps it out of a block.
+const (
+	// reservedWeight bounds all that is reserved, at 20,000 items a second. A hostile tenth can't fill it, even with the whole rating for its load.
+	reservedWeight = 640 << 20
+	// reservedSegments of one origin are held at a time. Each tick goes through them all.
+	reservedSegments = 64
+	// reservedVersions of one name are held at a time, since a block takes one.
+	reservedVersions = 2
+	// unmergedBytes bounds one giver's bequests that stay in memory until their reserved orphans are under the builder's own proof.
+	unmergedBytes = 4 << 20
+)
+
+// reservations is what the reserved orphans take. It is counted afresh in each tick.
+type reservations struct {
+	weight   int
+	segments map[genesis.Seat]int
+	versions map[set.Name]int
+	gifts    map[*gift]bool
+	unmerged map[bequest.Giver]int
+}
+
+func newReservations() reservations {
+	return reservations{0, map[genesis.Seat]int{}, map[set.Name]int{}, map[*gift]bool{}, map[bequest.Giver]int{}}
+}
+
+func (r *reservations) count(o *Orphan) {
+	r.weight += bequest.Weight(o.Segment)
+	r.segments[genesis.SeatOf(o.Name())]++
+	if r.versions[o.Name()]++; !r.gifts[o.gift] {
+		r.gifts[o.gift], r.unmerged[o.from] = true, r.unmerged[o.from]+o.bytes
+	}
+}
+
+// Covered takes segments that have become live.
+func (p *Pool) Covered(segments []*set.Segment) {
+	for _, s := range segments {
+		p.allowances.loads[s.Name().Shard][s.Name().Origin] += float32(bequest.Weight(s))
+	}
+}
+
+// Strained reports whether an origin's orphans may have left too little room for its next segments, should those be orphans too.
+func (p *Pool) Strained(seat genesis.Seat) bool { return p.allowances.strained(seat) }
+
+func (p *Pool) hasRoom(from bequest.Giver, name set.Name, weight int) bool {
+	r, seat := &p.reserved, genesis.SeatOf(name)
+	return weight <= p.allowances.room(seat) && r.segments[seat] < reservedSegments && r.versions[name] < reservedVersions &&
+		r.unmerged[from] < unmergedBytes && r.weight+weight <= chain.ForRating(p.mesh.Rated(), reservedWeight)
+}
+
+// reserve gives an inherited orphan room, if it needs some and its origin has enough.
+func (p *Pool) reserve(o *Orphan) {
+	weight := bequest.Weight(o.Segment)
+	if o.Own() || o.Reserved || !p.hasRoom(o.from, o.Name(), weight) || p.isLive(o.Segment) || !chain.Fits(o.Segment, p.mesh.Time()) {
+		return
+	}
+	o.Reserved, o.Segment = true, o.Unpacked()
+	p.allowances.draw(genesis.SeatOf(o.Name()), weight)
+	p.reserved.count(o)
+}
+
+// tickReservations gives back the room of an orphan that the mesh has brought after all.
+// Otherwise a hostile builder could use up an honest relay's allowance, by passing its segments on early.
+func (p *Pool) tickReservations() {
+	p.reserved = newReservations()
+	for _, o := range p.orphans {
+		if o.Reserved && p.isLive(o.Segment) {
+			o.Reserved = false
+			p.allowances.repay(genesis.SeatOf(o.Name()), bequest.Weight(o.Segment))
+		} else if o.Reserved {
+			p.reserved.count(o)
+			p.showUp(o.Segment)
+		}
+	}
+	for _, o := range p.orphans {
+		p.reserve(o)
+	}
+}
+
+// showUp marks a segment's origin as an equivocator, if the pool or a batch has another of that name.
+// A builder that has only ever had the included versions live must stop vouching for a strained origin too.
+func (p *Pool) showUp(s *set.Segment) {
+	name, seats := s.Name(), p.mesh.Roster()
+	shard, live := p.mesh.Pool().Shard(name.Shard), p.mesh.Live(name)
+	if shard.Equivocators.Has(name.Origin) || !p.mesh.Pool().Find(name.Row()).Known.Has(name.Origin) {
+		return
+	}
+	settled := func(n *chain.Notice) bool { return n.Settlement.HasRival(s) }
+	if live != nil && live.Title() == s.Title() && live.Digest() != s.Digest() ||
+		!seats.Former(s) && !seats.Void(s) && slices.ContainsFunc(p.mesh.Chain().AllKept(), settled) {
+		shard.Equivocators.Add(name.Origin)
+	}
+}
+
+func (p *Pool) isLive(s *set.Segment) bool {
+	live := p.mesh.Live(s.Name())
+	return live != nil && live.Digest() == s.Digest()
+}
