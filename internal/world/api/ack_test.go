@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 func TestEachAcknowledgementHasItsStatus(t *testing.T) {
@@ -50,4 +52,22 @@ func TestAtALongTickOnlyALoggedItemsAnswerMayTakeOverTwoSeconds(t *testing.T) {
 	}
 	r.change(func() { r.onSubmit = slow })
 	wantProblem(t, r.submitGood(), 503, codeTimeout)
+}
+
+func TestTheWaitForVouchersIsShorterAfterASlowUpload(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.change(func() {
+		r.onLogged = func(ctx context.Context) error {
+			wait.For(ctx, answerTimeout)
+			return ctx.Err()
+		}
+	})
+	conn := r.dial()
+	conn.upload(newBody(), proof.Size-1)
+	awaitTaken(t, r.server.uploads, 1)
+	time.Sleep(500 * time.Millisecond)
+	must(conn.Write([]byte{0}))(t)
+	resp, answer := conn.answer()
+	wantAnswer(t, resp, answer, 503, core.CodeUnconfirmed)
 }

@@ -22,6 +22,8 @@ const (
 	answerTimeout = 1800 * time.Millisecond
 	// voucherGrace is added for an item that is logged, so that the relay's own wait for vouchers ends first.
 	voucherGrace = 125 * time.Millisecond
+	// Up to countedUpload of an upload's time comes off that wait, since it may be a busy relay that read slowly. Any more is the client's line.
+	countedUpload = 500 * time.Millisecond
 	// maxDiscardBytes is how much of an unwanted body is read so that its
 	// sender gets to see the answer.
 	maxDiscardBytes = 8 << 20
@@ -176,7 +178,7 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 	if refusal := core.CheckBundleSize(s.highestRated(), items); refusal != nil {
 		return nil, refusal
 	}
-	c, left := callerOf(r), answerTimeout
+	c, began, left := callerOf(r), time.Now(), answerTimeout
 	q := core.Submitted{Source: c.source(), Ack: ack}
 	screen := func(ask func(context.Context) error) error {
 		defer func(start time.Time) { left -= time.Since(start) }(time.Now())
@@ -206,11 +208,12 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 	if q.Proof, err = s.readProof(c, upload, q.Bodies); err != nil {
 		return nil, err
 	}
-	return s.check(r, reply, q, left)
+	uploading := time.Since(began) - (answerTimeout - left)
+	return s.check(r, reply, q, left, voucherGrace-min(uploading, countedUpload))
 }
 
 // check hands a complete submission to the relay, which has some time left to log it, and then as much more as `replicated` is allowed.
-func (s *Server) check(r *http.Request, reply http.Header, submission core.Submitted, left time.Duration) ([]core.Story, error) {
+func (s *Server) check(r *http.Request, reply http.Header, submission core.Submitted, left, grace time.Duration) ([]core.Story, error) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	start, timeout := time.Now(), time.AfterFunc(left, cancel)
@@ -220,7 +223,7 @@ func (s *Server) check(r *http.Request, reply http.Header, submission core.Submi
 	answer, err := s.Relay.Submit(ctx, submission, func() {
 		loggedAt.Store(new(time.Now()))
 		if ack == core.AckReplicated && timeout.Stop() {
-			timeout.Reset(left + voucherGrace + core.ReplicatedWithin(s.Genesis.Tick()) - core.ClientPatience - time.Since(start))
+			timeout.Reset(left + grace + core.ReplicatedWithin(s.Genesis.Tick()) - core.ClientPatience - time.Since(start))
 		}
 	})
 	at := loggedAt.Load()
