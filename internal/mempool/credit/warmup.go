@@ -15,8 +15,9 @@ const longestWarmUp = 7 * time.Second
 //
 // Invariant: each segment of a warm-up is within the relay's savings. So every ledger counts its demand, even one that has restarted too.
 type warmUp struct {
-	demand float64       // that the last life carried, or 0 if there is no warm-up
-	until  time.Duration // set at the first tick
+	demand  float64       // that the last life carried, or 0 if there is no warm-up
+	until   time.Duration // set at the first tick
+	lastRow set.Tick      // in which some of the log was still waiting
 }
 
 func (w *warmUp) on() bool { return w.demand > 0 }
@@ -63,7 +64,10 @@ func (g *Gate) warm(steady time.Duration) {
 	for age := range g.asked { // no client may come to a relay that is not ready
 		g.asked[age] = max(g.asked[age], w.demand)
 	}
-	earned := l.own.rate >= w.demand && !g.wary || l.now > l.own.newest+current
+	if g.unclosed > 0 {
+		w.lastRow = l.now
+	}
+	earned := l.own.rate >= w.demand && !g.wary || l.now > w.lastRow+current
 	if g.unclosed == 0 && earned || steady >= w.until || l.terms.overloaded() {
 		*w = warmUp{}
 	}
