@@ -58,3 +58,8 @@ A recovered log now goes out in segments that others can pay for. That mended a 
 
 Two attempts failed. At first a relay ignored all its own old segments, so small relays forgot their usual demand, and refused 4% on their return. Now it ignores only large ones.
 And the larger loans let relays that all returned to an overload borrow past 125% of the rating. Halving the loans was dropped. A builder now lends little until it has seen demand without an overload.
+
+## The second sitting
+
+The first run at 100,000 was spoiled by its late launch, and the run at 50,000 broke promise 5 only by slow uploads, which have been mended in part.
+So, with a longer lead: do the five promises hold at either rate, when the chain starts in time?
