@@ -47,7 +47,7 @@ func (r *rollback) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (r *rollback) start(w *network, n genesis.Node) (*client.Node, func()) {
+func (r *rollback) start(w *network, n genesis.Node, changes ...func(*Options)) (*client.Node, func()) {
 	disk := errorfs.Wrap(r.MemFS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -57,7 +57,7 @@ func (r *rollback) start(w *network, n genesis.Node) (*client.Node, func()) {
 		}
 		return nil
 	}))
-	return w.start(n, disk, func(o *Options) { o.Log = slog.New(slog.NewTextHandler(io.MultiWriter(r, w.t.Output()), nil)) })
+	return w.start(n, disk, append(changes, func(o *Options) { o.Log = slog.New(slog.NewTextHandler(io.MultiWriter(r, w.t.Output()), nil)) })...)
 }
 
 // someCrashes is the one in the middle, since each takes seconds to recover from, or else all of them.

@@ -5,9 +5,12 @@ package node
 import (
 	"context"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.T) {
@@ -45,13 +48,20 @@ func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.
 	for _, n := range []int{1, 2} {
 		j.awaitStatus("word of the witnesses", j.apis[n], func(s client.Status) bool { return s.Chain != nil && witnessedBy(s) >= replaced })
 	}
-	j.apis[0], j.stops[0] = disk.start(j.network, 0)
+	var lives atomic.Int32
+	j.apis[0], j.stops[0] = disk.start(j.network, 0, func(o *Options) {
+		o.Listen = func(address string) (net.Listener, error) {
+			lives.Add(1)
+			return j.listen(address)
+		}
+	})
 	s := j.awaitStatus("an end", j.apis[0], func(s client.Status) bool {
 		return s.Chain != nil && s.Chain.Fork != "" || s.Lost > 0 || story(t.Context()).Final
 	})
 	if story := story(t.Context()); s.Chain.Fork != "" || s.Lost > 0 || story.State != client.StateIncluded {
 		t.Fatalf("it has dropped the item, and says %+v, %q", story, s.Chain.Fork)
 	}
+	knownbug.Expect(t, 94, lives.Load() > 1, "the relay stopped and started again to leave the branch")
 	j.eventually("the builder's story", func(ctx context.Context) error {
 		told, err := j.apis[juryBuilder].Story(ctx, id)
 		if err == nil && (!told.Final || told.Height != story(ctx).Height) {

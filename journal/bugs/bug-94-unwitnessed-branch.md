@@ -78,3 +78,6 @@ And every relay would catch up one notice at a time, and take none below a lost 
 **Left to try.** Nothing for lost data or a wrong answer. An undo in memory, for the pool, the ledger, the roster and every cache, would spare the 2 to 3 s of a restart.
 
 **Stories no longer name such a batch.** They say `included` only when that is final: see [the options](../answers-that-say-what-is-known.md). What is left costs only time.
+
+**Bug 512 is this restart.** `two-builders-rolled-back` [met it once](../reviews/review-from-outside-of-fates.md): 3.5 s, 14 refusals, and 3 requests with no answer. That script has no mark for it, so it can fail again.
+`TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed` now counts the relay's starts, and expects to fail on the second.
