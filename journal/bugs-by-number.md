@@ -280,6 +280,6 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [492](reviews/second-review-of-fates-and-order.md) | rivals that link to nothing went before vouched items | closed |
 | [493](reviews/second-review-of-fates-and-order.md) | `after=` was taken with no chain | closed |
 | [510](bugs/bug-510-an-old-never-was-repeated.md) | a relay repeated an old `never` of an included item | closed |
-| [511](reviews/review-from-outside-of-fates.md) | an overload was accepted at 32% while most relays restarted | open; not traced |
-| [512](reviews/review-from-outside-of-fates.md) | a relay that leaves a replaced branch refuses for seconds | open |
+| [511](bugs/bug-511-paused-relays-owed-the-rating.md) | the outside check held paused relays to the rating | closed |
+| [512](bugs/bug-94-unwitnessed-branch.md) | a relay that leaves a replaced branch refuses for seconds | open, as part of bug 94 |
 | [520](bugs/bug-520-large-orphans-are-late.md) | large orphans take over six ticks to reach every builder | open |

@@ -47,7 +47,7 @@ def admission(j):
     sent, synced = first_times(s for s in j.valid if s.taken)
     sent_well, synced_well = first_times(s for s in j.valid if s.succeeded)
     spans = []
-    heard = sorted(s.sent for s in j.valid if s.status)
+    heard = sorted(s.sent for s in j.valid if s.taken or s.status and j.running(s.node, s.sent, s.sent))  # the load of a dead, starting or paused relay is none
     for start, end in r.overloads:
         spans.append((spans.pop()[0], end) if spans and start - spans[-1][1] < SIX else (start, end))
     ratings = [(0, rating), *r.raises]
@@ -58,8 +58,8 @@ def admission(j):
                   for t in range(int(start) + 5000, int(end) - 10_000, 50) if not j.faults(t - SIX, t + 10_000, kinds={"cut"})]
         if shares:
             j.seen.update({21: len(shares), 22: len(shares)})
-            owed = [s for s in shares if bisect_left(heard, s[0] + 10_000) - bisect_left(heard, s[0]) > 12.5 * rating]  # dead relays' load is none
-            high, low = max(shares, key=lambda s: s[1]), min(owed or shares, key=lambda s: s[2])
+            owed, full = ([s for s in shares if bisect_left(heard, s[0] + 10_000) - bisect_left(heard, s[0]) > least * rating] for least in (12.5, 10))
+            high, low = max(shares, key=lambda s: s[1]), min(owed or full or shares, key=lambda s: s[2])
             j.figures.append(f"an overload from {j.t(start)} was accepted at {low[2]:.0%} to {high[1]:.0%} of a rating of {rating}")
             if high[1] > 1.25:
                 yield Miss(21, f"over 125% of a rating of {rating}", f"{high[1]:.0%} in the 10 s from {j.t(high[0])}")
