@@ -60,6 +60,8 @@ type Gossip interface {
 	// BeforeBeats and AfterBeats come once in each tick.
 	BeforeBeats()
 	AfterBeats(now item.Time)
+	// Wake comes a few times between ticks.
+	Wake()
 	// Beat fills in finality's fields of a beat that is about to go out.
 	Beat(to genesis.Node, b *wire.Beat)
 	// Heard takes a peer's beat. Chosen says that the layout gave this node that peer.

@@ -32,6 +32,7 @@ func (noChain) RosterAsOf() item.Time               { return 0 }
 func (noChain) Missed(uint64)                        {}
 func (noChain) BeforeBeats()                         {}
 func (noChain) AfterBeats(item.Time)                 {}
+func (noChain) Wake()                                {}
 func (noChain) Beat(genesis.Node, *wire.Beat)        {}
 func (noChain) Heard(genesis.Node, bool, *wire.Beat) {}
 func (noChain) Unlinked(genesis.Node)                {}

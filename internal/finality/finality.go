@@ -80,6 +80,7 @@ func (c side) RosterAsOf() item.Time                 { return c.Follower.RosterA
 func (c side) Missed(ticks uint64)                { c.Tally.Missed(ticks) }
 func (c side) BeforeBeats()                       { c.Tally.Tick() }
 func (c side) AfterBeats(now item.Time)           { c.Follower.Tick(now) }
+func (c side) Wake()                              { c.Follower.Wake() }
 func (c side) Beat(to genesis.Node, b *wire.Beat) { c.Tally.Beat(to, b) }
 
 func (c side) Heard(from genesis.Node, chosen bool, b *wire.Beat) {

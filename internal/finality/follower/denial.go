@@ -18,28 +18,6 @@ import (
 // canvassTicks is how long a builder waits for others that neither answer nor hang up.
 const canvassTicks = 5 * lateTicks
 
-// maxSeconding searches may be unanswered on a link between builders, and as many be sent in a tick, which its reader's quota has room for.
-const maxSeconding = wire.MaxPullsPerTick
-
-// seconding is another builder's part in this one's canvasses. It answers in the order that it was asked.
-type seconding struct {
-	seconds      []*consultation // unanswered
-	polledAt     uint64          // in ticks
-	polledInTick int
-}
-
-// take reports whether the line has room for another search, and if so notes it. Clients cause those for fates, which get half as many.
-func (s *seconding) take(c *consultation, tick uint64) bool {
-	if s.polledAt != tick {
-		s.polledAt, s.polledInTick = tick, 0
-	}
-	if max(len(s.seconds), s.polledInTick) >= maxSeconding || c.asked.ForFates() && s.polledInTick >= maxSeconding/2 {
-		return false
-	}
-	s.seconds, s.polledInTick = append(s.seconds, c), s.polledInTick+1
-	return true
-}
-
 // canvass is where a builder has got to in gathering the others' denials.
 type canvass struct {
 	began   uint64 // in ticks
@@ -118,30 +96,30 @@ func bitsOf(some []item.ID, asked *wire.Inquiry) (bits uint64) {
 	return bits
 }
 
-// poll gives each builder the oldest searches that it has not had and has room for, and answers those that need wait no more.
+// poll answers the searches that need wait no more, and gives each builder the oldest that it has not had and has room for.
 // This builder can't check a tag, so the quorum that answers first may have liars in it. It gives the rest a whole tick more.
 func (d *desk) poll() {
 	relays, _ := d.follower.find(len(d.follower.genesis.Relays))
+	builders, deniers := d.follower.peers[relays:], d.follower.deniers()
 	d.canvassing = slices.DeleteFunc(d.canvassing, func(c *consultation) bool {
-		left := slices.DeleteFunc(slices.Clone(d.follower.peers[relays:]), func(p *peer) bool { return c.polled[p] })
-		if len(c.reply.Denials) < d.follower.deniers() {
+		if len(c.reply.Denials) < deniers {
 			c.shortAt = d.follower.ticks
-		} else if d.forFates && (d.onlyLaggardsOwe(c) || d.follower.ticks > c.shortAt && c.agreeing() >= d.follower.deniers()) {
+		} else if d.forFates && (d.onlyLaggardsOwe(c) || d.follower.ticks > c.shortAt && c.agreeing() >= deniers) {
 			d.reply(c)
 			return true
 		}
-		if d.follower.ticks > c.shortAt+1 || len(left)+c.awaited == 0 || d.follower.ticks-c.began >= canvassTicks || !d.follower.linked(c.from) {
+		allAnswered := c.awaited == 0 && !slices.ContainsFunc(builders, func(p *peer) bool { return !c.polled[p] })
+		if d.follower.ticks > c.shortAt+1 || allAnswered || d.follower.ticks-c.began >= canvassTicks || !d.follower.linked(c.from) {
 			d.reply(c)
 			return true
-		}
-		for _, p := range left {
-			if d.line(p).take(c, d.follower.ticks) {
-				c.polled[p], c.awaited = true, c.awaited+1
-				d.follower.send(p, c.asked)
-			}
 		}
 		return false
 	})
+	if d.forFates || d.unjoined < mostUnjoined {
+		for _, p := range builders {
+			d.askToSecond(p)
+		}
+	}
 }
 
 // agreeing counts the denials that have the same fates as this builder's.
@@ -163,17 +141,6 @@ func (d *desk) onlyLaggardsOwe(c *consultation) bool {
 		lags := len(owed) > 0 && d.follower.ticks-owed[0].began > HedgeTicks && owed[0] != c
 		return !lags && (!c.polled[p] || slices.Contains(owed, c))
 	})
-}
-
-// seconded takes another builder's answer, which is empty if its link has ended.
-func (d *desk) seconded(from *peer, m *wire.Verdict) {
-	line := d.line(from)
-	c, by := line.seconds[0], from.node
-	line.seconds = slices.Delete(line.seconds, 0, 1)
-	again := slices.ContainsFunc(c.reply.Denials, func(denial wire.Denial) bool { return denial.Builder == by })
-	if c.awaited--; len(m.Denials) == 1 && m.Denials[0].Builder == by && len(m.Denials[0].Fates) <= len(c.asked.IDs)+len(c.asked.Questions) && !again {
-		c.reply.Denials = append(slices.Clip(c.reply.Denials), m.Denials[0])
-	}
 }
 
 // valid returns the denials that present builders have made of a search: one of each at most.

@@ -24,6 +24,7 @@ type desk struct {
 	queue      []*consultation
 	busy       bool
 	canvassing []*consultation // oldest first: one for each relay at most
+	unjoined   int             // messages to other builders, since the last wake
 
 	batches *chain.BatchCache // the task's, while the desk is busy
 	foundAt uint64            // in ticks: when a search last found an item

@@ -220,7 +220,7 @@ func (h *Follower) Tick(now item.Time) {
 	h.teller.desk.allowances.refill()
 	if h.desk.allowances.refill(); !h.relay {
 		h.survey()
-		h.desk.poll()
+		h.Wake()
 		h.desk.dropIdleCache()
 		h.teller.desk.poll()
 		h.teller.tick()
@@ -253,6 +253,9 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 	case *wire.Amendment:
 		return h.receiveAmendment(p, m.Certificate)
 	case *wire.Inquiry:
+		if len(m.Joined) > 0 && (h.relay || h.genesis.IsRelay(from)) {
+			return errors.New("only builders send each other joined searches")
+		}
 		h.deskFor(m.ForFates()).answer(p, m)
 	case *wire.Verdict:
 		return h.receiveVerdict(p, m)

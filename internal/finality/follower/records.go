@@ -14,8 +14,10 @@ import (
 func (h *Follower) Consult(pooled func(item.ID) item.Time) { h.teller.pooled = pooled }
 
 type consultation struct {
-	from  *peer
-	asked *wire.Inquiry
+	from   *peer
+	asked  *wire.Inquiry
+	joined []*consultation       // one for each of asked.Joined
+	pooled map[item.ID]item.Time // for an undated search. The asker has no story of these, and would answer 404.
 
 	reply     wire.Verdict
 	recounted core.Finalized
@@ -55,23 +57,28 @@ func (d *desk) consultNext() {
 	forRelay := d.follower.genesis.IsRelay(c.from.node)
 	archived := d.archive.censusFor(c.asked) // it may have been made for another meanwhile
 	d.busy, d.queue = true, slices.Delete(d.queue, 0, 1)
-	pending := make(map[item.ID]item.Time) // the asker has no story of these, and would answer 404
-	if c.asked.Undated {
-		for _, id := range c.asked.IDs {
-			pending[id] = d.follower.teller.pooled(id)
+	searches := c.split()
+	for _, s := range searches {
+		if s.asked.Undated {
+			s.pooled = make(map[item.ID]item.Time)
+			for _, id := range s.asked.IDs {
+				s.pooled[id] = d.follower.teller.pooled(id)
+			}
 		}
 	}
 	d.follower.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
-		if c.read(records, batches, archived, forRelay); c.lookup.Absence != nil {
-			c.tellPending(pending)
+		for _, s := range searches {
+			if s.read(records, batches, archived, forRelay); s.lookup.Absence != nil {
+				s.tellPending()
+			}
 		}
 		return Checked{consulted: c}
 	}})
 }
 
 // tellPending takes the items that have expiries in the pool out of those that are denied.
-func (c *consultation) tellPending(pooled map[item.ID]item.Time) {
-	absence := c.lookup.Absence
+func (c *consultation) tellPending() {
+	absence, pooled := c.lookup.Absence, c.pooled
 	for i, id := range c.asked.IDs {
 		if pooled[id] > c.lookup.After && slices.Contains(absence.Absent, id) {
 			if c.fates == nil {
@@ -121,6 +128,7 @@ func (d *desk) consulted(c *consultation) {
 		d.foundAt = d.follower.ticks
 	}
 	d.busy = false
+	d.denyEach(c)
 	d.canvassOrReply(c)
 	for p := c.from; !p.consulting && len(p.behind) > 0; {
 		m := p.behind[0]

@@ -117,9 +117,11 @@ type bench struct {
 
 const benchFeeds, benchPeer = 200, 201
 
-func newBench() *bench {
+func newBench() *bench { return benchOf(benchFeeds, benchPeer) }
+
+func benchOf(self, peer int) *bench {
 	b, g := &bench{sent: map[int][]wire.Message{}}, fixture.NewChain(benchFeeds, 4, interval).Genesis
-	cfg := core.Config{Genesis: g, Self: benchFeeds, Commits: commits, Records: new(chaintest.Records), Keyring: vouch.Simulated{Self: benchFeeds, Derives: true}}
+	cfg := core.Config{Genesis: g, Self: self, Commits: commits, Records: new(chaintest.Records), Keyring: vouch.Simulated{Self: self, Derives: true}}
 	b.Follower = follower.New(cfg, func(e core.Effect) {
 		switch e := e.(type) {
 		case core.Task:
@@ -132,7 +134,7 @@ func newBench() *bench {
 	derive, _ := keys.Refresh(b.Roster(), roster.Epoch{})
 	keys.Derived(derive.Run(nil).(vouch.Derived))
 	b.TagWith(keys)
-	b.Heard(benchPeer, 0)
+	b.Heard(peer, 0)
 	b.Tick(fixture.Now)
 	return b
 }
@@ -156,8 +158,8 @@ func TestABuilderAsksAnotherForManySearchesAtOnceButNotForAll(t *testing.T) {
 		b.search(relay, relay)
 	}
 	b.work(benchFeeds)
-	if b.Tick(fixture.Now); len(b.sent[benchPeer]) != wire.MaxPullsPerTick {
-		t.Errorf("it sent %d searches before any answer", len(b.sent[benchPeer]))
+	if b.Tick(fixture.Now); searchesIn(b.sent[benchPeer]) != wire.MaxPullsPerTick {
+		t.Errorf("it sent %d searches before any answer", searchesIn(b.sent[benchPeer]))
 	}
 	b.Forget(benchPeer)
 	b.Tick(fixture.Now)

@@ -174,6 +174,9 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 100), func(ids []item.ID) wire.Message {
 		return &wire.Inquiry{Search: true, Sift: true, Asker: 1, Nonce: 5, Expiry: 7, IDs: ids}
 	}),
+	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 4), func(ids []item.ID) wire.Message {
+		return &wire.Inquiry{Search: true, Joined: slices.Repeat([]wire.JoinedSearch{{Undated: true, Asker: 1, Nonce: 5, Expiry: 7, IDs: ids}}, 4*len(ids))}
+	}),
 	rapid.Map(rapid.SliceOfN(rapid.Make[chain.Question](), 1, 100), func(questions []chain.Question) wire.Message {
 		return &wire.Inquiry{Search: true, Asker: 1, Nonce: 5, Questions: questions}
 	}),

@@ -32,6 +32,9 @@ type Inquiry struct {
 	Questions []chain.Question
 	// Sift makes it a search for up to MaxSifted IDs, which goes the way of one for fates. It has no Anchor, and gets no evidence.
 	Sift bool
+	// Joined makes it several ordinary searches, from one builder to another: up to MaxJoined, with at most chain.MaxInquiry IDs in all.
+	// Nothing else is set but Search. Its Verdict has a denial for each in turn, which is the zero value where the builder has none.
+	Joined []JoinedSearch
 
 	// A search's Denials are tagged for these.
 	Asker genesis.Node
@@ -47,7 +50,20 @@ const (
 	forHeads
 	forFates
 	forSift
+	forJoined
 )
+
+// A JoinedSearch is what a denial's tag covers of an ordinary search.
+type JoinedSearch struct {
+	Expiry  item.Time
+	IDs     []item.ID
+	Undated bool
+	Asker   genesis.Node
+	Nonce   uint64
+}
+
+// MaxJoined bounds Inquiry.Joined.
+const MaxJoined = 16
 
 // MaxSifted is about what the busiest gateway accepts in a tick.
 const MaxSifted = 8192
@@ -112,6 +128,17 @@ func (*Verdict) Kind() Kind { return KindVerdict }
 func (m *Inquiry) encode(w *codec.Writer) {
 	w.Bool(m.Extra)
 	switch {
+	case len(m.Joined) > 0:
+		w.Count(forJoined)
+		w.Count(len(m.Joined))
+		for _, search := range m.Joined {
+			w.Bool(search.Undated)
+			w.Count(search.Asker)
+			w.Uint(search.Nonce)
+			w.Int(int64(search.Expiry))
+			writeIDs(w, search.IDs)
+		}
+		return
 	case m.Sift:
 		w.Count(forSift)
 		w.Count(m.Asker)
@@ -139,15 +166,36 @@ func (m *Inquiry) encode(w *codec.Writer) {
 	}
 	w.Uint(m.Anchor)
 	w.Int(int64(m.Expiry))
-	w.Count(len(m.IDs))
-	for _, id := range m.IDs {
+	writeIDs(w, m.IDs)
+}
+
+func writeIDs(w *codec.Writer, ids []item.ID) {
+	w.Count(len(ids))
+	for _, id := range ids {
 		w.Bytes(id[:])
 	}
 }
 
+func readIDs(r *codec.Reader, most int) (ids []item.ID) {
+	for range r.Count("items", most, len(item.ID{})) {
+		ids = append(ids, r.Hash())
+	}
+	return ids
+}
+
 func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
 	m, most := &Inquiry{Extra: r.Bool()}, chain.MaxInquiry
-	switch r.Index("kind of inquiry", forSift+1) {
+	switch r.Index("kind of inquiry", forJoined+1) {
+	case forJoined:
+		m.Search = true
+		for range r.Count("searches", MaxJoined, 1) {
+			search := JoinedSearch{Undated: r.Bool(), Asker: r.Index("node", d.nodes), Nonce: r.Uint(), Expiry: item.Time(r.Int()), IDs: readIDs(r, most)}
+			m.Joined, most = append(m.Joined, search), most-len(search.IDs)
+		}
+		if len(m.Joined) < 2 {
+			r.Failf("fewer than two searches are joined")
+		}
+		return m
 	case forSift:
 		m.Search, m.Sift, m.Asker, m.Nonce, most = true, true, r.Index("node", d.nodes), r.Uint(), MaxSifted
 	case forFates:
@@ -167,9 +215,7 @@ func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
 		}
 	}
 	m.Anchor, m.Expiry = r.Uint(), item.Time(r.Int())
-	for range r.Count("items", most, len(item.ID{})) {
-		m.IDs = append(m.IDs, r.Hash())
-	}
+	m.IDs = readIDs(r, most)
 	return m
 }
 
@@ -201,7 +247,7 @@ func (d *Decoder) verdict(r *codec.Reader) *Verdict {
 	const minDenialBytes = 9 + len(Denial{}.Tag)
 	m := &Verdict{ForFates: r.Bool(), Encoded: d.opaque(r), Trail: d.opaque(r)}
 	var first []chain.Fate
-	for range r.Count("denials", d.builders, minDenialBytes) {
+	for range r.Count("denials", max(d.builders, MaxJoined), minDenialBytes) {
 		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
 		denial.Never, denial.After, denial.Until = r.Uint(), item.Time(r.Uint()), item.Time(r.Uint())
 		for range r.Count("heights", chain.MaxInquiry, 1) {
