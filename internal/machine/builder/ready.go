@@ -93,7 +93,7 @@ func without(opinions []clock.Opinion, says func(clock.Opinion) bool) []clock.Op
 	return slices.DeleteFunc(slices.Clone(opinions), says)
 }
 
-// backlogPatience bounds the wait for old segments to stop coming, since a hostile relay could keep them coming.
+// backlogPatience bounds the wait for old segments, since a hostile relay could keep them coming, here or at the other builders.
 const backlogPatience = 5 * time.Second
 
 // CaughtUp goes by the feeds in each shard, or where there are none by the other builders. After a halt they
@@ -114,18 +114,19 @@ func (b role) CaughtUp() bool {
 	return true
 }
 
-// level goes by most of the other builders once the feeds have had their time, since all of a shard's may be hostile.
+// level goes by most of the other builders too. Feeds that have restarted with this builder hold as little as it does, and all of a shard's may be hostile.
 func (b *Builder) level(shard int, since time.Duration) bool {
 	feeds := b.mesh.TallyInputs(shard, false)
-	if feeds.Peers > 0 && b.mesh.Enough(feeds) {
+	fed := feeds.Peers > 0 && b.mesh.Enough(feeds)
+	if fed && b.mesh.Steady()-since >= backlogPatience {
 		return true
 	}
 	var others mesh.Tally
-	if feeds.Peers == 0 || b.mesh.Outwaited() {
+	if fed || feeds.Peers == 0 || b.mesh.Outwaited() {
 		for _, p := range b.builders((*peers.Peer).Live) {
 			began := b.cfg.Genesis.Tick().At(b.mesh.Clock().At(max(since, p.Since)))
 			others.Add(b.mesh.HeardSinceBehind(p) && b.backfill.Level(p, shard, began))
 		}
 	}
-	return feeds.Peers == 0 && b.mesh.Enough(others) || 2*others.Level > others.Peers
+	return fed && others.Peers == 0 || feeds.Peers == 0 && b.mesh.Enough(others) || 2*others.Level > others.Peers
 }
