@@ -54,6 +54,8 @@ type Owner interface {
 	UntilTick() time.Duration
 	// Within is how many inputs are likely to be folded in some time.
 	Within(time.Duration) int
+	// Urgent reports whether a segment that is not a feed's has no time left to come by another way.
+	Urgent(*set.Segment) bool
 	// Exported reports a tick's export. It is empty, and has no proof, if there was nothing new.
 	Exported(_ proof.Aggregate, madeFrom []fold.Claim)
 }
@@ -252,7 +254,10 @@ func (x *Exporter) hasSpare(feed genesis.Node, other *set.Segment) bool {
 	if x.aligned { // its feeds are at any phases to their peers, so more of it goes to segments that other builders export too
 		spare = x.room * 2 / 3
 	}
-	return x.usage(feed).inputs < feedInputs && x.others+wire.Weight(other) <= min(spareBytes, spare)
+	if spare = min(spareBytes, spare); x.aligned && x.owner.Urgent(other) {
+		spare += spare / 4
+	}
+	return x.usage(feed).inputs < feedInputs && x.others+wire.Weight(other) <= spare
 }
 
 // take removes the pieces that have waited longest, up to so many inputs. What doesn't fit of one waits on.
