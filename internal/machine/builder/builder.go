@@ -98,6 +98,7 @@ func New(cfg core.Config) *Builder {
 	b.schedule = newSchedule(cfg)
 	if _, closes := overlay.Aligned(g, cfg.Self); b.schedule.aligned {
 		b.mesh.StartAt((closes - g.Tick().Of(overlay.Lead)) % g.Tick().Length())
+		b.mesh.PaceBeats()
 	}
 	b.relief = &relief{cfg: cfg, mesh: b.mesh, load: b}
 	b.exchange = &exchange{cfg: cfg, mesh: b.mesh, backfill: b.backfill, relief: b.relief, load: b, partners: map[*peers.Peer]*partner{}}

@@ -62,9 +62,7 @@ func (m *Mesh) tickLinks() {
 		}
 	}
 	m.resubscribe()
-	for _, p := range m.peers.Linked() {
-		m.Beat(p)
-	}
+	m.beginBeats()
 }
 
 func (m *Mesh) receive(e core.Received) {

@@ -120,6 +120,7 @@ type Mesh struct {
 	wakeAt   time.Duration // when the timeouts are next looked at
 	alarmAt  time.Duration // of the Wake that is asked for, which may be sooner
 	provenAt time.Duration // when a fold's proof last went out
+	beats    beats
 	ticks    uint64
 	skipped  uint64
 
@@ -226,10 +227,12 @@ func (m *Mesh) Aim(phase time.Duration) (spare time.Duration) {
 func (m *Mesh) Handle(event core.Event) {
 	switch e := event.(type) {
 	case core.Wake:
-		if m.now.Steady >= m.wakeAt {
+		if m.sendBeats(); m.now.Steady >= m.wakeAt {
 			m.wake()
 		}
-		m.alarmAt = m.wakeAt
+		if m.alarmAt = m.wakeAt; len(m.beats.unsent) > 0 {
+			m.alarmAt = min(m.wakeAt, m.beats.nextAt)
+		}
 		m.Emit(core.WakeAt{Steady: m.alarmAt})
 	case core.Connected:
 		m.Connected(e.Peer, false)
