@@ -70,7 +70,9 @@ func (b *Builder) age(name set.Name) time.Duration {
 }
 
 // Urgent reports whether a segment's deputies have had their time.
-func (b role) Urgent(s *set.Segment) bool { return b.age(s.Name()) >= b.cfg.Genesis.Tick().Of(rescueAge) }
+func (b role) Urgent(s *set.Segment) bool {
+	return b.age(s.Name()) >= b.cfg.Genesis.Tick().Of(rescueAge)
+}
 
 // deputise returns the overdue segments that a feed's claim has. Some were live before, under an earlier claim.
 func (b *Builder) deputise(c fold.Claim) (segments []*set.Segment) {

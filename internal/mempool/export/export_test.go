@@ -43,6 +43,7 @@ func (b *builder) Time() item.Time                            { return fixture.N
 func (b *builder) Steady() time.Duration                      { return b.now }
 func (b *builder) UntilTick() time.Duration                   { return 100 * time.Millisecond }
 func (b *builder) Within(d time.Duration) int                 { return int(d / (5 * time.Millisecond)) }
+func (b *builder) Urgent(*set.Segment) bool                   { return false }
 func (b *builder) Exported(a proof.Aggregate, _ []fold.Claim) { b.exports = append(b.exports, a) }
 
 func (b *builder) Fold(f proof.Fold) (proof.Proof, error) {
