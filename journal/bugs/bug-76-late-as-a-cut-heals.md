@@ -4,8 +4,11 @@
 
 **How it shows.** When a cut heals while every message takes 400 ms, items take up to 11 ticks, and short-lived ones can expire before they are covered. `scenarios/open/seed-5300571-late-after-a-cut.toml` shows it.
 
-Vouchers are as late as the items. The audit asks about one item in 20, and since the outbox keeps order it hits one such item there, so that scenario's expected failure now lists this too.
+Vouchers are as late as the items. The audit asks about one item in 20, and since the outbox keeps order it hits one such item there, so that scenario's expected failure listed this too for a while.
 The vouchers came in the same millisecond before that change, and the older code shows the same line with seeds 1 and 2.
+
+**That line was the audit's mistake, and the mark is as it was.** The audit owes a story `replicated` only if enough builders had the item three ticks before, since a late item is promise 3's to report.
+This item went to two relays. Relay 2's copy was in time. Relay 1, which was asked at 15.59 s, had its copy at a second builder only at 15.24 s. The audit now goes by the asked relay's copy.
 
 A pause that outlasts its links does the same: `late-after-a-pause-under-a-delay`, which is `seed-3000803-paused-relay-leaves` with another seed.
 

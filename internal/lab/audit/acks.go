@@ -121,6 +121,26 @@ func (a *audit) reachedEnough(s *send, by record.Time) bool {
 	return had >= a.world.replicasNeeded(s.sent, by)
 }
 
+// copyReachedEnough is reachedEnough for one relay's copy of an item, since only that copy's vouchers count there. The record doesn't
+// say whose copy a builder has. So if two relays may have taken the item, one of its two neighbours at this relay must have arrived too.
+func (a *audit) copyReachedEnough(s *send, by record.Time) bool {
+	sole := func(s *send) bool { return onlyTaken(a.ledger.sendsOf(&a.ledger.items[s.item])) != nil }
+	if reached := a.reachedEnough(s, by); !reached || sole(s) {
+		return reached
+	}
+	var before, after *send
+	for i := range a.ledger.sends {
+		switch n := &a.ledger.sends[i]; {
+		case n.relay != s.relay || n.outcome != record.Accepted || !sole(n):
+		case n.answered <= s.answered && (before == nil || n.answered > before.answered):
+			before = n
+		case n.answered > s.answered && (after == nil || n.answered < after.answered):
+			after = n
+		}
+	}
+	return before == nil || after == nil || a.reachedEnough(before, by) || a.reachedEnough(after, by)
+}
+
 // leftUnconfirmed reports whether a submission counts as refused, though its relay took the item.
 func (w *world) leftUnconfirmed(s *send) bool {
 	return s.unconfirmed() && (s.ack == core.AckLogged || !w.disturbed())
@@ -222,7 +242,7 @@ func (a *audit) checkStoryOfReplicas(story record.Story, s *send) {
 			what = untoldAfterAFault
 		}
 	}
-	if due >= a.world.replicasNeeded(from, from) && a.reachedEnough(s, story.Asked-3*a.tick) { // a retry would be held for longer than that
+	if due >= a.world.replicasNeeded(from, from) && a.copyReachedEnough(s, story.Asked-3*a.tick) { // a retry would be held for longer than that
 		a.found.add(Bounds, what, "item %d, accepted by relay %d at %v, asked at %v", s.item, s.relay, s.answered, story.Asked)
 	}
 }

@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
@@ -196,6 +198,30 @@ func TestAStoryTellsOfReplicasATickAfterTheDeadline(t *testing.T) {
 	cut := fault("partition", "21s", "4s", `builders = "all"`)
 	asked(25*second+7*tick-1, cut).passes()
 	asked(25*second+7*tick, cut).breaks(Bounds, untold)
+}
+
+// The builders have another relay's copy of the item in time.
+func TestAStoryOfReplicasGoesByItsOwnRelaysCopy(t *testing.T) {
+	asked := func(ownCopyTakes record.Time) *run {
+		r := replicating(t, testNetwork)
+		copied := r.sends[slices.IndexFunc(r.sends, func(s scenario.Send) bool {
+			return s.Duplicate && s.Defect == scenario.Valid && record.At(s.At) > 10*second && s.Relay != r.sends[s.Seq-1].Relay
+		})]
+		for _, s := range r.atRelayOf(copied, func(seq int32) bool {
+			return !r.sends[seq].Duplicate && !r.sends[min(int(seq)+1, len(r.sends)-1)].Duplicate
+		}) {
+			if (s.At - copied.At).Abs() < time.Second {
+				r.cover(builder0, s, record.At(s.At)+ownCopyTakes)
+				r.cover(builder1, s, record.At(s.At)+ownCopyTakes)
+			}
+		}
+		r.Stories = []record.Story{{Seq: copied.Seq, Asked: record.At(copied.At) + 8*tick, State: record.Pending}}
+		return r
+	}
+	untold := func(r *run) bool { return strings.Contains(fmt.Sprint(r.check().Violations), "not told as replicated") }
+	if !untold(asked(4*tick)) || untold(asked(6*tick)) {
+		t.Error("a story should be owed just when its own relay's items have reached the builders")
+	}
 }
 
 func TestAReplicatedItemOutlivesItsRelaysDiskWhileAnHonestVoucherKeepsItsOwn(t *testing.T) {
