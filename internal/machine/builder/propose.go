@@ -95,8 +95,9 @@ func (b *Builder) propose(e core.Propose) {
 		for _, o := range orphans {
 			named[o.Name()] = true
 		}
+		left := leftOut(live, gathering.Reaches, ripe+ripeTicks-owedTicks, next)
 		candidates := slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool {
-			return named[s.Name()] || !gathering.Reaches(s.Name()) || !fits(s.Segment)
+			return named[s.Name()] || left[s.Name()] || !fits(s.Segment)
 		})
 		for _, o := range orphans {
 			candidates = append(candidates, pending{Segment: o.Segment, late: true, inherited: !o.Own(), rationed: o.Rationed(), reserved: o.Secondhand && o.Reserved})

@@ -3,6 +3,7 @@ package builder
 import (
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -35,6 +36,24 @@ func (b *Builder) unblocked(q sequence, fits func(*set.Segment) bool) (test func
 			return q.binds(earlier, until) && !reaches(earlier)
 		})
 	}
+}
+
+// owedTicks is the age at which a block first owes a segment, by promise 3.
+const owedTicks = 6
+
+// leftOut names the live segments that a proposal's proofs don't reach. Their origins' next segments have no links to them yet.
+// So that those keep their order, it names them too, unless they are of an owed row or have an item that expires before the next block.
+func leftOut(live snapshot, reaches func(set.Name) bool, owed set.Tick, next item.Time) map[set.Name]bool {
+	left, behind := map[set.Name]bool{}, map[genesis.Seat]bool{}
+	for _, r := range live {
+		for _, s := range r.segments {
+			name, seat := s.Name(), genesis.SeatOf(s.Name())
+			if !reaches(name) || name.Tick > owed && behind[seat] && !expiresBy(s, next) {
+				left[name], behind[seat] = true, true
+			}
+		}
+	}
+	return left
 }
 
 type linked interface {

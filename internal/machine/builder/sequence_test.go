@@ -1,12 +1,14 @@
 package builder
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 	"pgregory.net/rapid"
@@ -50,4 +52,22 @@ func TestLinksFailNoProposalAndKeepEachOriginInOrder(t *testing.T) {
 			t.Fatalf("the last %d honest segments are out of order, or in no block", fixture.Tick-next)
 		}
 	})
+}
+
+func TestOnlyASegmentThatCanWaitStaysBehindOneThatIsOutOfReach(t *testing.T) {
+	network := fixture.NewChain(2, 1, time.Second)
+	var live snapshot
+	for tick := fixture.Tick - 2; tick <= fixture.Tick; tick++ {
+		var r snapshotRow
+		for origin := range 2 {
+			r.segments = append(r.segments, fixture.Must(set.NewSegment(set.Name{Tick: tick, Origin: origin}, 0, network.Body(origin))))
+		}
+		live = append(live, r)
+	}
+	unreached, expiry := set.Name{Tick: fixture.Tick - 2}, network.Body(0).Expiry()
+	for next, want := range map[item.Time]map[set.Name]bool{expiry - 1: {unreached: true, {Tick: fixture.Tick}: true}, expiry: {unreached: true}} {
+		if got := leftOut(live, func(name set.Name) bool { return name != unreached }, fixture.Tick-1, next); !maps.Equal(got, want) {
+			t.Errorf("it leaves out %v, want %v", got, want)
+		}
+	}
 }
