@@ -133,3 +133,28 @@ func TestNewItemsWaitForNoSegmentThatACrashHasLost(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The first item's segment was in no checkpoint, so only the relay's log is left of it.
+func TestARestartLinksToNoSegmentThatTheRelayLacks(t *testing.T) {
+	s := newSaga(t)
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if _, ok := e.(core.Checkpoint); ok && from == 0 {
+			return nil
+		}
+		return e
+	}
+	first, second := lasting(s.Stage, time.Minute), lasting(s.Stage, 50*time.Second)
+	confirm(t, s.Stage, 0, first)
+	accept(t, s.Stage, 0, second)
+	for n := range s.Nodes {
+		s.Kill(n)
+	}
+	s.Intercept = nil
+	for relay := range sagaBuilder {
+		s.Start(relay)
+	}
+	s.Ticks(12)
+	if err := s.vote(s.Time().Add(time.Second), s.segmentOf(first)); err != nil {
+		t.Error(err)
+	}
+}

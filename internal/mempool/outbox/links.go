@@ -11,8 +11,8 @@ import (
 
 // A new segment links to the relay's replicated ones, so that no batch has it before them (set.Link).
 //
-// Invariant: a link names only a segment that over a third of the builders have vouched for.
-// So no item waits for a segment that is late in a backlog, or is lost with this relay.
+// Invariant: a link names only a segment that the relay holds, and that over a third of the builders have vouched for.
+// So no item waits for a segment that is late in a backlog, or that is lost while the item is not.
 
 // tieWithin is the age in ticks at which a segment counts as backlog. A backlog's segments
 // don't link to each other, so each would need a link of its own, and there is no room for that.
@@ -70,10 +70,13 @@ func (o *Outbox) Follows(name set.Name) bool {
 	return o.linking.followed[name] || o.mesh.Pool().Gone(name)
 }
 
+// dropSpentTies keeps them all while the log's items are being recovered, since peers may yet bring their segments back.
 func (o *Outbox) dropSpentTies() {
-	o.linking.ties = slices.DeleteFunc(o.linking.ties, func(t tie) bool {
-		return t.Until <= o.mesh.Time() || o.mesh.Pool().Gone(set.Name{Tick: t.Tick, Shard: o.seat.Shard, Origin: o.seat.Origin})
-	})
+	o.linking.ties = slices.DeleteFunc(o.linking.ties, func(t tie) bool { return !o.backlog && !o.holds(t.Tie) })
+}
+
+func (o *Outbox) holds(t core.Tie) bool {
+	return o.mesh.Live(set.Name{Tick: t.Tick, Shard: o.seat.Shard, Origin: o.seat.Origin}) != nil
 }
 
 // Ties implements ingress.Outbox.
@@ -99,7 +102,7 @@ func (o *Outbox) recoverTies(items []core.Log) {
 // links returns those of a new segment.
 func (o *Outbox) links(tick set.Tick) (links []set.Link) {
 	for _, t := range o.Ties() {
-		if age := tick - t.Tick; age > 0 && age <= set.MaxLinkTicks {
+		if age := tick - t.Tick; age > 0 && age <= set.MaxLinkTicks && o.holds(t) {
 			links = append(links, set.NewLink(tick, t.Tick, t.Until, o.cfg.Genesis.Tick()))
 		}
 	}
