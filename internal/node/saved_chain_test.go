@@ -42,6 +42,9 @@ func openSaved(t *testing.T, name string, after time.Duration, disk vfs.FS) *sav
 	time.Sleep(time.Until(time.UnixMilli(int64(w.pending[0].Expiry)).Add(after - pendingLife)))
 	w.booted = time.Now()
 	for n := range g.Nodes() {
+		if g.Member(n).Vacant() {
+			continue
+		}
 		from, dir := filepath.Join(saved, strings.ReplaceAll(g.Describe(n), " ", "")), filepath.Join(w.dir, fmt.Sprint(n))
 		fixture.Must(vfs.Clone(vfs.Default, disk, from, dir))
 		api, _ := w.start(n, disk, func(o *Options) { o.Key = fixture.Must(genesis.LoadKey(from + ".key")) })
@@ -63,7 +66,7 @@ func (w *savedNetwork) stories(file string) (stories []client.Story) {
 
 // wantHistory requires what was final to be so at its relay and at every builder, and the chain to go on from it.
 func (w *savedNetwork) wantHistory() {
-	builders := w.apis[len(w.Genesis.Relays):]
+	builders := w.apis[len(w.final):]
 	for relay, was := range w.final {
 		for _, api := range append([]*client.Node{w.apis[relay]}, builders...) {
 			var now client.Story
@@ -122,4 +125,12 @@ func TestANetworkOfFormatThreeKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 
 func TestANetworkOfFormatThreeGoesOnFromBackupsAfterALongStop(t *testing.T) {
 	openSaved(t, "format-3", 5*time.Minute, vfs.Default).wantHistory()
+}
+
+func TestANetworkOfFormatFourKeepsItsHistoryAndItsPendingItems(t *testing.T) {
+	openSaved(t, "format-4", 10*time.Second, vfs.NewMem()).wantHistoryAndPending()
+}
+
+func TestANetworkOfFormatFourGoesOnFromBackupsAfterALongStop(t *testing.T) {
+	openSaved(t, "format-4", 5*time.Minute, vfs.Default).wantHistory()
 }
