@@ -11,7 +11,7 @@ import (
 // A search for fates is a search that is answered by the builders' denials alone. Evidence would cost a commit for each batch, and a builder the reading of it.
 // These searches have a line of their own on each link, so that no client can hold up what a relay must find out for itself.
 //
-// Invariant: a final fate is the very word of as many builders as it takes to deny an item.
+// Invariant: a fate is the very word of as many builders as it takes to deny an item. Any fewer may be hostile, or have left.
 
 // HedgeTicks is when a search for fates is late, and should go by another way too.
 const HedgeTicks = 2
@@ -49,7 +49,9 @@ func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
 	denials = a.follower.valid(q.search, denials)
 	told := &Told{q.search.Questions, make([]chain.Fate, len(q.search.Questions)), q.askedAt}
 	for i := range told.Fates {
-		told.Fates[i] = a.follower.agreed(denials, i)
+		if told.Fates[i] = a.follower.agreed(denials, i); told.Fates[i].Outcome == chain.Unseen {
+			told.Fates[i].Expiry = told.Questions[i].Expiry
+		}
 	}
 	if a.follower.ticks-q.askedAt > HedgeTicks || slices.Contains(told.Fates, chain.Fate{}) {
 		q.by.fatesFailedAt = a.follower.ticks
@@ -57,51 +59,24 @@ func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
 	return told
 }
 
-// agreed is the fate that enough builders give a search's item. As many must speak as it takes to deny, or builders that have left could
-// answer alone. But honest ones differ while an item moves on, so over a third are enough to agree on a fate that is not final.
-func (h *Follower) agreed(valid []wire.Denial, i int) (fate chain.Fate) {
-	said, speakers, finders := make(map[chain.Fate]int, 4), 0, 0
+// agreed is the fate that enough builders give a search's item. Honest ones differ while an item spreads, and for as long as it is
+// stuck on its way. So those that hold it count towards chain.Unseen too, which says only that no batch has it, and that too few do.
+func (h *Follower) agreed(valid []wire.Denial, i int) chain.Fate {
+	said, outcomes := make(map[chain.Fate]int, 4), make(map[chain.Outcome]int, 4)
 	for _, d := range valid {
-		if i >= len(d.Fates) || d.Fates[i].Outcome == chain.Untold {
+		if i >= len(d.Fates) {
 			continue
 		}
 		f := d.Fates[i]
-		if speakers++; f.Outcome == chain.Final {
-			finders++
+		if said[f]++; said[f] == h.deniers() {
+			return f
 		}
-		if said[f]++; f.Outcome == chain.Final && f.Expiry != 0 { // it agrees with a builder that has only the batch's tags
-			said[chain.Fate{Outcome: chain.Final, Height: f.Height}]++
-		}
+		outcomes[f.Outcome]++
 	}
-	if speakers < h.deniers() {
-		return fate
+	if unseen := outcomes[chain.Unseen]; unseen >= h.overAThird() && unseen+outcomes[chain.Pending] >= h.deniers() {
+		return chain.Fate{Outcome: chain.Unseen}
 	}
-	for f, count := range said {
-		if count < h.deniers() {
-			f = h.shortOfFinal(f)
-		}
-		if count >= h.overAThird() && cmp.Or(cmp.Compare(f.Outcome, fate.Outcome), cmp.Compare(f.Expiry, fate.Expiry)) > 0 {
-			fate = f
-		}
-	}
-	if fate.Outcome < chain.Pending && speakers-finders < h.deniers() { // or liars could make up the quorum with those that gainsay them
-		return chain.Fate{}
-	}
-	return fate
-}
-
-// shortOfFinal is for a fate that too few builders give for it to be final. Builders witness a batch at different moments,
-// so that is no fault until the relay has witnessed the batch too. After that, the gatherer has left some out.
-func (h *Follower) shortOfFinal(f chain.Fate) chain.Fate {
-	switch firm := h.firm(); {
-	case f.Outcome == chain.Final && f.Height > firm.Height:
-		return chain.Fate{Outcome: chain.Pending, Expiry: f.Expiry}
-	case f.Outcome == chain.Never && !firm.Closed(f.Expiry):
-		return chain.Fate{Outcome: chain.Unseen, Expiry: f.Expiry}
-	case f.Ends():
-		return chain.Fate{}
-	}
-	return f
+	return chain.Fate{}
 }
 
 // firm is the newest witnessed head, or the zero value.
