@@ -282,3 +282,27 @@ func TestAnOldNeverForAWrongExpiryIsNotRepeatedWhileTheBuildersAreSilent(t *test
 	s.Ticks(10)
 	s.wantFate(1, early, chain.Untold, 0)
 }
+
+func TestAnOldNeverForAWrongExpiryIsNotRepeatedOnceTheItemIsPruned(t *testing.T) {
+	s := withFourBuilders(t)
+	body := s.Body(1)
+	early := chain.Question{ID: body.ID(), Expiry: s.Time()}
+	s.blocks(8)
+	s.wantFate(1, early, chain.Never, early.Expiry)
+	accept(t, s.Stage, 0, body)
+	s.blocks(8)
+	s.Records.Batches = s.Records.Batches[s.included[body.ID()]:]
+	s.wantFate(1, early, chain.Pruned, early.Expiry)
+}
+
+func TestABuilderThatKnowsOfNoWitnessedBatchDeniesNoItemOfABatchThatItLacks(t *testing.T) {
+	s := newSaga(t)
+	sent := lasting(s.Stage, 9*time.Second)
+	accept(t, s.Stage, 0, sent)
+	s.blocks(16)
+	s.Records.Batches, s.Records.Fetching = s.Records.Batches[s.included[sent.ID()]:], true
+	survey := chain.Survey{Questions: []chain.Question{about(sent), {ID: sent.ID()}}, Pooled: make([]item.Time, 2), Owed: core.StoryRetention}
+	if fates, _ := survey.Fates(&s.Records); !slices.Equal(fates, make([]chain.Fate, 2)) {
+		t.Errorf("it says %+v", fates)
+	}
+}
