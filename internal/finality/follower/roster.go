@@ -41,12 +41,20 @@ type unread struct {
 // Roster is the newest that the node believes.
 func (h *Follower) Roster() *roster.Roster { return h.trust.Roster }
 
-// RosterAsOf is a date of the chain's at which Roster had every amendment: the tip's, or else that of genesis, which may be 0.
+// RosterAsOf is a date of the chain's at which Roster had every amendment, or 0. Only genesis or a witnessed batch gives one: any other
+// batch may give way to an older one that announces an exit. A builder that such a batch has seated may lose its seat with no announcement.
 func (h *Follower) RosterAsOf() item.Time {
-	if h.tip != nil && h.tip.Head.Roster <= h.Roster().Number() {
-		return h.tip.Head.Date()
+	firmest := h.Firmest()
+	if firmest.Amendments > h.Roster().Number() {
+		return item.Time(h.genesis.TimeMs)
 	}
-	return item.Time(h.genesis.TimeMs)
+	seats := func(g roster.Grant) bool { return !h.genesis.IsRelay(g.Node) && g.Member.MemberKey != item.Hash{} }
+	for _, a := range h.Roster().Amendments()[firmest.Amendments:] {
+		if slices.ContainsFunc(a.Grants, seats) {
+			return 0
+		}
+	}
+	return max(firmest.AsOf, item.Time(h.genesis.TimeMs))
 }
 
 // pullAmendment asks one peer at a time for the next, if anything shows that there is one.

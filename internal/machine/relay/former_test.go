@@ -38,8 +38,8 @@ func throughTheQueue(s *stage.Stage, seat genesis.Node, next genesis.Member) (ro
 
 // To the relays, builders that have left and isolate them look just like these: half of the roster, and no new batch.
 func TestAThirdOfTheBuildersMakeReplicatedOnlyWhatExpiresBeforeAnyCanHaveLeft(t *testing.T) {
-	s := newTimed(4, 4)
-	s.seconds(6)
+	s := withFourBuilders(t)
+	s.blocks(6)
 	leaving := []roster.Change{{Node: 4}}
 	gone := throughTheQueue(s.Stage, 4, genesis.Member{})[0].QueuedUntil(leaving) // the relays hear nothing of that
 	isReplicated := func(life time.Duration) bool {
@@ -49,7 +49,7 @@ func TestAThirdOfTheBuildersMakeReplicatedOnlyWhatExpiresBeforeAnyCanHaveLeft(t 
 		return replicated(s.Stage, body)
 	}
 	s.Kill(6)
-	s.Kill(7)
+	s.Kill(5)
 	if s.Ticks(ticksIn(chain.Horizon - 5*time.Second)); !isReplicated(item.MaxLifetime - time.Second) {
 		t.Error("half of the builders do not suffice in a halt")
 	}
@@ -131,5 +131,32 @@ func TestARelayDeniesAnItemOnlyOnAQuorumsWord(t *testing.T) {
 	}
 	if !denies(item.ID{3}, 3) {
 		t.Error("nor does it believe a quorum")
+	}
+}
+
+// An older batch that announces an exit may yet take the place of those that are not witnessed.
+func TestABatchThatIsNotWitnessedDoesNotDateTheExitQueue(t *testing.T) {
+	for _, witnessed := range []bool{true, false} {
+		s := sagaOf(t, fixture.NewChain(3, 4, time.Second).With(fixture.Dated))
+		s.blocks(4)
+		gone := throughTheQueue(s.Stage, sagaBuilder, genesis.Member{})[0].ExitAt(sagaBuilder)
+		s.Ticks(ticksIn(chain.Horizon + 10*time.Second))
+		s.unsaved = !witnessed
+		s.blocks(4)
+		failDisks(s.Stage, sagaBuilder, sagaBuilder+1)
+		body := lasting(s.Stage, gone.Sub(s.Time())+time.Second)
+		accept(t, s.Stage, 0, body)
+		if s.Ticks(10); replicated(s.Stage, body) != witnessed {
+			t.Errorf("the newest batches are witnessed: %v; and half of the builders suffice: %v", witnessed, !witnessed)
+		}
+	}
+}
+
+func TestABuilderWhoseSeatIsNotWitnessedMakesUpNoThird(t *testing.T) {
+	s := stage.New(fixture.NewChain(3, 4, time.Second).With(fixture.Dated))
+	f := s.Relay(0).Follower()
+	f.Adopt(chain.TrustIn(throughTheQueue(s, 3, fixture.Key(100).Builder("new:1"))[1]))
+	if f.Roster().Stays(f.RosterAsOf(), s.Time()) {
+		t.Error("the relay counts on a roster that may yet be replaced")
 	}
 }
