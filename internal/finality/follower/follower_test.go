@@ -34,6 +34,7 @@ var (
 
 // A town is followers whose messages and tasks all finish within the tick.
 type town struct {
+	genesis *genesis.Genesis
 	nodes   []*node
 	links   [][2]genesis.Node
 	queue   []func()
@@ -56,7 +57,7 @@ type node struct {
 func newTown(links ...[2]genesis.Node) *town { return townOf(network.Genesis, links...) }
 
 func townOf(g *genesis.Genesis, links ...[2]genesis.Node) *town {
-	t := &town{links: links}
+	t := &town{genesis: g, links: links}
 	for self := range relays + 1 {
 		n := &node{fates: map[item.ID]uint64{}}
 		cfg := core.Config{Genesis: g, Self: self, Commits: commits}

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +19,7 @@ import (
 // The true one has the amendment by which they left. So a newcomer reads the amendments of any peer whose chain does not fit its own.
 //
 // Invariant: a newcomer stops once it is shown that builders changed, other than in its own life, in a history that is not its own.
+// A slow clock can put any change in its life, so it also stops if enough builders left to have forged its own history.
 // It is new only for a while, or former builders could stop every node that has run since the launch.
 
 // ErrTwoHistories begins the evidence that a checkpoint settles.
@@ -39,6 +41,7 @@ type comparing struct {
 	suspected, compared bool
 	theirs              *roster.Roster // its amendments so far; nil unless they are being read
 	parted              bool           // one of them is not this node's
+	partedAt            uint64         // the height of the first that is not
 	empties             int
 	askAt               uint64 // in ticks
 	// withheld are its pulls of notices. If this node is misled, the peer would end the link at the first answer.
@@ -166,9 +169,25 @@ func (h *Follower) compareAmendment(p *peer, r *roster.Roster) bool {
 		h.arrival.otherChange, h.arrival.shownBy = a, p.node
 		h.judgeOtherChange()
 	}
-	if p.parted && ofBuilders && a.Time > h.now.Add(slowClock) {
+	if p.parted {
+		p.partedAt = cmp.Or(p.partedAt, a.Height)
+	}
+	if p.parted && ofBuilders && (a.Time > h.now.Add(slowClock) || couldForge(r, p.partedAt)) {
 		h.haltForChange(a, p.node)
 	}
 	h.compare()
 	return true
+}
+
+// couldForge reports whether so many builders have left since a height that they and the hostile ones may be a quorum of those before it.
+func couldForge(r *roster.Roster, since uint64) bool {
+	g, before, seated, left := r.Genesis(), roster.Epoch{Builders: r.InForceAfter(since)}, 0, 0
+	for n := len(g.Relays); n < g.Nodes(); n++ {
+		if holder := r.Holder(n, before); !holder.Vacant() {
+			if seated++; holder.MemberKey != r.Latest(n).MemberKey {
+				left++
+			}
+		}
+	}
+	return left > 0 && left+(max(seated, r.Builders())-1)/3 >= chain.Quorum(seated)
 }

@@ -23,10 +23,10 @@ type past struct {
 
 // tell gives a node a history that begins at a time.
 func (t *town) tell(to genesis.Node, start item.Time, p past) {
-	h := chaintest.NewHistory(network.Genesis, start, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
+	h := chaintest.NewHistory(t.genesis, start, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
 	for h.Height < p.height {
 		var changes []roster.Change
-		if seat, changed := p.changes[h.Height+1]; changed && seat == builder {
+		if seat, changed := p.changes[h.Height+1]; changed && seat >= builder {
 			changes = []roster.Change{{Node: seat, Member: fixture.Key(100 + int(h.Height)).Builder("new:1")}}
 		} else if changed {
 			changes = []roster.Change{{Node: seat}}
@@ -38,8 +38,12 @@ func (t *town) tell(to genesis.Node, start item.Time, p past) {
 
 // misled has the victim start at a time, follow a forgery, and some ticks later meet an honest peer. It returns what the victim then says.
 func misled(truth, forgery past, started item.Time, isNew bool, ticks int) string {
+	return misledIn(network.Genesis, truth, forgery, started, isNew, ticks)
+}
+
+func misledIn(g *genesis.Genesis, truth, forgery past, started item.Time, isNew bool, ticks int) string {
 	const honest = 2
-	town := newTown([2]int{victim, liar})
+	town := townOf(g, [2]int{victim, liar})
 	town.tell(honest, fixture.Now, truth)
 	town.tell(liar, fixture.Now+1, forgery)
 	n, tip := town.nodes[victim], town.nodes[honest].Tip().Head
@@ -60,7 +64,10 @@ func misled(truth, forgery past, started item.Time, isNew bool, ticks int) strin
 	return n.NotReady()
 }
 
-var later = fixture.Now.Add(2 * time.Minute)
+var (
+	later  = fixture.Now.Add(2 * time.Minute)
+	ofFour = fixture.NewChain(relays, 4, interval).Genesis
+)
 
 func TestANewNodeThatHearsTwoHistoriesAsksForACheckpoint(t *testing.T) {
 	truth := past{30, map[uint64]genesis.Node{2: 3, 5: builder}}
@@ -81,10 +88,10 @@ func TestANewNodeThatHearsTwoHistoriesAsksForACheckpoint(t *testing.T) {
 func TestNoOtherHistoryStopsANodeThatCouldNotHaveBeenMisledByIt(t *testing.T) {
 	own, other := past{height: 20}, past{30, map[uint64]genesis.Node{5: builder}}
 	for name, said := range map[string]string{
-		"it had a checkpoint":              misled(other, own, later, false, 5),
-		"it has run for long":              misled(other, own, later, true, int(chain.MaxDrift/network.Genesis.Tick().Length())),
-		"the builders changed in its life": misled(other, own, fixture.Now, true, 5),
-		"the other has the same builders":  misled(past{30, map[uint64]genesis.Node{5: 3}}, own, later, true, 5),
+		"it had a checkpoint":                     misled(other, own, later, false, 5),
+		"it has run for long":                     misled(other, own, later, true, int(chain.MaxDrift/network.Genesis.Tick().Length())),
+		"one builder of four changed in its life": misledIn(ofFour, other, own, fixture.Now, true, 5),
+		"the other has the same builders":         misled(past{30, map[uint64]genesis.Node{5: 3}}, own, later, true, 5),
 	} {
 		if said != "" {
 			t.Errorf("%s, and it says %q", name, said)
@@ -151,5 +158,19 @@ func TestANewNodeThatIsShownAChangeOfBuildersInItsFutureIsNotReady(t *testing.T)
 		if misled(past{height + 20, map[uint64]genesis.Node{height: builder}}, forgery, fixture.Now, true, 5) == "" {
 			t.Errorf("the builders changed at height %d, and it goes on with the forgery", height)
 		}
+	}
+}
+
+// By a clock that stays slow, the builders left within its first seconds. The forgery can share the announcement of that.
+func TestNoClockHidesFromANewNodeThatItsQuorumMayHaveLeft(t *testing.T) {
+	truth, forgery := past{30, map[uint64]genesis.Node{5: builder, 7: builder + 1}}, past{height: 20}
+	if said := misledIn(ofFour, truth, forgery, fixture.Now, true, 5); !strings.Contains(said, "--checkpoint") {
+		t.Errorf("it follows the forgery beside an honest peer, and says %q", said)
+	}
+}
+
+func TestOneBuilderOfFourThatLeftBeforeANewNodeStartedStopsIt(t *testing.T) {
+	if misledIn(ofFour, past{30, map[uint64]genesis.Node{5: builder}}, past{height: 20}, later, true, 5) == "" {
+		t.Error("it goes on")
 	}
 }
