@@ -43,7 +43,6 @@ BY_CHANCE = {
     "one-witness-wiped": {13: {"33: ended late, still `undecided`": 400, "33: never ended, still `undecided`": 200}},
     "one-witness-rolled-back": {94: GOING_OVER},
     "bundles-over-the-rating": {360: {"22: under": 1}},
-    "relays-forget": {361: {"23: `not_ready`": 2}},
     "exit-queue-in-churn": {476: {"33: still 503": 40}},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},

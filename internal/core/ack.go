@@ -31,5 +31,8 @@ var ErrUnconfirmed = Refuse(CodeUnconfirmed,
 // MayBeIncluded ends each rejection that a copy which was sent earlier, to any relay, would get too.
 const MayBeIncluded = "If it was sent before, it may be included all the same: sign no other in its place until /v1/fates, at any node, says never"
 
+// ErrClockInDoubt stands in for a rejection until builders have borne the relay's clock out. After a start that takes a tick or two more than to be ready.
+var ErrClockInDoubt = Refuse(CodeNotReady, "by this relay's clock an item's expiry is out of range, but that clock is in doubt; try again, or try another")
+
 // ErrCatchingUp is the answer while a relay finds out what it knew of an item before its start.
 var ErrCatchingUp = Refuse(CodeNotReady, "this relay has yet to find out whether a batch has the item, which may be pending; try again, or ask a builder. Sending the same bytes again is safe")

@@ -180,7 +180,7 @@ func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Code, r.Detail
 // Of returns the answer to a submission whose item at a position got this refusal, which may be nil. The other
 // items of a bundle may be included, so its answer is never CodeExpired.
 func (r *Refusal) Of(bodies []item.Body, position int) *Refusal {
-	if r == nil || len(bodies) == 1 {
+	if r == nil || r == ErrClockInDoubt || len(bodies) == 1 {
 		return r
 	}
 	whole := *r

@@ -200,24 +200,24 @@ func (r *relayRole) close() error {
 }
 
 func (r *relayRole) story(ctx context.Context, id item.ID) (story core.Story, err error) {
-	err = r.awaitSearch(ctx, func() (err error) {
+	err = r.awaitBuilders(ctx, core.ErrCatchingUp, func() (err error) {
 		story, err = r.tell(ctx, id)
 		return err
 	})
 	return story, err
 }
 
-// awaitSearch tries again while the error is core.ErrCatchingUp, for as long as a search may take.
-func (r *relayRole) awaitSearch(ctx context.Context, try func() error) error {
+// awaitBuilders tries again while the error is one that their word will end, for as long as a search may take.
+func (r *relayRole) awaitBuilders(ctx context.Context, passing error, try func() error) error {
 	err := try()
-	if !errors.Is(err, core.ErrCatchingUp) {
+	if !errors.Is(err, passing) {
 		return err
 	}
 	defer r.searchers.Add(-1)
 	if r.searchers.Add(1) > maxSearchers {
 		return err
 	}
-	for deadline := time.Now().Add(searchWait); errors.Is(err, core.ErrCatchingUp) && time.Now().Before(deadline) && wait.For(ctx, searchPoll); {
+	for deadline := time.Now().Add(searchWait); errors.Is(err, passing) && time.Now().Before(deadline) && wait.For(ctx, searchPoll); {
 		err = try()
 	}
 	return err
@@ -237,7 +237,9 @@ func (r *relayRole) tell(ctx context.Context, id item.ID) (story core.Story, err
 
 // Screen implements api.Relay.
 func (r *relayRole) Screen(ctx context.Context, from fair.Source, sent item.Time, bodies []item.Body) error {
-	return r.screen(ctx, func() *core.Refusal { return r.relay.Screen(r.now(), from, sent, bodies) })
+	return r.awaitBuilders(ctx, core.ErrClockInDoubt, func() error {
+		return r.screen(ctx, func() *core.Refusal { return r.relay.Screen(r.now(), from, sent, bodies) })
+	})
 }
 
 // ScreenUnseen implements api.Relay.

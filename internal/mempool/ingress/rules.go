@@ -86,7 +86,7 @@ func (in *Ingress) judgeLifetime(expiry item.Time) *core.Refusal {
 		rejection = checkLifetime(expiry, in.mesh.Now().Wall, in.cfg.Genesis.MinLifetime())
 	}
 	if rejection != nil && (in.mesh.InDoubt() || !in.corroborated()) {
-		return core.Refuse(core.CodeNotReady, "by this relay's clock the item's expiry is out of range, but that clock is in doubt; try again, or try another")
+		return core.ErrClockInDoubt
 	}
 	return rejection
 }
