@@ -247,7 +247,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [330](bugs/bug-330-bundles-outlast-an-overload.md) | refusals outlast an overload of bundles | open, in whole or part |
 | [350](bugs/bug-350-rivals-fill-the-lists.md) | hostile rivals fill a builder's lists | closed |
 | [360](bugs/bug-360-an-overload-of-bundles.md) | too little is accepted in an overload of bundles | open, in whole or part |
-| [361](bugs/bug-361-not-ready-for-an-expired-item.md) | a restarted relay says `not_ready` to an expired item for longer | open, in whole or part |
+| [361](bugs/bug-361-not-ready-for-an-expired-item.md) | a restarted relay says `not_ready` to an expired item for longer | closed |
 | [365](bugs/bug-365-each-search-read-a-whole-batch.md) | each search read a whole batch | closed |
 | [366](bugs/bug-366-searches-add-to-a-full-builder.md) | searches add to the memory of a full builder | open, in whole or part |
 | [370](bugs/bug-370-a-flood-passes-for-bundles.md) | one flooder passed for bundles | closed |
@@ -264,7 +264,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [433](bugs/bug-433-a-huge-first-batch-is-listed-late.md) | a huge first batch was listed 40 s late | open, in whole or part |
 | [460 to 462](order.md) | links stranded items | closed |
 | [463](bugs/bug-463-relays-return-during-a-deal.md) | relays that returned during a deal could lose a batch's only pieces | closed |
-| [464](bugs/bug-464-a-slow-clock-hid-a-second-history.md) | a slow clock hid a second history from a new node | closed, but for a case in the known issues |
+| [464](bugs/bug-464-a-slow-clock-hid-a-second-history.md) | a slow clock hid a second history from a new node | closed |
 | [465](bugs/bug-465-a-list-of-questions-took-174-mb.md) | one request for fates took 174 MB | closed |
 | [466](bugs/bug-466-the-fate-of-another-networks-item.md) | a node told the fate of another network's item | closed |
 | [467](bugs/bug-467-an-untraced-transport.md) | the Go wallet said "not accepted" of an item that it had sent | closed |
@@ -275,7 +275,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | open, in whole or part |
 | [477](bugs/bug-477-only-a-new-builder-in-reach.md) | a relay that can reach only a new builder stays cut off | open, in whole or part |
 | [485](bugs/bug-485-replicated-before-the-builder-had-it.md) | the audit saw `replicated` before the builder had the item | closed; the lab was late |
-| [490](reviews/second-review-of-fates-and-order.md) | builders that said `final` made up the quorum for `unseen` | closed, but for a case in the known issues |
+| [490](bugs/bug-490-a-third-chose-a-fate.md) | builders that said `final` made up the quorum for `unseen` | closed |
 | [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed |
 | [492](reviews/second-review-of-fates-and-order.md) | rivals that link to nothing went before vouched items | closed |
 | [493](reviews/second-review-of-fates-and-order.md) | `after=` was taken with no chain | closed |

@@ -54,4 +54,12 @@ Two things that we changed at first had to go back, since fault tests failed:
 **Tests.** `TestNoBuildersSeatChangesHandsWithinTheExitDelay` and, on whole nodes, `TestABuilderKeepsItsSeatForTheExitDelay` are the chain's half. `internal/machine/relay/former_test.go` and `TestABatchIsFinalAtARelayOnlyOnAQuorumsWord` are the relay's.
 On real processes with a default genesis, `roster submit` seated a fifth builder in 260 s (one run).
 
+## The batch must be witnessed
+
+The lease first ran from the relay's newest batch. Suppose that builders decide an announcement, forget it, decide a later batch without it, and forget that too. A survey may then find the first again.
+A relay that has the second would count on the leaver for longer than the queue keeps it. We showed only the relay's half: it said `replicated` on such a lease (`TestABatchThatIsNotWitnessedDoesNotDateTheExitQueue`). No test plays both reorgs.
+
+The lease now runs from genesis, a checkpoint or a witnessed batch. There is none while a new builder's seat is not witnessed, since a reorg announces nothing.
+That shortens the 130 s by a block or two. A relay that comes back on an empty disk, and reaches no quorum, no longer says `replicated` in a network that is over a few minutes old.
+
 **What is left** is the fault model's edge: liars, former and present, that together are a quorum of a roster which the node trusts. They can sign batches too.

@@ -25,5 +25,8 @@ In each case two runs look the same to the rest of the network, and in one of th
 | date a segment within the key's term | a relay that logged those items behind a cut, before its removal, sends the same | the items expire, 121 s after the term at most |
 | with a hostile builder, use the ticks of a halt that followed the removal's date | that builder may be the only honest one of those that vouched, or the only one with its disk | 121 s after the halt's last such tick |
 
+**Is that a wrong result?** No. Promise 46 is broken by an item that a key brings in once it is removed. In the first case the bytes are those that the key could have signed in its term, and held back.
+In the second, a quorum has yet to act on the removal. Either way the item has its sender's valid proof, is included once, and every answer about it is true. To refuse either case would lose `logged` or `replicated` items of an honest relay, which promise 46 also forbids.
+
 **What is given up.** A removed relay that is cut off with an honest builder can say `replicated` for up to 130 s, if hostile builders vouch too. That builder then submits the items to a relay, which may decline them or have no room.
 To include them unasked would let any hostile builder do the same for a thief.
