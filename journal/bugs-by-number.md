@@ -269,7 +269,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [466](bugs/bug-466-the-fate-of-another-networks-item.md) | a node told the fate of another network's item | closed |
 | [467](bugs/bug-467-an-untraced-transport.md) | the Go wallet said "not accepted" of an item that it had sent | closed |
 | [468](bugs/bug-468-slow-subscribers-kept-dropped-events.md) | slow subscribers kept what the feed had dropped | closed |
-| [469](bugs/bug-469-a-tag-matched-across-two.md) | a tag matched across two others | closed, but for a case in the known issues |
+| [469](bugs/bug-469-a-tag-matched-across-two.md) | a tag matched across two others | closed |
 | [470](bugs/bug-470-a-bundle-under-a-replaced-raise.md) | a bundle under a replaced raise stopped its relay | closed |
 | [475](bugs/bug-475-a-wrong-expiry-hid-an-item.md) | a wrong expiry hid an item at a builder that was catching up | closed |
 | [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | open, in whole or part |

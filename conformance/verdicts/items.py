@@ -58,6 +58,7 @@ def stories(j):
     endings = defaultdict(set)
     # A story that names a batch which was read, and lacks the item, is a miss already.
     unrefuted = {a.key for a in j.ok("story") if a.said["state"] == "included" and (a.said["height"], j.chain.get(a.said["height"])) not in j.batches}
+    gone = {height for height, answers in group(j.asks["last"], lambda a: a.key).items() if height <= j.lost_height and all(a.status == 503 for a in answers)}
     for (relay, item), answers in group(sorted(told, key=lambda a: a.answered), lambda a: (a.node, a.key)).items():
         ack, final, key, since = j.taken[relay, item], None, j.included.get(item), j.final_since(item)
         for a in answers:
@@ -77,9 +78,7 @@ def stories(j):
             if doubt and doubt < (first := a.sent - FIND_OUT) and a.answered + SLACK < ack.expiry and j.could_ask(relay, first, a.sent):
                 long = doubt < a.sent - LONG_DOUBT and j.could_ask(relay, a.sent - LONG_DOUBT, a.sent)
                 yield Miss(32, f"undecided for over {40 if long else 12} ticks", f"{what}, since {j.t(doubt)}", j.starved(first, a.sent))
-            by_tag = old and state == "included" and a.said["final"] and a.said["expiry_ms"] == 0 and a.said["height"] <= j.lost_height and any(
-                l.disk != "kept" and ack.answered < l.start <= a.answered for builder in j.builders for l in j.lives[builder])
-            if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, 0 if by_tag else ack.expiry) or over and a.answered + SLACK < ack.expiry):
+            if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or over and a.answered + SLACK < ack.expiry):
                 yield Miss(32, "another item, or expired early", what)
             if a.status == 200 and (state == "included" or "height" in a.said) and not (state == "included" and a.said["final"]):
                 yield Miss(26, "a story tells of an inclusion that is not final", what)
@@ -107,12 +106,13 @@ def stories(j):
                 final = a
                 endings[item].add((state, a.said.get("height")))
         last, calm = answers[-1], max(ack.expiry, j.calm)
-        if j.interval and last.status == 503 and last.sent > calm + 25_000:
+        unknowable = bool(key) and key[0] in gone  # only a tag is left, and that can be forged. Promise 28 counts the batch
+        if j.interval and not unknowable and last.status == 503 and last.sent > calm + 25_000:
             if not any(a.status == 404 or a.status == 200 and a.said["final"] for a in answers if a.answered > j.life(relay, last.answered).start):
                 yield Miss(33, "still 503", f"{item[:12]}, {j.where(last)}; it expired at {j.t(ack.expiry)}")
         if j.interval and last.status == 200:
             j.seen[33] += last.said["final"]
-        late = [a for a in answers if j.interval and a.status == 200 and not a.said["final"] and a.sent > calm + 25_000]
+        late = [a for a in answers if j.interval and a.status == 200 and not a.said["final"] and a.sent > calm + 25_000 and not (unknowable and a.said["state"] == "undecided")]
         for a in late[-1:]:
             why = "ruled out by a lost batch" if ack.expiry <= j.lost_until else "though it is included" if key else "and it is not included"
             ending = "ended late" if final and final.answered > a.sent else "never ended"

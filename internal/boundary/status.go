@@ -2,7 +2,6 @@ package boundary
 
 import (
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -22,8 +21,6 @@ type Standings interface {
 	LeftOpen(item.Body) bool
 	// Doubt notes that an item was taken blind, so that it is searched for afterwards.
 	Doubt(item.ID)
-	// Date gives the expiry of an item that may be known only by its ID.
-	Date(id item.ID, expiry item.Time)
 	// Receipt is the story for the answer to a submission. With a refusal, a client may not hear the story yet.
 	Receipt(item.ID) (core.Story, *core.Refusal)
 }
@@ -70,8 +67,6 @@ type Stories interface {
 	// Resume reports an item that is live again, and Dropped a segment that may no longer be.
 	Resume(item.ID)
 	Dropped(*set.Segment)
-	// Committed reports an item that a batch includes through a twin's segment.
-	Committed(item.ID, *chain.Notice)
 
 	// Changed reports whether BeginSave would return any story.
 	Changed() bool

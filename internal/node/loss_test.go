@@ -197,18 +197,26 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 				peer, _ = w.start(1, vfs.Default)
 			}
 
-			w.start(theBuilder, w.wipe(theBuilder), piecesGone)
+			builder, _ = w.start(theBuilder, w.wipe(theBuilder), piecesGone)
 			lost := w.awaitStatus("the loss", relay, func(s client.Status) bool { return s.Chain.LostHeight > 0 }).Chain
 			if lost.LostUntil != 0 {
 				t.Fatalf("items are barred: %+v", lost)
 			}
 			w.place(relay, later)
-			w.place(peer, included)
+			if restart { // it has the item's tag, which proves nothing
+				_, err := peer.Submit(t.Context(), included, w.Part(included).Proof)
+				wantNotReady(t, "a second copy", err)
+			} else {
+				w.place(peer, included)
+			}
 			if a, b := w.heightOf(relay, waiting), w.heightOf(relay, later); min(a, b) <= lost.LostHeight {
 				t.Errorf("items that came after batch %d are in %d and %d", lost.LostHeight, a, b)
 			}
-			if again := w.heightOf(peer, included); again != first {
-				t.Errorf("the item of batch %d is also in %d: %+v", first, again, fixture.Must(peer.Status(t.Context())).Chain)
+			w.awaitFile(builder, w.awaitHeight(builder, 0)+15) // by when the copy is settled
+			_, err := builder.Story(t.Context(), included.ID())
+			wantNotReady(t, "an item that no later batch may have", err)
+			if story, _ := peer.Story(t.Context(), included.ID()); story.Final || !restart && story.State != "undecided" || w.heightOf(relay, included) != first {
+				t.Errorf("the item is in batch %d, and its copy's story is %+v", first, story)
 			}
 		})
 	}

@@ -59,12 +59,12 @@ func (d *desk) deny(c *consultation) bool {
 	if denial.Tag = tag; ok {
 		c.reply.Denials = []wire.Denial{denial}
 	}
-	return d.follower.genesis.IsRelay(c.from.node) && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Heights != nil || denial.Fates != nil || len(c.asked.IDs) == 0)
+	return d.follower.genesis.IsRelay(c.from.node) && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Fates != nil || len(c.asked.IDs) == 0)
 }
 
 // addTraced speaks only as far as the chain is witnessed, since that ends stories. But it always says how far the tags reach.
 func (d *desk) addTraced(denial *wire.Denial, t chain.Traced, asked *wire.Inquiry) {
-	if denial.After = t.After; len(t.Untagged)+len(t.Tagged) == 0 || d.follower.jury == nil || asked.Sift {
+	if denial.After = t.After; len(t.Untagged) == 0 || d.follower.jury == nil || asked.Sift {
 		return
 	}
 	firm := d.follower.jury.Witnessed()
@@ -72,14 +72,6 @@ func (d *desk) addTraced(denial *wire.Denial, t chain.Traced, asked *wire.Inquir
 		return
 	}
 	denial.Never, denial.Until = bitsOf(t.Untagged, asked), firm.Head.Cleared()
-	for i, id := range asked.IDs {
-		if height := t.Tagged[id]; 0 < height && height <= firm.Height() {
-			if denial.Heights == nil {
-				denial.Heights = make([]uint64, len(asked.IDs))
-			}
-			denial.Heights[i] = height
-		}
-	}
 }
 
 // bitsOf has a bit for each group whose IDs are all among some.
@@ -155,28 +147,17 @@ func (h *Follower) valid(asked *wire.Inquiry, denials []wire.Denial) (valid []wi
 	return valid
 }
 
-// fate returns what enough builders say for good of an item.
-func (h *Follower) fate(asked *wire.Inquiry, valid []wire.Denial) func(item.ID, item.Time) (uint64, bool) {
+// never returns a test of whether enough builders rule an item out for good.
+func (h *Follower) never(asked *wire.Inquiry, valid []wire.Denial) func(item.ID, item.Time) bool {
 	needed := h.deniers()
-	return func(id item.ID, expiry item.Time) (height uint64, known bool) {
-		i, said := slices.Index(asked.IDs, id), map[uint64]int{}
-		if i < 0 {
-			return 0, false
-		}
+	return func(id item.ID, expiry item.Time) bool {
+		i, said := slices.Index(asked.IDs, id), 0
 		for _, d := range valid {
-			switch {
-			case i < len(d.Heights) && d.Heights[i] != 0:
-				height = d.Heights[i]
-			case d.Never>>i&1 != 0 && d.After < expiry && expiry <= d.Until:
-				height = 0
-			default:
-				continue
-			}
-			if said[height]++; said[height] == needed {
-				return height, true
+			if i >= 0 && d.Never>>i&1 != 0 && d.After < expiry && expiry <= d.Until {
+				said++
 			}
 		}
-		return 0, false
+		return said >= needed
 	}
 }
 

@@ -70,7 +70,7 @@ func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *
 	}
 	denials = a.upToDate(q, denials)
 	if sure := absence(q.search, denials, a.follower.deniers()); sure != nil {
-		f.Absence, f.Current, f.Fate = *sure, true, a.follower.fate(q.search, denials)
+		f.Absence, f.Current, f.Never = *sure, true, a.follower.never(q.search, denials)
 	} else {
 		f.Likely = absence(q.search, denials, a.follower.overAThird())
 	}

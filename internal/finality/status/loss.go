@@ -13,7 +13,7 @@ const traceTicks = 20
 
 // tracing ends the stories that no census can, since it leaves out every batch up to one that the chain has given up.
 // Such a batch may be at a builder all the same, and if it isn't, its notice has its items' tags.
-// Builders go by those too, for a relay that lacks the notice, and to say that an item is in none.
+// Builders go by those to say that an item is in none. Anybody can match a tag, so an item that has one waits for its batch.
 type tracing struct {
 	untraced  []item.ID // what is left of this pass
 	traced    []item.ID // those that wait for their search to begin
@@ -43,7 +43,7 @@ func (ss *stories) withheld(id item.ID) bool {
 
 var errUntold = core.Refuse(core.CodeNotReady, "the chain has lost a batch and its tags, and this relay can't tell whether that had the item; try again later. Sending the same bytes again is safe")
 
-// trace is for each tick. It goes by the tags, and returns the next few items that builders should search for.
+// trace is for each tick. It returns the next few items that builders should search for.
 func (t *Tracker) trace() []item.ID {
 	tip := t.follower.Tip()
 	if tip == nil || len(t.traced) > 0 {
@@ -68,41 +68,28 @@ func (t *Tracker) trace() []item.ID {
 			}
 		}
 	}
-	gone := slices.DeleteFunc(t.follower.AllKept(), func(n *chain.Notice) bool { return n.Height() > tip.Head.Lost.Height })
-	for len(t.untraced) > 0 && len(t.traced) < chain.MaxInquiry {
-		s := t.stories.byID[t.untraced[0]]
-		if t.untraced = t.untraced[1:]; !open(s) {
-			continue
+	for ; len(t.untraced) > 0 && len(t.traced) < chain.MaxInquiry; t.untraced = t.untraced[1:] {
+		if id := t.untraced[0]; open(t.stories.byID[id]) {
+			t.traced = append(t.traced, id)
 		}
-		if i := slices.IndexFunc(gone, func(n *chain.Notice) bool { return n.Settlement.MayInclude(s.ID) }); i >= 0 {
-			t.stories.decide(s.ID, gone[i].Height(), gone[i])
-		}
-		t.traced = append(t.traced, s.ID)
 	}
 	return t.traced
 }
 
-// endTraced ends the stories that builders have told for good.
+// endTraced ends the stories that builders have ruled out.
 func (t *Tracker) endTraced(f *chain.Findings) {
 	for _, id := range t.searched {
-		if s := t.stories.byID[id]; s != nil && f.Fate != nil {
-			if height, known := f.Fate(id, s.Expiry); known {
-				t.stories.end(id, height)
-			}
+		if s := t.stories.byID[id]; s != nil && f.Never != nil && f.Never(id, s.Expiry) {
+			t.stories.end(id, 0)
 		}
 	}
 }
 
-// noteTraced takes what the tags say of the items that have no story, or a lost one. What is denied for the search's least
-// expiry is denied for any later. A tag doesn't tell an item's expiry, so its story has none until the bytes come again.
+// noteTraced takes what the tags say of the items that have no story, or a lost one. What is denied for the search's least expiry is denied for any later.
 func (t *Tracker) noteTraced(f *chain.Findings) {
 	for _, id := range t.searched {
-		if s := t.stories.byID[id]; f.Fate == nil || s != nil && s.State != core.StateLost {
-			continue
-		}
-		if height, known := f.Fate(id, t.earliest); known && height != 0 {
-			t.stories.found(id, 0, height)
-		} else if known && slices.Contains(f.Absent, id) {
+		s := t.stories.byID[id]
+		if (s == nil || s.State == core.StateLost) && f.Never != nil && f.Never(id, t.earliest) && slices.Contains(f.Absent, id) {
 			t.absent[id] = absence{at: t.mempool.Steady(), traced: true}
 		}
 	}

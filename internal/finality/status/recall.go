@@ -196,14 +196,5 @@ func (ss *stories) found(id item.ID, expiry item.Time, height uint64) {
 	if ss.byID[id] == nil {
 		ss.begin(id, expiry).onDisk = true
 	}
-	ss.date(id, expiry)
 	ss.end(id, height)
-}
-
-// date gives its expiry to a story that a tag began.
-func (ss *stories) date(id item.ID, expiry item.Time) {
-	if s := ss.byID[id]; s != nil && s.Expiry == 0 {
-		s.Expiry = expiry
-		ss.touch(s)
-	}
 }

@@ -15,6 +15,7 @@ import (
 // expires first, a verdict says whether it was included through another relay.
 //
 // Either ends it only once its batch is witnessed, since until then another may take its place.
+// A notice's word that a lost batch has an item ends nothing, since it may rest on a tag alone.
 
 // lostUntil is the expiry up to which the chain bars items for now, since it has lost a batch and lacks its tags.
 func (t *Tracker) lostUntil() item.Time {
@@ -38,7 +39,7 @@ func (t *Tracker) Dropped(s *set.Segment) {
 	}
 	if n := t.follower.Settling(s); n != nil {
 		for position, body := range s.Items() {
-			if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
+			if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height > n.Head.Lost.Height {
 				t.stories.decide(body.ID(), height, n)
 			} else {
 				t.stories.letGo(body.ID())
@@ -46,9 +47,6 @@ func (t *Tracker) Dropped(s *set.Segment) {
 		}
 	}
 }
-
-// Committed notes that a batch includes an item through another segment than the relay's.
-func (t *Tracker) Committed(id item.ID, n *chain.Notice) { t.stories.decide(id, n.Height(), n) }
 
 // noteDeferred tells of the items that a batch includes from segments which the relay must go on carrying.
 func (t *Tracker) noteDeferred(n *chain.Notice) {
@@ -58,7 +56,7 @@ func (t *Tracker) noteDeferred(n *chain.Notice) {
 		}
 		if s := t.mempool.Live(row.Cell(t.seat.Origin)); s != nil && n.Settlement.Has(s) {
 			for position, body := range s.Items() {
-				if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
+				if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height > n.Head.Lost.Height {
 					t.stories.decide(body.ID(), height, n)
 				}
 			}
@@ -67,16 +65,11 @@ func (t *Tracker) noteDeferred(n *chain.Notice) {
 }
 
 // followWitnesses is for each tick. It ends the stories whose notices lead, hash by hash, to a witnessed one.
-// Where the relay can't tell that, as after a restart, the story waits for a verdict. None
-// can speak for a lost batch, so there the item's tag leads back to the notice.
+// Where the relay can't tell that, as after a restart, the story waits for a verdict.
 func (t *Tracker) followWitnesses() {
 	tally, witnessed := t.tally, t.tally.Witnessed()
 	for _, s := range t.stories.open {
 		switch n := s.decidedBy; {
-		case n == nil && s.decidedAt != 0 && !s.Final:
-			if n = t.follower.Kept(s.decidedAt); n != nil && n.Head.Height <= t.lostHeight() && n.Settlement.Tags(s.Segment.Row(), s.ID) {
-				t.stories.decide(s.ID, s.decidedAt, n)
-			}
 		case n == nil:
 		case t.follower.Kept(n.Height()) != n:
 			s.decidedBy = nil

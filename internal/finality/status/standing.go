@@ -65,8 +65,6 @@ func (t *Tracker) Doubt(id item.ID) {
 	}
 }
 
-func (t *Tracker) Date(id item.ID, expiry item.Time) { t.stories.date(id, expiry) }
-
 func (t *Tracker) Receipt(id item.ID) (core.Story, *core.Refusal) {
 	switch story := t.stories.receipt(id); {
 	case t.stories.awaitsPlacing(id):

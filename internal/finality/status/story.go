@@ -1,7 +1,6 @@
 package status
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -45,7 +44,6 @@ type story struct {
 
 	decidedBy *chain.Notice // says that it is included, and is not witnessed yet
 	decidedAt uint64        // the Height that it was last said to be included at, though it may be undecided again
-	expiresBy item.Time     // stands in for an Expiry that is not known: see noteTraced
 }
 
 func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
@@ -79,9 +77,6 @@ func (ss *stories) sweep(now, forgetBy item.Time, atExpiry event) {
 	ss.overdue, ss.sweptAt, ss.sweptBy = 0, now, forgetBy
 	ss.sweepShelf(now)
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
-		if s.Expiry == 0 {
-			s.expiresBy = now.Add(chain.Horizon)
-		}
 		if !s.Final && s.Expiry <= now && s.decidedBy == nil && ss.apply(s, atExpiry) {
 			s.Height = 0
 		}
@@ -111,7 +106,7 @@ func (ss *stories) sweep(now, forgetBy item.Time, atExpiry event) {
 
 // due reports whether a story's retention is over.
 func (ss *stories) due(s *story) bool {
-	return max(cmp.Or(s.Expiry, s.expiresBy), s.Renewed).Add(core.StoryRetention) < ss.sweptBy
+	return max(s.Expiry, s.Renewed).Add(core.StoryRetention) < ss.sweptBy
 }
 
 // beginSave returns the stories that a checkpoint should carry.

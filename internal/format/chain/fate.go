@@ -33,7 +33,7 @@ const (
 // A Fate answers a Question.
 type Fate struct {
 	Outcome Outcome
-	// Expiry is the item's own if the item was found, and otherwise the question's. It is 0 if only the item's tag was found.
+	// Expiry is the item's own if the item was found, and otherwise the question's.
 	Expiry item.Time
 	Height uint64 // of a Final one
 }
@@ -124,15 +124,14 @@ func (s Survey) judgeMissing(r Records, first, last uint64, places map[item.ID]P
 		return
 	}
 	traced := trace(r, first, last, ids, earliest)
-	newest, _ := r.Head(last)
 	for _, i := range owed {
 		switch f, height := &fates[i], traced.Tagged[s.Questions[i].ID]; {
-		case height > newest.Lost.Height && height != places[s.Questions[i].ID].Height: // a tag can be matched on purpose, and the batch will tell
+		case height != 0 && height != places[s.Questions[i].ID].Height: // a tag can be matched on purpose, so only the batch can tell
 			*f = Fate{}
 		case height > s.Witnessed.Height:
-			*f = Fate{Outcome: Pending}
+			f.Outcome = Pending
 		case height != 0:
-			*f = Fate{Outcome: Final, Height: height}
+			f.Outcome, f.Height = Final, height
 		case len(traced.Untagged) > 0 && least(i) > traced.After:
 			f.Outcome = s.inNoBatch(i, f.Expiry)
 		case filling:

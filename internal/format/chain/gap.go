@@ -112,6 +112,7 @@ func (l *Ledger) Narrow(head Head, b *batch.Batch) {
 	}
 	if l.gaps.narrow(head, b != nil); b != nil {
 		l.live.add(head, b, l.tip)
+		l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return r.height == head.Height }) // tags make repeats only within a head's loss
 	}
 	if l.blanks.now().Height == head.Height {
 		l.blanks.narrow(head, b != nil)

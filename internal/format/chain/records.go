@@ -52,8 +52,8 @@ type Findings struct {
 	// That settles nothing, since some may have left, but no client need wait for more.
 	Likely  *Absence
 	Pending []Question // in no batch, and in their pools
-	// Fate, unless it is nil, is like a Verdict's. It is what enough of them say by the tags of lost batches.
-	Fate func(id item.ID, expiry item.Time) (height uint64, known bool)
+	// Never, unless it is nil, reports whether enough of them rule an item out for good, by the tags of lost batches.
+	Never func(id item.ID, expiry item.Time) bool
 }
 
 // An Absence is some items that are in no batch up to a height. It says nothing of later batches, or of those that the chain has given up.

@@ -18,6 +18,8 @@ const tagBytes = 8
 // It is salted with the batch's root. A bare prefix of the ID would let anybody make two items with one tag in 2^32
 // tries. Now it takes 2^64 over the batch's items, 2^47 for a rated one, and costs one item, and only if that batch is
 // lost. To hit somebody else's item, a proposer must make those tries in its own turn.
+//
+// So a tag that is missing shows that a batch lacks an item, but a tag that matches never tells a client that it has one.
 type tag [tagBytes]byte
 
 func tagOf(root item.Hash, id item.ID) tag {

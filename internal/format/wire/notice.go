@@ -92,8 +92,6 @@ type Denial struct {
 	// Never is likewise those that are in no batch, lost ones included, and can be in no later one, if they expire after one time and by another.
 	Never        uint64
 	After, Until item.Time
-	// Heights, unless it is empty, has for each ID the witnessed batch that is lost and has its tag, or 0.
-	Heights []uint64
 	// Fates, unless it is empty, has one for each question or ID. A search for fates gets nothing else, and an undated one only those that are pending.
 	Fates []chain.Fate
 	// Witnessed stands for its pledge, at a relay that no builder brings those to.
@@ -232,10 +230,6 @@ func (m *Verdict) encode(w *codec.Writer) {
 		w.Uint(d.Never)
 		w.Uint(uint64(d.After))
 		w.Uint(uint64(d.Until))
-		w.Count(len(d.Heights))
-		for _, height := range d.Heights {
-			w.Uint(height)
-		}
 		writeFates(w, d.Fates, first)
 		first = m.Denials[0].Fates
 		d.Witnessed.encode(w)
@@ -244,15 +238,12 @@ func (m *Verdict) encode(w *codec.Writer) {
 }
 
 func (d *Decoder) verdict(r *codec.Reader) *Verdict {
-	const minDenialBytes = 9 + len(Denial{}.Tag)
+	const minDenialBytes = 8 + len(Denial{}.Tag)
 	m := &Verdict{ForFates: r.Bool(), Encoded: d.opaque(r), Trail: d.opaque(r)}
 	var first []chain.Fate
 	for range r.Count("denials", max(d.builders, MaxJoined), minDenialBytes) {
 		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
 		denial.Never, denial.After, denial.Until = r.Uint(), item.Time(r.Uint()), item.Time(r.Uint())
-		for range r.Count("heights", chain.MaxInquiry, 1) {
-			denial.Heights = append(denial.Heights, r.Uint())
-		}
 		denial.Fates, denial.Witnessed = readFates(r, first), readMark(r)
 		r.Fill(denial.Tag[:])
 		m.Denials = append(m.Denials, denial)

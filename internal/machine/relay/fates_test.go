@@ -258,14 +258,16 @@ func TestAWrongExpiryHidesNoItemOfABatchThatIsBeingFetched(t *testing.T) {
 	s.wantFate(1, late, chain.Final, sent.Expiry())
 }
 
-func TestTheTagsOfABatchThatTheChainHasGivenUpTellFates(t *testing.T) {
+func TestAFateWaitsForABatchThatTheChainHasGivenUp(t *testing.T) {
 	s := newSaga(t)
 	sent := lasting(s.Stage, time.Minute)
 	accept(t, s.Stage, 0, sent)
 	s.blocks(8)
-	s.lose(true)
+	gone := s.lose(true)
 	s.blocks(20)
-	s.wantFate(1, about(sent), chain.Final, 0)
+	s.wantFate(1, about(sent), chain.Untold, 0)
+	s.Records.Batches = slices.Concat(gone, s.Records.Batches)
+	s.wantFate(1, about(sent), chain.Final, sent.Expiry())
 }
 
 func TestAnOldNeverForAWrongExpiryIsNotRepeatedWhileTheBuildersAreSilent(t *testing.T) {

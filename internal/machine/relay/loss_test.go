@@ -7,13 +7,15 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// lose has the builders start again with no batch, but with the notices if they are tagged.
-func (s *saga) lose(tagged bool) {
+// lose has the builders start again with no batch, but with the notices if they are tagged. It returns the batches.
+func (s *saga) lose(tagged bool) []chaintest.Record {
+	gone := s.Records.Batches
 	for _, r := range s.Records.Batches {
 		if tagged {
 			s.Records.Tags = append(s.Records.Tags, r.Notice)
@@ -26,6 +28,19 @@ func (s *saga) lose(tagged bool) {
 	for builder := sagaBuilder; builder < len(s.Nodes); builder++ {
 		s.Kill(builder)
 		s.Start(builder)
+	}
+	return gone
+}
+
+// wantIncludedOnceBack requires relay 0 to end an item's story when its batch turns up, and no sooner.
+func (s *saga) wantIncludedOnceBack(body item.Body, gone []chaintest.Record) {
+	s.t.Helper()
+	if said, _ := s.hear(body, 25); slices.ContainsFunc(said, func(state core.State) bool { return state != core.StateUndecided }) {
+		s.t.Errorf("without the batch it said %q", said)
+	}
+	s.Records.Batches = slices.Concat(gone, s.Records.Batches)
+	if said, last := s.hear(body, 25); !last.Final || last.Height == 0 || last.Height != s.included[body.ID()] || last.Expiry != body.Expiry() {
+		s.t.Errorf("the item is in batch %d. The relay said %q, and in the end %+v", s.included[body.ID()], said, last)
 	}
 }
 
@@ -83,25 +98,14 @@ func TestAnItemOfALostBatchEndsAsIncludedThoughItsRelayNeverHadTheNotice(t *test
 		accept(t, s.Stage, 1, body)
 		s.Kill(0)
 		s.blocks(int(chain.Horizon/time.Second) + 20)
-		s.lose(tagged)
+		gone := s.lose(tagged)
 		s.Start(0)
-		story := s.ending(body)
-		if want := s.included[body.ID()]; want == 0 || story.Final != tagged || tagged && story.Height != want {
-			t.Errorf("it is in batch %d, builders have the tags: %v, and the story is %+v", want, tagged, story)
-		}
+		s.blocks(15)
+		s.wantIncludedOnceBack(body, gone)
 	}
 }
 
 func TestNoPeerMakesADenialIntoOneForGood(t *testing.T) {
-	t.Run("expired", func(t *testing.T) {
-		wantNoEnding(t, func(d *wire.Denial, expiry item.Time) { d.Never, d.After, d.Until = 1, 0, expiry })
-	})
-	t.Run("included", func(t *testing.T) {
-		wantNoEnding(t, func(d *wire.Denial, _ item.Time) { d.Heights = []uint64{1} })
-	})
-}
-
-func wantNoEnding(t *testing.T, forge func(_ *wire.Denial, expiry item.Time)) {
 	s := withFourBuilders(t)
 	body := s.missed()
 	s.lose(false)
@@ -110,7 +114,8 @@ func wantNoEnding(t *testing.T, forge func(_ *wire.Denial, expiry item.Time)) {
 			if m, ok := send.Message.(*wire.Verdict); ok {
 				forged := &wire.Verdict{Denials: slices.Clone(m.Denials)}
 				for i := range forged.Denials {
-					forge(&forged.Denials[i], body.Expiry())
+					d := &forged.Denials[i]
+					d.Never, d.After, d.Until = 1, 0, body.Expiry()
 				}
 				return core.Send{Peer: 0, Message: forged}
 			}
@@ -123,44 +128,39 @@ func wantNoEnding(t *testing.T, forge func(_ *wire.Denial, expiry item.Time)) {
 }
 
 // wipedInALoss has relay 0 accept an item that is included and one that is not, and then lose its disk with the builders.
-func wipedInALoss(t *testing.T, tagged bool) (_ *saga, included, missed item.Body) {
+func wipedInALoss(t *testing.T, tagged bool) (_ *saga, included, missed item.Body, gone []chaintest.Record) {
 	s := withFourBuilders(t)
 	included = lasting(s.Stage, time.Minute)
 	accept(t, s.Stage, 0, included)
 	missed = s.missed()
 	s.Kill(0)
 	s.Nodes[0].Disk = core.Recovered{}
-	s.lose(tagged)
+	gone = s.lose(tagged)
 	s.Start(0)
 	s.blocks(10)
-	return s, included, missed
+	return s, included, missed, gone
 }
 
-func TestAWipedRelayAnswersByTheTagsOfLostBatches(t *testing.T) {
-	s, included, missed := wipedInALoss(t, true)
-	s.wantIncluded(included, 10)
-	if a := s.resend(included); a.Story().State != core.StateIncluded || a.Story().Expiry != included.Expiry() {
+func TestAWipedRelayOnlyDeniesByTheTagsOfLostBatches(t *testing.T) {
+	s, included, missed, gone := wipedInALoss(t, true)
+	if a := s.resend(included); a.Refusal != core.ErrCatchingUp {
 		t.Errorf("to the same bytes again it answers %+v", a)
 	}
 	if said, _ := s.hear(missed, 10); !slices.Equal(said, []core.State{"not found"}) {
 		t.Errorf("of an item that no batch had it said %q", said)
 	}
+	s.wantIncludedOnceBack(included, gone)
+	if a := s.resend(included); a.Story().State != core.StateIncluded || a.Story().Expiry != included.Expiry() {
+		t.Errorf("to the same bytes again it answers %+v", a)
+	}
 }
 
 func TestAWipedRelaySaysNothingIfTheTagsAreGoneToo(t *testing.T) {
-	s, included, missed := wipedInALoss(t, false)
+	s, included, missed, _ := wipedInALoss(t, false)
 	for _, body := range []item.Body{included, missed} {
 		if said, _ := s.hear(body, 10); len(said) > 0 {
 			t.Errorf("it said %q", said)
 		}
-	}
-}
-
-func TestAResendThatWaitsForATagIsToldItsExpiry(t *testing.T) {
-	s, included, _ := wipedInALoss(t, true)
-	s.resend(included) // which may time out
-	if _, last := s.hear(included, 5); last.State != core.StateIncluded || last.Expiry != included.Expiry() {
-		t.Errorf("the story is %+v", last)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
@@ -269,7 +270,7 @@ func TestInquiriesTakeTurnsAtABuildersDisk(t *testing.T) {
 }
 
 // loseUnwitnessed stops relay 0 with an item on its disk as included, but not as witnessed. Then the chain loses every batch.
-func (s *saga) loseUnwitnessed(body item.Body) {
+func (s *saga) loseUnwitnessed(body item.Body) (gone []chaintest.Record) {
 	s.unsaved = true
 	accept(s.t, s.Stage, 0, body)
 	s.blocks(8)
@@ -279,8 +280,9 @@ func (s *saga) loseUnwitnessed(body item.Body) {
 		notices = append(notices, s.Records.Notice(height))
 	}
 	s.ledger.Skip(s.ledger.Tip(), notices...)
-	s.Records.Batches, s.unsaved = nil, false
+	gone, s.Records.Batches, s.unsaved = s.Records.Batches, nil, false
 	s.blocks(2)
+	return gone
 }
 
 func TestAStoryThatARestartInterruptsEndsThoughItsBatchIsLost(t *testing.T) {
@@ -320,12 +322,10 @@ func TestAStoryEndsThoughOnlyTheLogHadItsItemAndItsBatchIsLost(t *testing.T) {
 	body := lasting(s.Stage, 8*time.Second)
 	accept(t, s.Stage, 0, body)
 	crashed := core.Recovered{Items: slices.Clone(s.Nodes[0].Disk.Items)}
-	s.loseUnwitnessed(s.Body(2))
+	gone := s.loseUnwitnessed(s.Body(2))
 	s.Nodes[0].Disk = crashed
 	s.Start(0)
-	if said, last := s.hear(body, 25); last.Height == 0 || last.Height != s.included[body.ID()] || !last.Final {
-		t.Errorf("the item is in batch %d. The relay said %q, and in the end %+v", s.included[body.ID()], said, last)
-	}
+	s.wantIncludedOnceBack(body, gone)
 }
 
 // The relay is given a copy that no block settles, of an item in a batch that builders have. The chain gives up a later one.

@@ -284,6 +284,16 @@ func (s *saga) twinsNotice(body item.Body, nonce int) (*chain.Notice, *chain.Cen
 	return n, s.ledger.Apply(d.Head, d.Batch)
 }
 
+// relink gives relay 0 new links, since the old have missed offers.
+func (s *saga) relink() {
+	for peer := 1; peer < len(s.Nodes); peer++ {
+		s.Post(0, core.Disconnected{Peer: peer})
+		s.Post(peer, core.Disconnected{Peer: 0})
+		s.Post(0, core.Connected{Peer: peer})
+		s.Post(peer, core.Connected{Peer: 0})
+	}
+}
+
 func TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost(t *testing.T) {
 	s := newSaga(t)
 	s.outrival(s.Body(1), 1)
@@ -291,6 +301,7 @@ func TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost(t *testing.T) {
 		t.Errorf("it is in the last batch, and its story is %+v", story)
 	}
 	height := s.ledger.Tip().Height
+	s.relink()
 	s.blocks(6)
 	if story, _, _ := s.Relay(0).Tell(s.Body(1).ID()); story.State != core.StateIncluded || story.Height != height {
 		t.Errorf("it is in batch %d, which is witnessed, and its story is %+v", height, story)
@@ -301,12 +312,7 @@ func TestARelayPutsTheItemsOfASegmentWhoseNameWentToATwinInAnother(t *testing.T)
 	s := newSaga(t)
 	body := s.Body(1)
 	s.outrival(body, 2)
-	for peer := 1; peer < len(s.Nodes); peer++ { // new links, since the old have missed offers
-		s.Post(0, core.Disconnected{Peer: peer})
-		s.Post(peer, core.Disconnected{Peer: 0})
-		s.Post(0, core.Connected{Peer: peer})
-		s.Post(peer, core.Connected{Peer: 0})
-	}
+	s.relink()
 	if _, last := s.hear(body, 20); !last.Final || last.Height == 0 || last.Height != s.included[body.ID()] {
 		t.Errorf("it is in batch %d; its story is %+v", s.included[body.ID()], last)
 	}

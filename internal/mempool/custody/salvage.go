@@ -38,12 +38,7 @@ func (c *Custody) SalvageRivalled(n *chain.Notice) {
 		if s == nil {
 			continue
 		}
-		c.salvage(s, under, func(_ int, id item.ID, _ item.Body) bool {
-			if n.Settlement.Tags(row.RowID, id) { // its client has tried both
-				c.status.Committed(id, n)
-			}
-			return c.onlyIn(s, id)
-		})
+		c.salvage(s, under, func(_ int, id item.ID, _ item.Body) bool { return c.onlyIn(s, id) })
 	}
 }
 

@@ -30,9 +30,6 @@ type confirmation struct {
 // taken is for a submission whose items the relay has on its disk, or knows to be included.
 func (in *Ingress) taken(q *request) {
 	in.withdraw(q)
-	for i, id := range q.ids {
-		in.status.Date(id, q.Bodies[i].Expiry())
-	}
 	stories, _ := in.receipts(q)
 	in.mesh.Emit(core.Taken{Request: q.Request, Stories: stories, Repeat: !q.took})
 	switch {

@@ -52,7 +52,7 @@ func TestADenialsTagCoversEveryFieldThatBearsOnIt(t *testing.T) {
 	m := struct {
 		Asked  wire.Inquiry
 		Denial wire.Denial
-	}{wire.Inquiry{IDs: make([]item.ID, 2)}, wire.Denial{Heights: make([]uint64, 2), Fates: make([]chain.Fate, 2)}}
+	}{wire.Inquiry{IDs: make([]item.ID, 2)}, wire.Denial{Fates: make([]chain.Fate, 2)}}
 	genuine, _ := keys.DenialTag(builder, &m.Asked, m.Denial)
 	check := func(path string) {
 		if tag, _ := keys.DenialTag(builder, &m.Asked, m.Denial); tag == genuine && !slices.Contains(idle, path) {

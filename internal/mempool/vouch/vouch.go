@@ -172,8 +172,8 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 	for _, f := range d.Fates {
 		fates = append(fates, uint64(f.Outcome), uint64(f.Expiry), f.Height)
 	}
-	denied := []uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until), uint64(len(d.Heights))}
-	for _, field := range slices.Concat(denied, d.Heights, fates, []uint64{d.Witnessed.Height, uint64(d.Witnessed.Time), uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
+	denied := []uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until)}
+	for _, field := range slices.Concat(denied, fates, []uint64{d.Witnessed.Height, uint64(d.Witnessed.Time), uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
 	message = append(message, d.Witnessed.Hash[:]...)
