@@ -89,7 +89,7 @@ func (l *Ledger) DraftWith(claimed Head, seats *roster.Roster, network item.Netw
 	parallel.Each(len(rows), items, func(i int) { l.sift(&head, &rows[i]) })
 	b.DropRepeats()
 	parallel.Each(len(rows), items, func(i int) { rows[i].tag(head.Root) })
-	settler := settler{printer: printerFor(head.Root), barring: head.bars(), seats: seats}
+	settler := settler{root: head.Root, printer: printerFor(head.Root), barring: head.bars(), seats: seats}
 	for _, row := range rows {
 		settler.add(row.Row, row.repeats, row.tags, row.deferred)
 		head.Items, head.LastExpiry = head.Items+uint32(len(row.tags)/tagBytes), max(head.LastExpiry, row.lastExpiry)

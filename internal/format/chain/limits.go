@@ -16,7 +16,7 @@ const (
 
 	// signatureBytes is one ML-DSA-65 precommit in a commit, rounded up.
 	signatureBytes = 3400
-	// settledBytes is the most that a segment adds to a settlement: its print, and a row of its own.
+	// settledBytes is the most that a segment adds to a settlement: its print, its check, and a row of its own.
 	settledBytes = 17
 )
 

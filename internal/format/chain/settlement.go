@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -16,9 +17,13 @@ import (
 
 const (
 	printBytes  = 4
+	checkBytes  = 6  // the most that settledBytes has room for
 	voidBytes   = 16 // of a void segment's digest
 	repeatBytes = 6  // origin, position in the segment, and how many heights ago
 )
+
+// checked begins each part that has rows. Parts that were finalized before there were checks lack it, and no row can begin so.
+var checked = []byte{0, 0}
 
 // maxRows in one shard's part is all that a pool has room for, and twice a lifetime of the shortest ticks. Nine bytes make a row, and it can take 2 KB.
 const maxRows = 512
@@ -26,15 +31,14 @@ const maxRows = 512
 // partsDepth has a leaf for every shard that any network may have, so a path is 224 bytes and needs no genesis to read.
 var partsDepth = depthFor(set.MaxShards)
 
-// Settlement names the segments of a batch, at four bytes each, and its items, at eight. It is immutable.
+// Settlement names the segments of a batch, at ten bytes each, and its items, at eight. It is immutable.
 //
 // It has a part for each shard, under a root in the head. A builder has them
 // all, and a relay only its own, which is enough for every story that it tells:
 // a part names the repeats among its items, whichever shard they first came through.
 //
-// A print stands for each digest. Its salt is the batch's root, which nobody
-// knows until the digests are fixed; and only a hostile origin has a second
-// segment under one name, so at worst it costs that origin its own segment.
+// A print and a check stand for each digest. Their salt is the batch's root, which a proposer can vary. With
+// prints alone it could match the two segments of a relay that runs twice, and both would pass for included.
 //
 // A void segment may have the name of one by the seat's next key, which must lose nothing by that.
 // So it takes no name: its print is 0, which no segment has, and half of its digest stands for it.
@@ -61,14 +65,21 @@ type SettledRow struct {
 
 	digests []byte // of the void segments, by rising origin
 	prints  []byte // by rising origin
+	checks  []byte // likewise, or nil
 	repeats []byte // the live items that an earlier batch included, in order
 	tags    []byte // of the items that this batch includes, in order
 }
 
 func printerFor(root item.Hash) *set.Printer { return set.NewPrinter(set.Salt(root[:])) }
 
+func checkOf(root item.Hash, s *set.Segment) [checkBytes]byte {
+	t := tagOf(root, item.ID(s.Digest()))
+	return [checkBytes]byte(t[:])
+}
+
 // settler writes a settlement's parts, from rows that are given in order.
 type settler struct {
+	root    item.Hash
 	printer *set.Printer
 	barring bool
 	seats   *roster.Roster // or nil, if no segment is void
@@ -78,6 +89,9 @@ type settler struct {
 
 func (s *settler) add(row *set.Row, repeats, tags []byte, deferred set.Bitmap) {
 	w := &s.parts[row.ID().Shard]
+	if len(w.Buffer()) == 0 {
+		w.Bytes(checked)
+	}
 	w.Tick(row.Tick(), &s.last[row.ID().Shard])
 	w.Bitmap(row.Origins())
 	var digests []byte
@@ -89,6 +103,10 @@ func (s *settler) add(row *set.Row, repeats, tags []byte, deferred set.Bitmap) {
 		w.Prints([]set.Print{p})
 	}
 	w.Bytes(digests)
+	for _, segment := range row.Segments() {
+		check := checkOf(s.root, segment)
+		w.Bytes(check[:])
+	}
 	w.Count(len(repeats) / repeatBytes)
 	w.Bytes(repeats)
 	w.Count(len(tags) / tagBytes)
@@ -179,6 +197,7 @@ func parseSettlement(head Head, encoded []byte) (*Settlement, error) {
 }
 
 func (s *Settlement) readRows(shard int, part []byte) error {
+	part, hasChecks := bytes.CutPrefix(part, checked)
 	r, earlier := codec.NewReader(part), len(s.rows)
 	for last, before := set.Tick(0), set.Tick(-1); r.More(); before = last {
 		row := SettledRow{RowID: set.RowID{Tick: r.Tick(&last), Shard: shard}, Origins: r.Bitmap(set.MaxOrigins)}
@@ -186,6 +205,9 @@ func (s *Settlement) readRows(shard int, part []byte) error {
 		row.prints = r.Bytes(printBytes * row.Origins.Len())
 		row.findVoid()
 		row.digests = r.Bytes(voidBytes * row.Void.Len())
+		if hasChecks {
+			row.checks = r.Bytes(checkBytes * row.Origins.Len())
+		}
 		row.repeats = r.Bytes(repeatBytes * r.Count("repeats", len(part), repeatBytes))
 		row.tags = r.Bytes(tagBytes * r.Count("tags", len(part), tagBytes))
 		if s.head.bars() {
@@ -296,7 +318,9 @@ func (s *Settlement) Has(segment *set.Segment) bool {
 		digest := segment.Digest()
 		return [voidBytes]byte(row.digests[voidBytes*row.Void.Rank(origin):]) == [voidBytes]byte(digest[:])
 	}
-	return set.Print(binary.BigEndian.Uint32(row.prints[printBytes*row.Origins.Rank(origin):])) == s.printer.Print(segment)
+	rank := row.Origins.Rank(origin)
+	return set.Print(binary.BigEndian.Uint32(row.prints[printBytes*rank:])) == s.printer.Print(segment) &&
+		(row.checks == nil || [checkBytes]byte(row.checks[checkBytes*rank:]) == checkOf(s.head.Root, segment))
 }
 
 // IncludedAt returns the height at which an item of one of the batch's segments was

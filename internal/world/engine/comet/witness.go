@@ -23,7 +23,7 @@ const (
 	// voteBytes is more than a vote or a proposal takes.
 	voteBytes = 4 << 10
 	// usualNoticeBytes holds that of a block of 2 s at the full size.
-	usualNoticeBytes = 512 << 10
+	usualNoticeBytes = 608 << 10
 	// jsonWeight is what a byte of it takes to decode, as a Budget counts.
 	jsonWeight = 4
 )
