@@ -284,3 +284,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [512](bugs/bug-94-unwitnessed-branch.md) | a relay that leaves a replaced branch refuses for seconds | open, as part of bug 94 |
 | [520](bugs/bug-520-large-orphans-are-late.md) | large orphans take over six ticks to reach every builder | open |
 | [530](bugs/bug-530-a-proposer-matched-twins-prints.md) | a proposer could match the prints of a twin's two segments | closed |
+| [531](bugs/bug-531-a-wiped-relay-has-no-lease.md) | a wiped relay needs a quorum for `replicated` at first | open |

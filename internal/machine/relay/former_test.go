@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -158,5 +159,25 @@ func TestABuilderWhoseSeatIsNotWitnessedMakesUpNoThird(t *testing.T) {
 	f.Adopt(chain.TrustIn(throughTheQueue(s, 3, fixture.Key(100).Builder("new:1"))[1]))
 	if f.Roster().Stays(f.RosterAsOf(), s.Time()) {
 		t.Error("the relay counts on a roster that may yet be replaced")
+	}
+}
+
+func TestARelayThatStartsInAHaltGoesByTheWitnessedBatchOnItsDisk(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		s := withFourBuilders(t)
+		s.blocks(8)
+		saved := s.Relay(0).Follower().Firmest()
+		for _, n := range []int{0, sagaBuilder + 2, sagaBuilder + 3} {
+			s.Kill(n)
+		}
+		if s.Start(0); !wiped {
+			s.Relay(0).Follower().Rely(saved) // as its node does
+		}
+		s.Ticks(30)
+		if code := told(t, s.Stage, 0, lasting(s.Stage, time.Minute)); wiped {
+			knownbug.Expect(t, 531, code == core.CodeUnconfirmed, "half of the builders do not suffice")
+		} else if code != "" {
+			t.Errorf("with half of the builders it says %q", code)
+		}
 	}
 }

@@ -1,0 +1,12 @@
+# Bug 531: a wiped relay needs a quorum for `replicated` until it knows of a witnessed batch (open)
+
+**Cause.** It is the price of [dating the exit queue by a witnessed batch](../former-builders.md#the-batch-must-be-witnessed). Only a quorum can tell a relay that a batch is witnessed.
+So a relay with an empty disk and no recent checkpoint, which reaches between a third and two thirds of the builders, says `unconfirmed`. Its items are carried.
+
+**How it showed.** Seed 23 of the `basic` search failed with that change, with 38% unconfirmed. A builder of three was cut off before any batch was witnessed.
+The simulator's genesis had no `time_ms`, which `tidewater genesis` writes for every chain, and which gives a lease at a launch. We dated the simulator's genesis too, and changed nothing else of the run.
+A short simulation now has a lease throughout, so it can't show this bug. Nor does a simulated relay keep its witnessed batch across a restart, as a real one does.
+
+**A fix, not built.** Voters could start a seat's 250 s only once they have seen its announcement witnessed. Any batch could then date the queue. That takes a third amendment for each change, or else a timer that each restart would set back.
+
+**Test.** `TestARelayThatStartsInAHaltGoesByTheWitnessedBatchOnItsDisk` expects it.
