@@ -13,7 +13,7 @@ import (
 const (
 	// StatePending means that a node holds the item, or that its batch is not final yet.
 	StatePending State = "pending"
-	// StateUnseen means that no node that was asked holds the item. It may yet be included, so send the same bytes again while it lives.
+	// StateUnseen means that too few builders hold the item, or none. It may yet be included, so send the same bytes again while it lives.
 	StateUnseen State = "unseen"
 	// StateNever means that no item with that ID and expiry is in the chain, or ever will be. It is safe to sign another.
 	StateNever State = "never"
