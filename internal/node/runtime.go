@@ -51,6 +51,9 @@ func (o *Options) TuneRuntime() {
 	} else if shards := o.Genesis.ShardCount(); shards > 1 {
 		budget = max(shardHeapBytes, relayHeapBytes/float64(shards))
 	}
+	if yieldsToBuilder(o.Genesis, o.Key.Relay("").MemberKey) {
+		lowerPriority(yieldingNiceness)
+	}
 	o.Cores = tune(o.Cores, budget)
 }
 
