@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -12,18 +13,10 @@ import (
 )
 
 func TestARelayOnACrowdedMachineTakesFewerProofsIfThereAreExports(t *testing.T) {
-	for shards, whileCrowded := range map[int]int{1: 4, 2: 2} {
+	for shards, whileCrowded := range map[int]int{1: 4, 2: 1} {
 		n := fixture.NewChain(16*shards, 2, 0)
 		n.Genesis.Shards, n.Genesis.FanIn = shards, 4
 		s := stage.New(n)
-		inputs := func() (count int) {
-			for _, link := range s.Relay(0).Status().Links {
-				if link.Use == "input" {
-					count++
-				}
-			}
-			return count
-		}
 		nonce, slow := 0, false
 		var folds []core.Task
 		s.Intercept = func(from int, e core.Effect) core.Effect {
@@ -43,8 +36,8 @@ func TestARelayOnACrowdedMachineTakesFewerProofsIfThereAreExports(t *testing.T) 
 					s.Post(0, folds[0].Run(s.Prover))
 				}
 			}
-			if inputs() != want {
-				t.Fatalf("%d shards, slow folds: %v; the relay takes %d peers' proofs, want %d", shards, slow, inputs(), want)
+			if inputsOf(s) != want {
+				t.Fatalf("%d shards, slow folds: %v; the relay takes %d peers' proofs, want %d", shards, slow, inputsOf(s), want)
 			}
 		}
 		play(10, 4)
@@ -66,51 +59,93 @@ func (c inputCounter) Fold(f proof.Fold) (proof.Proof, error) {
 	return c.System.Fold(f)
 }
 
-func TestARelayThatStaysCrowdedFoldsAPeerInEveryOtherTickUnlessOneNeedsTheMesh(t *testing.T) {
-	const relays, ticks = 20, 10
-	n := fixture.NewChain(relays, 2, 0)
-	n.Genesis.Shards, n.Genesis.FanIn = 2, 4
-	s := stage.New(n)
-	nonce, slow, withheld := 0, false, false
-	var folds []core.Task
-	s.Intercept = func(from int, e core.Effect) core.Effect {
-		if task, ok := e.(core.Task); ok && slow && from == 0 && task.Lane == core.LaneTick {
-			folds = append(folds, task)
-			return nil
+func inputsOf(s *stage.Stage) (count int) {
+	for _, link := range s.Relay(0).Status().Links {
+		if link.Use == "input" {
+			count++
 		}
-		if send, ok := e.(core.Send); ok && withheld && send.Message.Kind() == wire.KindVouchers {
-			return nil
-		}
-		return e
 	}
-	peersPerFold := func() float64 {
-		inputs, folded := 0, 0
-		for range ticks {
-			for relay := range relays {
-				nonce++
-				s.Submit(relay, s.Body(nonce))
+	return count
+}
+
+// meshWork is what relay 0 did in a tick, on average.
+type meshWork struct {
+	inputs               int
+	folds, peersFolded   float64
+	toRelays, toABuilder float64 // proofs, to each that takes them
+}
+
+func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
+	const relays, ticks, step = 12, 8, 5 * time.Millisecond // a free fold's price counts as two steps
+	for name, c := range map[string]struct {
+		foldSteps  int
+		busy, idle meshWork
+	}{
+		"crowded": {5, meshWork{2, 1, 0.5, 1, 1}, meshWork{2, 0.5, 0.5, 0.5, 0.5}},
+		"starved": {25, meshWork{1, 1, 0.25, 0.25, 1}, meshWork{1, 0.25, 0.25, 0.25, 0.25}},
+	} {
+		n := fixture.NewChain(relays, 2, 0)
+		n.Genesis.Shards, n.Genesis.FanIn = 2, 4
+		s := stage.New(n)
+		nonce, now, slow, withheld := 0, 0, false, false
+		ending, proofs := map[int]core.Task{}, map[int]float64{}
+		s.Intercept = func(from int, e core.Effect) core.Effect {
+			if task, ok := e.(core.Task); ok && slow && from == 0 && task.Lane == core.LaneTick {
+				ending[now+c.foldSteps-1] = task
+				return nil
 			}
-			for range 4 {
-				begun := folds
-				folds = nil
-				s.Pass(set.DefaultTick / 4)
-				for _, task := range begun {
-					s.Post(0, task.Run(inputCounter{s.Prover, &inputs}))
-					folded++
+			send, ok := e.(core.Send)
+			if ok && from == 0 && send.Message.Kind() == wire.KindProof {
+				proofs[send.Peer]++
+			}
+			if ok && withheld && send.Message.Kind() == wire.KindVouchers {
+				return nil
+			}
+			return e
+		}
+		play := func(firstBusy int) (w meshWork) {
+			inputs, folds := 0, 0
+			clear(proofs)
+			for range ticks {
+				for relay := firstBusy; relay < relays; relay++ {
+					if nonce++; n.Genesis.Seat(relay).Shard == n.Genesis.Seat(0).Shard {
+						s.Submit(relay, s.Body(nonce))
+					}
+				}
+				for range set.DefaultTick / step {
+					now++
+					s.Pass(step)
+					if task, ends := ending[now]; ends {
+						s.Post(0, task.Run(inputCounter{s.Prover, &inputs}))
+						folds++
+					}
 				}
 			}
+			w = meshWork{inputs: inputsOf(s), folds: float64(folds) / ticks, peersFolded: float64(inputs-folds) / ticks} // each has the last aggregate too
+			for peer, sent := range proofs {
+				if peer < relays {
+					w.toRelays = max(w.toRelays, sent/ticks)
+				} else {
+					w.toABuilder = max(w.toABuilder, sent/ticks)
+				}
+			}
+			return w
 		}
-		return float64(inputs-folded) / float64(folded) // each has the last aggregate too
-	}
-	peersPerFold() // it learns its prover's price
-	slow = true
-	peersPerFold()
-	if peers := peersPerFold(); peers != 0.5 {
-		t.Errorf("it folded %.2f peers a tick, want 0.5", peers)
-	}
-	withheld = true
-	peersPerFold()
-	if peers := peersPerFold(); peers < 1 {
-		t.Errorf("while its peers had no vouchers it folded %.2f of them a tick", peers)
+		settled := func(firstBusy int) meshWork {
+			play(firstBusy)
+			return play(firstBusy)
+		}
+		play(0) // it learns its prover's price
+		slow = true
+		if w := settled(0); w != c.busy {
+			t.Errorf("%s: %+v, want %+v", name, w, c.busy)
+		}
+		if w := settled(1); w != c.idle {
+			t.Errorf("%s, with no items of its own: %+v, want %+v", name, w, c.idle)
+		}
+		withheld = true
+		if w := settled(1); w.peersFolded < 1 || w.toRelays < 1 {
+			t.Errorf("%s, while its peers had no vouchers: %+v", name, w)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/set"
@@ -13,29 +14,65 @@ const (
 	crowdedAt = 2
 	// Fewer peers take a quarter off its work. So until folds are down to easedAt, to take them again would only crowd it again.
 	easedAt = crowdedAt * 0.75
-	// fewPeers are taken whatever happens: one may be dead.
+	// If folds take starvedAt times their price even so, the relay is starved, until they are down to crowdedAt.
+	starvedAt = 3
+	// fewPeers are taken until then: one may be dead.
 	fewPeers = 2
 	// crowdedFor is how long a relay goes without the others' proofs. A peer that is taken again must describe its whole set.
 	crowdedFor set.Ticks = 20
+	// A starved relay works for the mesh in one tick of meshEvery.
+	meshEvery = 4
 )
 
-// Inputs is how many peers the relay takes proofs from. Those are half of a relay's work, so one on a crowded machine
-// gives up most of them before it refuses a client. It does so only in shards, where exports carry the items, and the mesh is their second way.
+// crowding has a relay that is short of CPU give up its work for the mesh before it refuses a client. It does
+// so only in shards, where exports carry the items, and the mesh is their second way. See journal/starved-machines.md.
+//
+// Invariant: it rests only while neither its own segments nor an input's are known to need the mesh.
+type crowding struct {
+	crowdedUntil, starvedUntil time.Duration
+
+	turn    int  // the last span of meshEvery ticks in which it worked for the mesh
+	resting bool // in this tick it folds only its own items, if it has any, and offers them only to builders
+}
+
+// Inputs is how many peers the relay takes proofs from. Those are half of a relay's work.
 func (o *Outbox) Inputs() int {
-	if g := o.cfg.Genesis; g.ShardCount() > 1 && o.mesh.Steady() < o.crowdedUntil {
+	switch g, now := o.cfg.Genesis, o.mesh.Steady(); {
+	case g.ShardCount() == 1 || now >= o.crowding.crowdedUntil:
+		return g.Inputs()
+	case now >= o.crowding.starvedUntil:
 		return min(g.Inputs(), fewPeers)
 	}
-	return o.cfg.Genesis.Inputs()
+	return 1
+}
+
+// judgeCrowding is for each tick that may have a fold.
+func (o *Outbox) judgeCrowding() {
+	g, now, slowdown := o.cfg.Genesis, o.mesh.Steady(), o.mesh.Folder().Slowdown()
+	if o.stillCrowded() && slowdown > starvedAt || now < o.crowding.starvedUntil && slowdown > crowdedAt {
+		o.crowding.starvedUntil = now + g.Tick().Of(crowdedFor)
+	}
+	turn := (int(o.mesh.Ticks()) + o.cfg.Self) / meshEvery
+	o.crowding.resting, o.crowding.turn = now < o.crowding.starvedUntil && turn == o.crowding.turn && !o.inputNeedsMesh() && o.served(), turn
+}
+
+// stillCrowded reports whether fewer peers have not been enough.
+func (o *Outbox) stillCrowded() bool {
+	return o.cfg.Genesis.ShardCount() > 1 && o.mesh.Steady() < o.crowding.crowdedUntil && o.mesh.Folder().Slowdown() > easedAt
+}
+
+// served reports whether a builder takes the relay's segments, and has passed them on so far.
+func (o *Outbox) served() bool {
+	return o.fed && slices.ContainsFunc(o.mesh.Peers().Reporting(), (*peers.Peer).Serves) && !o.overdue()
 }
 
 // peersToFold is for each fold. It returns how many peers' proofs to fold, of so many that there is time for.
 // After a fold that overran, the relay's own items have lost a tick and its clients are next, so in shards it folds just one.
 // If fewer peers have not been enough, it folds one in every other tick, unless one of them needs the mesh.
 func (o *Outbox) peersToFold(inputs int) int {
-	g, slowdown := o.cfg.Genesis, o.mesh.Folder().Slowdown()
-	still := o.mesh.Steady() < o.crowdedUntil && slowdown > easedAt
+	g, slowdown, still := o.cfg.Genesis, o.mesh.Folder().Slowdown(), o.stillCrowded()
 	if still || slowdown > crowdedAt {
-		o.crowdedUntil = o.mesh.Steady() + g.Tick().Of(crowdedFor)
+		o.crowding.crowdedUntil = o.mesh.Steady() + g.Tick().Of(crowdedFor)
 	}
 	if slowdown > crowdedAt {
 		inputs = min(inputs, int(float64(g.Inputs())*crowdedAt/slowdown))
@@ -44,7 +81,11 @@ func (o *Outbox) peersToFold(inputs int) int {
 		inputs = min(inputs, o.foldedPeers())
 	}
 	switch least, _ := o.inputShares(); {
-	case g.ShardCount() > 1 && still && !slices.ContainsFunc(o.mesh.Peers().Linked(), needsMesh):
+	case o.crowding.resting:
+		return 0
+	case o.mesh.Steady() < o.crowding.starvedUntil:
+		return min(least, 1)
+	case still && !o.inputNeedsMesh():
 		return min(least, (int(o.mesh.Ticks())+o.cfg.Self)%2)
 	case g.ShardCount() > 1 && o.mesh.ShortOfCPU():
 		return min(least, 1)
@@ -53,5 +94,9 @@ func (o *Outbox) peersToFold(inputs int) int {
 	}
 }
 
-// needsMesh reports whether an input's vouchers are overdue, so that its own builder may have failed it.
-func needsMesh(p *peers.Peer) bool { return p.Subscribed && p.Beat != nil && len(p.Beat.Unvouched) > 0 }
+// inputNeedsMesh reports whether an input's vouchers are overdue, so that its own builder may have failed it.
+func (o *Outbox) inputNeedsMesh() bool {
+	return slices.ContainsFunc(o.mesh.Peers().Linked(), func(p *peers.Peer) bool {
+		return p.Subscribed && p.Beat != nil && len(p.Beat.Unvouched) > 0
+	})
+}

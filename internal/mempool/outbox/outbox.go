@@ -54,7 +54,7 @@ type Outbox struct {
 	ownItems  int // in live segments of this relay's column
 	linking   linking
 
-	crowdedUntil time.Duration // see Inputs
+	crowding crowding
 
 	lineup
 	aside

@@ -70,6 +70,9 @@ func (o *Outbox) prefoldInTime() {
 // offerees leaves the builder out of a tick with no items, but never twice in a row. The proof would only get in the way of other feeds'.
 func (o *Outbox) offerees(own *set.Segment) []*peers.Peer {
 	linked := o.mesh.Peers().Linked()
+	if o.crowding.resting {
+		return slices.DeleteFunc(slices.Clone(linked), (*peers.Peer).IsRelay)
+	}
 	if o.prefold.rested = o.prefold.planned && own == nil && !o.prefold.rested; !o.prefold.rested {
 		return linked
 	}

@@ -168,6 +168,9 @@ func (o *Outbox) setAsideEarly(row set.Tick) {
 
 // fold closes this tick's segment, and starts the tick's fold.
 func (o *Outbox) fold() {
+	if o.judgeCrowding(); o.crowding.resting && len(o.waiting) == 0 {
+		return
+	}
 	o.owner.Folding()
 	o.foldAndOffer(o.closeSegment())
 	if len(o.waiting) == 0 {
