@@ -17,6 +17,8 @@ func TestNoBurstAtFullSizeOutlastsWhatWasVouchedFor(t *testing.T) {
 		"a bundle amid endless crumbs":      {burst{twins: 1, rows: 1, items: 1000, hostile: 400, rivals: 5, repeats: 200}, 2},
 		"a gateway amid bundles":            {burst{twins: 1, rows: 8, items: 2000, before: 24, hostile: 400, rivals: 999}, 5},
 		"a gateway with no hostile relay":   {burst{twins: 1, rows: 8, items: 2000, before: 24}, 1},
+		"a busy relay that goes on":         {burst{twins: 1, rows: 8, after: 48, items: 80, before: 24, hostile: 400, rivals: 60, repeats: 8}, 9},
+		"a gateway that goes on":            {burst{twins: 1, rows: 8, after: 24, items: 2000, before: 24, hostile: 400, rivals: 999}, 7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -24,6 +24,7 @@ type burst struct {
 	shards             int  // of 250 relays
 	twins, rows, items int  // each twin has a segment of so many items in each of so many rows
 	before             int  // ticks in which its relay had that load, and no twin
+	after              int  // further rows, which count only if the builder vouches for them
 	hostile, rivals    int  // relays, and the items in each one's rival
 	repeats            int  // further ticks in which they do so
 	unfit              bool // the rivals link to nothing, so no block takes them away
@@ -92,7 +93,7 @@ func (s *burstStage) call(from int, offer bequest.Offer) bequest.Offered {
 	return outcome
 }
 
-// play fails the test unless the twins' items are in so many blocks, after the one that has the last of their names.
+// play fails the test unless the twins' items are in so many blocks, after the one that shows the twins up.
 func (b burst) play(t *testing.T, blocks int) {
 	running := 2 * burstBuilders * min(b.shards, 2) // relays, which confirm the builders' clocks
 	network := fixture.NewChain(250*b.shards, burstBuilders, burstBlockTicks*set.DefaultTick)
@@ -118,19 +119,21 @@ func (b burst) play(t *testing.T, blocks int) {
 		return segments
 	}
 	var ledger chain.Ledger
-	var owed []*set.Segment
+	var owed, later []*set.Segment
 	most, shown := 0, b.rows+3 // by then the last row is ripe
 	for tick := -b.before; tick <= shown+blocks*burstBlockTicks; tick++ {
 		row := s.Genesis.Tick().At(s.Time())
 		var ours, theirs []*set.Segment
-		for twin := 0; twin < b.twins && tick < b.rows; twin++ {
-			name, items := s.name(row, running+twin), b.items>>max(0, -tick/2-b.before/8) // a builder defers a load that leaps
+		for twin := 0; twin < b.twins && tick < b.rows+b.after; twin++ {
+			name, items := s.name(row, running+twin), max(1, b.items>>max(0, -tick/2-b.before/8)) // a builder defers a load that leaps
 			ours, theirs = append(ours, s.segment(name, items)), append(theirs, s.segment(name, items))
 		}
 		if tick < 0 {
 			ours = theirs
-		} else {
+		} else if tick < b.rows {
 			owed = append(owed, ours...)
+		} else {
+			later = append(later, ours...)
 		}
 		decoys := rivals(row, 1, 0, 1)
 		for i := range burstHonest {
@@ -166,9 +169,12 @@ func (b burst) play(t *testing.T, blocks int) {
 		}
 		s.Ticks(1)
 		for _, o := range ours {
-			if tick >= 0 && s.builder(s.first).Segment(o.Name()) != o {
+			if 0 <= tick && tick < b.rows && s.builder(s.first).Segment(o.Name()) != o {
 				t.Fatalf("in tick %d the first builder had no credit for %d items", tick, o.Len())
 			}
+		}
+		for _, r := range stage.Effects[core.Replica](s.Nodes[s.first]) {
+			owed = append(owed, slices.DeleteFunc(slices.Clone(r.Segments), func(o *set.Segment) bool { return !slices.Contains(later, o) })...)
 		}
 		for _, bytes := range s.sent {
 			most = max(most, bytes)
@@ -182,7 +188,7 @@ func (b burst) play(t *testing.T, blocks int) {
 			owed = slices.DeleteFunc(owed, func(o *set.Segment) bool { return holds(decided, o) })
 			t.Logf("tick %d: a block of %d items leaves %d of the twins' segments; a builder has sent up to %d MB in a tick", tick, itemsIn(p.Aggregate), len(owed), most/1e6)
 		}
-		if tick >= shown && len(owed) == 0 {
+		if tick >= shown+b.after && len(owed) == 0 {
 			return
 		}
 		for _, node := range s.Nodes {
@@ -195,9 +201,4 @@ func (b burst) play(t *testing.T, blocks int) {
 func holds(block set.Set, s *set.Segment) bool {
 	taken := block.Segment(s.Name())
 	return taken != nil && taken.Digest() == s.Digest()
-}
-
-func TestATwinsBundleThatOneBuilderHasIsWithinTwoBlocksAmidABurst(t *testing.T) {
-	t.Parallel()
-	burst{shards: 1, twins: 1, rows: 1, items: 1000, hostile: 25, rivals: 500}.play(t, 2)
 }

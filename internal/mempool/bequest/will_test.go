@@ -3,6 +3,7 @@ package bequest_test
 import (
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -59,5 +60,40 @@ func TestABacklogOfRivalsHidesNoSegmentThatEveryBuilderHas(t *testing.T) {
 	}
 	if !will.Available()[twins.Digest()] {
 		t.Error("after six ticks the builder doesn't know that a quorum holds the segment")
+	}
+}
+
+// Of the three heirs, the first is honest, the second hostile, and the third lacks the segment.
+func TestAStrainedTwinsVoucherWaitsForAQuorumsRoomWhichNoLiarTakesBack(t *testing.T) {
+	const self, honest, liar = 1, 2, 3
+	n := fixture.NewChain(1, 4, 4*set.DefaultTick)
+	var offers []bequest.Offer
+	will := bequest.NewWill(core.Config{Genesis: n.Genesis, Self: self}, func(e core.Effect) { offers = append(offers, e.(bequest.Offer)) })
+	twins, yes := []*set.Segment{n.Segment(fixture.Tick, 0, 0)}, func(genesis.Seat) bool { return true }
+	released := len(will.Vouchable(twins, yes, yes))
+	hear := func(answers map[genesis.Node]bequest.Answer) {
+		for range 30 { // so that every heir is reminded
+			offers = nil
+			will.Tick(bequest.Under(nil, n.Aggregate(twins...).Input(), twins), roster.New(n.Genesis))
+			for _, offer := range offers {
+				answer, holds := answers[offer.Heir]
+				if !holds {
+					answer = bequest.Answer{Lacking: set.Bitmap{1}, Busy: true}
+				}
+				_, outcome := offer.Draw(answer)
+				will.Offered(outcome)
+			}
+			released += len(will.Released())
+		}
+	}
+	if hear(map[genesis.Node]bequest.Answer{honest: {}, liar: {}}); released > 0 {
+		t.Fatal("it has vouched, though those that hold the segment have no room for it")
+	}
+	room := bequest.Answer{Room: set.Bitmap{1}}
+	if hear(map[genesis.Node]bequest.Answer{honest: room, liar: room}); released != 1 {
+		t.Fatalf("a quorum has room, and it has vouched %d times", released)
+	}
+	if hear(map[genesis.Node]bequest.Answer{honest: room}); !will.Available()[twins[0].Digest()] {
+		t.Error("the liar has taken its word back, and the builder would no longer propose all that it has vouched for")
 	}
 }
