@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 )
@@ -32,7 +33,10 @@ func TestAKeyThatLeavesTheRosterLosesItsConnectionsAndItsSuccessorLinks(t *testi
 		t.Errorf("the link ended with %v", e.Err)
 	}
 	w.expect(old, Down)
-	_, _ = io.Copy(io.Discard, call) // it returns, since the other end has closed
+	giveUp := time.AfterFunc(patience, func() { call.Close() })
+	if _, _ = io.Copy(io.Discard, call); !giveUp.Stop() {
+		t.Error("the old key's call stayed open")
+	}
 	old.Dial(3)
 	if e := w.expect(old, DialFailed); !strings.Contains(e.Err.Error(), "not in the roster") {
 		t.Errorf("the old key's dial ended with %v", e.Err)
