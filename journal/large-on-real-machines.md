@@ -45,7 +45,7 @@ More machines were short at the lower rates, so the load is not what made most o
 2. **The busiest gateway's answers.** At 50,000, it left 57,000 items unanswered and refused 81,000 as `upload_too_slow`. That is a collapse, where a refusal is wanted: [bug 432](bugs/bug-432-a-starved-gateway-does-not-answer.md).
    Its host stole 3.4 of its 8 cores, so the audit set those apart. Whether the relay or the lab's clients on the same cores gave way is not known. Elsewhere 27 answers took over 2 s.
 3. **The launch.** At 100,000, builder 2's host stole half of its time, and the lab started it about 22 s late. It accounts for the 1.2 million pairs that were never covered.
-   A launch waits for every builder, so the first batch came after 30 s, had about 2 million items, and was not listed for another 40 s ([bug 433](bugs/bug-433-a-huge-first-batch-is-listed-late.md)). Meanwhile pools filled, and 751 items expired.
+   A launch waits for every builder, so the first batch came after 30 s, had about 2 million items, and was not final until that builder had it too, 40 s later ([bug 433](bugs/bug-433-a-huge-first-batch-is-listed-late.md)). Meanwhile pools filled, and 751 items expired.
    So this run doesn't tell how a chain that starts in time does. It was not repeated.
 
 ## In the simulator
@@ -63,3 +63,21 @@ And the larger loans let relays that all returned to an overload borrow past 125
 
 The first run at 100,000 was spoiled by its late launch, and the run at 50,000 broke promise 5 only by slow uploads, which have been mended in part.
 So, with a longer lead: do the five promises hold at either rate, when the chain starts in time?
+
+**Four of the five do, at both rates.** Each is one run of 60 s at c02a72b, with no control, since the two took all of the 130 core-hours set aside for them. Both had too many short machines to pass.
+
+| offered a second | 100,000 | 50,000 |
+| --- | --- | --- |
+| machines; of those, short | 135; 71 | 110; 51 |
+| items answered after over 2 s, outside short machines; never, anywhere | 366; 0 | 4; 0 |
+| accepted, of those sent; expired | 90%; 0 | 96%; 0 |
+| wait, p50 and p99, ticks | 1.61; 3.41 | 1.40; 2.94 |
+| `unconfirmed` | 0.64% | 0.38% |
+| a builder's cores, mean and worst | 2.44; 3.23 | 1.85; 2.60 |
+
+- **The chain keeps up.** A batch of about a million items came every 11 s, was decided 2.2 to 2.9 s after its sealing, and was final about 5.5 s later. No relay said `pool_full`.
+- **Gateways are at their roofline.** At 900 single items a second the prover needs 6.2 cores, the rest of the relay 0.7 to 1.2, and the machine's tunnels 0.6 to 0.8. That is all of 8, before any theft.
+  The eight busiest relays made 93% of the refusals as `prover_busy`, with their machines 85% busy. The next sixteen, from 750 single items a second down, made none. So such a machine is good for about 750.
+- **Late answers are of two kinds.** At 100,000, four gateways were late in the first 2 s, while all their clients dialled at once ([bug 432](bugs/bug-432-a-starved-gateway-does-not-answer.md)).
+  Later ones were nearly all `unconfirmed`, and a little late: a relay leaves only 100 ms for that reply. We did not widen the margin, since no machines were left to measure what that costs.
+- **Order broke in both runs.** A batch left out a segment that its proposer had covered 2 s before, and took the next one of that relay. 0bf4d4f is meant to mend that, and has not been run on these machines.
