@@ -38,3 +38,24 @@ The excuse once had no cap. Each simulated file now has one about a fifth above 
 **Left to try.** In a shortage, a relay could steer its window by its vouchers, and refuse sooner.
 
 **At full size,** [`sharded-faults` on real machines](../full-size-third-time.md) had 2.86% `unconfirmed`, all during repair. 4cefad0 had 0.75% on other machines. The rise is not traced.
+
+**Mended: one slow builder held up the answers of restarted relays.** For 130 s after its start, a relay in a shard has builders search for each new item before it says `replicated`.
+We printed each story as its request ended `unconfirmed`. All had enough vouchers, and waited only for that search. The gathering builder gave the slow one up to two ticks more each time, and the relay sent every other search to the slow builder itself.
+
+These are percentages `unconfirmed`, simulated, in `regressions/a-slow-builder-holds-up-searches` and with a pause in place of its delay. Each second figure has another seed, and restarts a builder too.
+
+| change | one builder paused | one delayed by 450 ms |
+| --- | --- | --- |
+| none | 0.65, 0.61 | 0.77, 0.70 |
+| 1. The gatherer waits for no builder that is already late with an earlier search | 0.43, 0.33 | 0.77, 0.70 |
+| 2. While a search is under way, the relay sends the next tick's to its other builder | 0.21, 0.24 | 0, 0 |
+| 1 and 2, with the builders' turns as before | 0.07, 0 | 0.09, 0.21 |
+| **1 and 2, and after a slow search one that ends at the first quorum** | 0.02, 0 | 0.02, 0 |
+| The relay stays with a builder that answers in time | 0.38, 0.50 | 0.45, 0.50 |
+| The gatherer waits only until its next tick | 0.40, 0.37 | 0.67, 0.30 |
+| Every search ends at the first quorum | 0.31, 0.23 | 0, 0 |
+
+Row 2's zeros were luck with the turns, as the next row shows. The last two rows would let quick liars spoil every search. A relay still sends one search a tick at most.
+We did not answer `replicated` without the search, since [a relay catches up before it answers](bug-19-expired-of-an-included-item.md).
+
+`sharded-faults` at a tenth of its size has no `unconfirmed` in the simulator, even before these changes. Real machines nearly always have a slow builder, so this may be the rise above. That is not measured.

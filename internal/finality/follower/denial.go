@@ -96,7 +96,7 @@ func (d *desk) poll() {
 	d.canvassing = slices.DeleteFunc(d.canvassing, func(c *consultation) bool {
 		if len(c.reply.Denials) < deniers {
 			c.shortAt = d.follower.ticks
-		} else if d.forFates && (d.onlyLaggardsOwe(c) || d.follower.ticks > c.shortAt && c.agreeing() >= deniers) {
+		} else if c.asked.Hasty || d.onlyLaggardsOwe(c) || d.forFates && d.follower.ticks > c.shortAt && c.agreeing() >= deniers {
 			d.reply(c)
 			return true
 		}

@@ -14,25 +14,38 @@ import (
 type searches struct {
 	searchTurn int    // whom to ask next
 	searchAt   uint64 // in ticks: when the search that is under way is late
+	slow       bool   // the last that waited for every builder took over a tick, so the next is hasty
 	random     [32]byte
 	sent       uint64 // searches, so that no two have one nonce
 	way        *peer  // by which a search last reached builders, unless one has failed there since
 }
 
-// Search has a builder look for some items, of which none expires before a time, unless a search is under way.
+// Search has a builder look for some items, of which none expires before a time.
+// While a search is under way it asks only an idle builder: clients wait for the findings, and one slow builder must not hold them up.
 // If they are undated, that time is only how far back the clock says that stories go.
 // A relay calls it at most once a tick, and asks again for what the findings leave out. With no items, it learns the chain's height, and what is witnessed.
 func (a *Asker) Search(ids []item.ID, earliest item.Time, undated bool) bool {
-	if a.follower.ticks < a.searchAt {
-		return false
+	var p *peer
+	hasty := a.slow
+	if a.follower.ticks >= a.searchAt {
+		p = a.idleWitness(&a.searchTurn)
+	} else if len(ids) > 0 {
+		p, hasty = a.idleBuilder(), true
 	}
-	p := a.idleWitness(&a.searchTurn)
 	if p == nil {
 		return false
 	}
-	a.searchAt = a.follower.ticks + lateTicks
-	a.sendSearch(p, &wire.Inquiry{Expiry: earliest, IDs: ids, Anchor: a.trace(), Undated: undated})
+	a.searchAt, a.slow = a.follower.ticks+lateTicks, false
+	a.sendSearch(p, &wire.Inquiry{Expiry: earliest, IDs: ids, Anchor: a.trace(), Undated: undated, Hasty: hasty && !undated})
 	return true
+}
+
+// idleBuilder returns one that has no inquiry to answer, or nil.
+func (a *Asker) idleBuilder() *peer {
+	if p := a.idleWitness(new(int)); p != nil && !a.follower.genesis.IsRelay(p.node) {
+		return p
+	}
+	return nil
 }
 
 func (a *Asker) sendSearch(p *peer, m *wire.Inquiry) {
@@ -92,6 +105,7 @@ func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *
 		return f
 	}
 	a.searchTurn, a.searchAt = a.searchTurn+1, 0
+	a.slow = !q.search.Hasty && a.follower.ticks-q.askedAt > 1
 	if relays, _ := a.follower.find(len(a.follower.genesis.Relays)); (denied || len(f.Included) > 0 || f.Current && len(q.search.IDs) == 0) && relays < len(a.follower.peers) {
 		a.searchTurn %= len(a.follower.peers) - relays
 	}

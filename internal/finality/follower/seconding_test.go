@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
 func searchesIn(sent []wire.Message) (n int) {
@@ -49,5 +50,24 @@ func TestManySearchesShareMessagesAndEachGetsItsOwnDenial(t *testing.T) {
 func TestARelayMaySendNoJoinedSearches(t *testing.T) {
 	if newBench().Receive(0, &wire.Inquiry{Search: true, Joined: make([]wire.JoinedSearch, 2)}) == nil {
 		t.Error("that is no offence")
+	}
+}
+
+func TestOnlyTheFirstSearchesWaitForABuilderThatHangs(t *testing.T) {
+	b := newBench()
+	b.Heard(benchPeer+1, 0)
+	b.Heard(benchPeer+2, 0) // which never answers
+	for relay, atOnce := range []bool{false, true} {
+		b.search(relay, relay)
+		b.work(1)
+		for _, builder := range []int{benchPeer, benchPeer + 1} {
+			_ = b.Receive(builder, &wire.Verdict{Denials: []wire.Denial{{Builder: builder}}})
+		}
+		if answered := len(b.sent[relay]) == 1; answered != atOnce {
+			t.Errorf("search %d is answered as soon as a quorum has: %v", relay, answered)
+		}
+		for range 3 {
+			b.Tick(fixture.Now)
+		}
 	}
 }

@@ -28,6 +28,8 @@ type Inquiry struct {
 	Search bool
 	// Undated is for a search with an item whose expiry the asker doesn't know: see chain.LookUpUndated.
 	Undated bool
+	// Hasty has the builder answer as soon as a quorum has. Liars may be among those, so the asker must also send searches without it.
+	Hasty bool
 	// Questions, up to chain.MaxQuestions, make it a search for fates. That has no IDs, Expiry or Anchor, and gets no evidence.
 	Questions []chain.Question
 	// Sift makes it a search for up to MaxSifted IDs, which goes the way of one for fates. It has no Anchor, and gets no evidence.
@@ -154,6 +156,7 @@ func (m *Inquiry) encode(w *codec.Writer) {
 	case m.Search:
 		w.Count(forSearch)
 		w.Bool(m.Undated)
+		w.Bool(m.Hasty)
 		w.Count(m.Asker)
 		w.Uint(m.Nonce)
 	case m.Floor > 0:
@@ -206,7 +209,7 @@ func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
 		}
 		return m
 	case forSearch:
-		m.Search, m.Undated, m.Asker, m.Nonce = true, r.Bool(), r.Index("node", d.nodes), r.Uint()
+		m.Search, m.Undated, m.Hasty, m.Asker, m.Nonce = true, r.Bool(), r.Bool(), r.Index("node", d.nodes), r.Uint()
 	case forHeads:
 		if m.Floor = r.Uint(); m.Floor == 0 {
 			r.Failf("an inquiry for heads has no floor")
