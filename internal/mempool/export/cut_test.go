@@ -122,6 +122,10 @@ func TestWheneverFeedsLandEachIsFoldedOnceWithinTheCores(t *testing.T) {
 		}
 		b.at(1, 0)
 		b.at(1, export.LastCut)
+		b.prove()
+		if at, waits := b.NextCut(); waits && at <= b.now { // as a builder does after each step
+			b.Wake()
+		}
 		if sizes := b.sizes(); len(sizes) != 2 || sizes[0]+sizes[1] != feeds || b.inputs > feeds*3/2 {
 			t.Fatalf("the exports had %v segments, for %d inputs", sizes, b.inputs)
 		}
