@@ -53,7 +53,7 @@ func (d *desk) consultNext() {
 	if d.batches == nil {
 		d.batches = new(chain.BatchCache)
 	}
-	c, records, batches := d.queue[0], d.records, d.batches
+	c, records, batches := d.queue[0], oneTurn{d.records, map[uint64]*chain.Notice{}}, d.batches
 	forRelay := d.follower.genesis.IsRelay(c.from.node)
 	archived := d.archive.censusFor(c.asked) // it may have been made for another meanwhile
 	d.busy, d.queue = true, slices.Delete(d.queue, 0, 1)
@@ -74,6 +74,25 @@ func (d *desk) consultNext() {
 		}
 		return Checked{consulted: c}
 	}})
+}
+
+// turnNotices is more than a search reads, unless it goes through the tags of lost batches.
+const turnNotices = 16
+
+// oneTurn has the searches of one turn share the notices that they read. A read verifies a commit, which is most of a search's cost.
+type oneTurn struct {
+	chain.Records
+	notices map[uint64]*chain.Notice
+}
+
+func (r oneTurn) Notice(height uint64) *chain.Notice {
+	n, read := r.notices[height]
+	if !read {
+		if n = r.Records.Notice(height); len(r.notices) < turnNotices {
+			r.notices[height] = n
+		}
+	}
+	return n
 }
 
 // tellPending takes the items that have expiries in the pool out of those that are denied.

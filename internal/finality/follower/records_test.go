@@ -19,6 +19,12 @@ import (
 type watchedRecords struct {
 	chaintest.Records
 	searched bool
+	notices  int // that have been read
+}
+
+func (r *watchedRecords) Notice(height uint64) *chain.Notice {
+	r.notices++
+	return r.Records.Notice(height)
 }
 
 func (r *watchedRecords) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place, error) {
@@ -113,6 +119,7 @@ type bench struct {
 	*follower.Follower
 	tasks []core.Task
 	sent  map[int][]wire.Message
+	disk  watchedRecords
 }
 
 const benchFeeds, benchPeer = 200, 201
@@ -121,7 +128,7 @@ func newBench() *bench { return benchOf(benchFeeds, benchPeer) }
 
 func benchOf(self, peer int) *bench {
 	b, g := &bench{sent: map[int][]wire.Message{}}, fixture.NewChain(benchFeeds, 4, interval).Genesis
-	cfg := core.Config{Genesis: g, Self: self, Commits: commits, Records: new(chaintest.Records), Keyring: vouch.Simulated{Self: self, Derives: true}}
+	cfg := core.Config{Genesis: g, Self: self, Commits: commits, Records: &b.disk, Keyring: vouch.Simulated{Self: self, Derives: true}}
 	b.Follower = follower.New(cfg, func(e core.Effect) {
 		switch e := e.(type) {
 		case core.Task:

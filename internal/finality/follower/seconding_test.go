@@ -1,6 +1,7 @@
 package follower_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -69,5 +70,22 @@ func TestOnlyTheFirstSearchesWaitForABuilderThatHangs(t *testing.T) {
 		for range 3 {
 			b.Tick(fixture.Now)
 		}
+	}
+}
+
+// Each notice that is read has its commit verified, and a hostile builder can fill every turn of its own.
+func TestJoinedSearchesReadNoMoreNoticesThanOne(t *testing.T) {
+	read := func(m *wire.Inquiry) int {
+		b := newBench()
+		if err := b.Receive(benchPeer, m); err != nil {
+			t.Fatal(err)
+		}
+		b.work(1)
+		return b.disk.notices
+	}
+	one := read(&wire.Inquiry{Search: true, Undated: true})
+	joined := read(&wire.Inquiry{Search: true, Joined: slices.Repeat([]wire.JoinedSearch{{Undated: true}}, wire.MaxJoined)})
+	if one == 0 || joined > one {
+		t.Errorf("one search read %d notices in its turn, and joined ones %d", one, joined)
 	}
 }
