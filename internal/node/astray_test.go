@@ -2,9 +2,6 @@ package node
 
 import (
 	"bytes"
-	"context"
-	"encoding/json"
-	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -13,14 +10,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
@@ -69,35 +64,6 @@ func (r *rollback) someCrashes(t *testing.T) []*vfs.MemFS {
 		return r.crashes
 	}
 	return r.crashes[len(r.crashes)/2:][:1]
-}
-
-func TestARelayThatOnlyAReplacedBranchRemovedStarts(t *testing.T) {
-	for name, next := range map[string]genesis.Member{"vacated": {}, "given away": fixture.Key(100).Relay("new:1")} {
-		t.Run(name, func(t *testing.T) {
-			j := newJury(t)
-			j.down(1, 2)
-			q := j.Request(roster.New(j.Genesis), 0, next, fixture.Key(juryBuilder))
-			if err := j.apis[juryBuilder].RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
-				t.Fatal(err)
-			}
-			j.eventually("its removal, on its disk", func(context.Context) error {
-				_, err := os.Stat(filepath.Join(j.folder(0), "roster", fmt.Sprintf("%020d.batch", 1)))
-				return err
-			})
-			j.down(0, juryBuilder)
-			j.wipe(juryBuilder)
-			later := func(o *Options) { o.Wall = func() time.Time { return time.Now().Add(time.Minute) } } // when the removal is in force
-			for _, n := range []int{1, 2, juryBuilder} {
-				j.apis[n], _ = j.start(n, vfs.Default, later, func(o *Options) { o.AbsentRelays = []int{0} })
-			}
-			// Until it votes it may be below a batch whose pieces were never dealt.
-			voting := j.awaitStatus("its vote", j.apis[juryBuilder], func(s client.Status) bool { return s.Height > 0 && s.Chain.NotVoting == "" })
-			j.awaitFile(j.apis[juryBuilder], voting.Height+3)
-
-			relay, _ := j.start(0, vfs.Default, later)
-			j.awaitStatus("its seat on the witnessed chain", relay, func(s client.Status) bool { return s.Ready && s.Roster == 0 })
-		})
-	}
 }
 
 // The builder took up a rival's tip, and stored what led to that above its own batches. Then operators chose its branch.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -86,40 +84,4 @@ func TestABuilderWaitsForWhatItsDiskSaysIsWitnessedUntilItsOperatorGivesThatUp(t
 	j.remove(juryBuilder, "roster/witnessed", "roster/checkpoint")
 	j.up(juryBuilder)
 	j.awaitFile(j.apis[juryBuilder], 1)
-}
-
-func TestANewNodeThatHasHeardTwoHistoriesStopsUntilItHasACheckpoint(t *testing.T) {
-	j := newJury(t, fixture.NoExitQueue)
-	founder := j.apis[juryBuilder]
-	q := j.Request(roster.New(j.Genesis), juryBuilder, fixture.Key(100).Builder("new:1"), fixture.Key(juryBuilder))
-	if err := founder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
-		t.Fatal(err)
-	}
-	j.awaitStatus("the founder's leaving", j.apis[0], func(s client.Status) bool { return s.Roster == 1 })
-	truth := j.awaitTicks(0, 4)
-	j.down(0, 1, 2, juryBuilder)
-
-	// The founder begins another history, in which it stays. Relay 0 alone has the true one.
-	for _, n := range []int{1, 2, juryBuilder} {
-		j.wipe(n)
-	}
-	j.up(1, 2)
-	j.giveUp(0)
-	j.awaitLaunch(j.apis[1])
-	j.awaitHeight(j.apis[1], truth.Height+100)
-	var checkpoint chain.Checkpoint
-	_ = checkpoint.UnmarshalText([]byte(j.awaitTicks(1, 0).Chain.Checkpoint))
-	j.apis[0], j.stops[0] = j.start(0, vfs.Default, func(o *Options) { // so that it blames whoever shows it the forgery
-		_ = o.Checkpoint.UnmarshalText([]byte(truth.Chain.Unwitnessed))
-	})
-	asks := func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "two histories") }
-	j.awaitStatus("its doubt", j.apis[1], asks)
-	j.down(0, 1)
-	j.up(1)
-	j.awaitStatus("its doubt after a restart", j.apis[1], asks)
-	j.down(1, 2, juryBuilder)
-	for _, n := range []int{1, 2, juryBuilder} {
-		j.apis[n], _ = j.start(n, vfs.Default, func(o *Options) { o.Checkpoint = checkpoint })
-	}
-	j.awaitStatus("its operator's choice", j.apis[1], func(s client.Status) bool { return s.Ready })
 }

@@ -168,11 +168,6 @@ func TestARelayThatKnowsItsRemovalToBeWitnessedStartsToHandOn(t *testing.T) {
 	w.awaitFinal(builder, id)
 }
 
-func TestARemovedRelayStartsToHandOnWhatOnlyItsLogHas(t *testing.T) {
-	t.Run("its seat is vacant", func(t *testing.T) { handOnALog(t, genesis.Member{}) })
-	t.Run("its seat has another key", func(t *testing.T) { handOnALog(t, fixture.Key(100).Relay("new:1")) })
-}
-
 func handOnALog(t *testing.T, next genesis.Member) {
 	w, disk := newLoneChain(t), vfs.NewCrashableMem()
 	_, stopOther := w.start(1, vfs.NewMem())

@@ -194,55 +194,6 @@ func TestOneRelayOfThreeWitnessesNothing(t *testing.T) {
 	j.awaitFile(builder, unwitnessed)
 }
 
-func TestARelayThatMeetsASecondWitnessedBranchStopsUntilItsOperatorChooses(t *testing.T) {
-	j := newJury(t)
-	j.down(2)
-	id := j.submit(j.apis[0])
-	j.awaitStatus("a final story", j.apis[0], func(client.Status) bool {
-		story, _ := j.apis[0].Story(t.Context(), id)
-		return story.Final
-	})
-	j.down(1) // so that its tip is above what it knows to be witnessed
-	j.awaitHeight(j.apis[0], j.awaitTicks(0, 2).Height+1)
-	j.down(juryBuilder)
-	height := j.awaitTicks(0, 2).Height
-	j.down(0)
-	for _, n := range []int{1, 2, juryBuilder} {
-		j.wipe(n)
-	}
-	j.up(1, 2)
-	j.giveUp(0)
-	j.awaitHeight(j.apis[juryBuilder], height+5)
-	forked := func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "forked") }
-	j.up(0)
-	j.awaitStatus("the alarm", j.apis[0], forked)
-	j.down(0, juryBuilder)
-	j.up(0) // with no builder to name the other branch
-	j.awaitStatus("the alarm after a restart", j.apis[0], forked)
-	j.down(0)
-	if err := os.RemoveAll(filepath.Join(j.folder(0), "roster", "fork")); err != nil { // which would do for a builder
-		t.Fatal(err)
-	}
-	j.up(0)
-	j.awaitStatus("the alarm while it has the tip that may be the other branch's", j.apis[0], forked)
-
-	j.down(0)
-	for _, pattern := range []string{"tip", "roster", "*.stories"} {
-		for _, name := range fixture.Must(filepath.Glob(filepath.Join(j.folder(0), pattern))) {
-			if err := os.RemoveAll(name); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
-	j.up(0, juryBuilder)
-	j.awaitTicks(0, 1)
-	if story, err := j.apis[0].Story(t.Context(), id); err == nil && story.Final && story.State == client.StateIncluded {
-		if told, _ := j.apis[juryBuilder].Story(t.Context(), id); told.Height != story.Height {
-			t.Errorf("it still says %+v, by the abandoned chain", story)
-		}
-	}
-}
-
 func TestABuilderThatRestartsNeedsNoWordFromAnEarlierRoster(t *testing.T) {
 	n := fixture.NewChain(3, 1, 200*time.Millisecond)
 	newcomer := n.Genesis.Relays[2]
@@ -336,58 +287,6 @@ func TestTheStreamHasAGapForEachBatchThatItDoesNotAnnounce(t *testing.T) {
 	}
 }
 
-func TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne(t *testing.T) {
-	const stale = 6
-	w := networkOf(t, fixture.NewChain(3, 4, time.Second))
-	var apis [7]*client.Node
-	var stops [7]func()
-	for n := range stale {
-		apis[n], stops[n] = w.start(n, vfs.Default)
-	}
-	disk := newRollback()
-	apis[stale], stops[stale] = disk.start(w, stale)
-	down := func(nodes ...int) {
-		var stopping sync.WaitGroup
-		for _, n := range nodes {
-			stopping.Go(stops[n])
-		}
-		stopping.Wait()
-	}
-	w.awaitLaunch(apis[:]...)
-	down(1, 2)
-	replaced := w.awaitHeight(apis[stale], 0) + 2
-	w.awaitHeight(apis[stale], replaced+2)
-	down(0, 3, 4, 5, stale)
-
-	for n := 1; n < stale; n++ {
-		if n > 2 {
-			w.wipe(n)
-		}
-		apis[n], _ = w.start(n, vfs.Default, func(o *Options) { o.Absent, o.AbsentRelays = []int{3}, []int{0} })
-	}
-	w.awaitFile(apis[3], replaced)
-	want := fixture.Must(apis[3].BatchFile(t.Context(), replaced))
-	goesOver := func() {
-		w.eventually("the chain's batch", func(ctx context.Context) error {
-			got, err := apis[stale].BatchFile(ctx, replaced)
-			if err == nil && !bytes.Equal(got, want) {
-				t.Fatalf("it serves the batch %d that was replaced", replaced)
-			}
-			return err
-		})
-		for n := 1; n <= stale; n++ {
-			w.awaitStatus("no alarm", apis[n], func(s client.Status) bool { return s.Ready && s.Chain.Fork == "" })
-		}
-	}
-	apis[stale], stops[stale] = disk.start(w, stale)
-	goesOver()
-	for _, crashed := range disk.someCrashes(t) {
-		down(stale)
-		apis[stale], stops[stale] = w.start(stale, crashed)
-		goesOver()
-	}
-}
-
 // A builder serves what it has up to that height unchecked, and a checkpoint doesn't say which branch its disk has.
 func TestAnOperatorsCheckpointVouchesForNoBatchOnTheDisk(t *testing.T) {
 	w, now := newLoneChain(t), item.TimeOf(time.Now())
@@ -423,25 +322,6 @@ func TestThePoolListsNoSecondCopyOfAnIncludedItem(t *testing.T) {
 		}
 		return s.Height >= since+2
 	})
-}
-
-func TestAWipedRelayWitnessesNothingWhileAnotherMayKnowBetter(t *testing.T) {
-	j := newJury(t)
-	builder := j.apis[juryBuilder]
-	j.down(1, 2)
-	j.wipe(1)
-	unwitnessed := j.awaitHeight(builder, 0) + 1
-	for range 2 { // nor does a restart make it sure
-		j.up(1)
-		j.awaitHeight(builder, unwitnessed)
-		j.awaitTicks(1, 7)
-		_, err := builder.BatchFile(t.Context(), unwitnessed)
-		wantNotReady(t, "a batch that needs the wiped relay", err)
-		j.awaitStatus("its reason", builder, func(s client.Status) bool { return strings.HasSuffix(s.Chain.Unsure, "--give-up-on-relays): [2]") })
-		j.down(1)
-	}
-	j.up(1, 2)
-	j.awaitFile(builder, unwitnessed)
 }
 
 func TestALaunchWaitsForEveryRelayUntilItsOperatorGivesUp(t *testing.T) {

@@ -1,3 +1,5 @@
+//go:build sweeps
+
 package hostile_test
 
 import (

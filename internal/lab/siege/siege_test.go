@@ -230,15 +230,3 @@ func besiege(b *testing.B, oneMesh bool) {
 		})
 	}
 }
-
-func TestProposalsAreWholeThoughNoFeedPassesAnythingOn(t *testing.T) {
-	s := newSiege(t, attack{feed: func(p *peer) { p.offer(nil) }}, 0)
-	s.run(16)
-	for range 8 {
-		s.step(core.Propose{})
-		s.run(1)
-	}
-	if s.proposals == 0 || s.unproposed > s.proposals*relays/10 {
-		t.Errorf("%d proposals left out %d cells, of the rows that were 8 ticks old", s.proposals, s.unproposed)
-	}
-}

@@ -4,6 +4,8 @@ package siege
 
 import (
 	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
 )
 
 func TestExpiredSegmentsTakeNoCreditFromTheirOrigins(t *testing.T) {
@@ -15,5 +17,17 @@ func TestExpiredSegmentsTakeNoCreditFromTheirOrigins(t *testing.T) {
 	}
 	if s.late > 0 || s.stale > 0 {
 		t.Errorf("%d honest cells were late, and %d expired segments were carried", s.late, s.stale)
+	}
+}
+
+func TestProposalsAreWholeThoughNoFeedPassesAnythingOn(t *testing.T) {
+	s := newSiege(t, attack{feed: func(p *peer) { p.offer(nil) }}, 0)
+	s.run(16)
+	for range 8 {
+		s.step(core.Propose{})
+		s.run(1)
+	}
+	if s.proposals == 0 || s.unproposed > s.proposals*relays/10 {
+		t.Errorf("%d proposals left out %d cells, of the rows that were 8 ticks old", s.proposals, s.unproposed)
 	}
 }

@@ -46,14 +46,6 @@ func neverReopens(m core.Machine, now core.Now, event core.Event) []core.Effect 
 	return m.Step(now, event)
 }
 
-func TestAnEquivocatorDoesNotHideAGateThatNeverReopens(t *testing.T) {
-	t.Parallel()
-	_, result := run(t, scenarioFile("after-equivocator"), sim.Options{Threads: 1, Wrap: func(_ core.Config, m core.Machine) core.Machine {
-		return broken{m, neverReopens}
-	}})
-	wantViolation(t, result, "refusals went on")
-}
-
 // The audit can only catch a chain that includes an expired item if one is proposed.
 func TestAChainThatIsOfferedExpiredItemsIncludesNone(t *testing.T) {
 	t.Parallel()

@@ -51,22 +51,3 @@ func TestASlowDiskDelaysItsOwnSyncsUntilItEnds(t *testing.T) {
 		t.Errorf("the relays took %v ms for an item, and %v afterwards", during, after)
 	}
 }
-
-func TestSharedMachinesAreUnequalAndDearerThanAmpleOnes(t *testing.T) {
-	healthy := file(32, 2, "2s", "")
-	rec, shared := run(t, healthy, sim.Options{Machines: 16, Cores: 1})
-	_, ample := run(t, healthy, sim.Options{})
-	var stolen []uint8
-	for _, m := range rec.Machine.Simulated {
-		stolen = append(stolen, slices.Max(m.StolenPercent))
-	}
-	if slices.Min(stolen) > 1 || slices.Max(stolen) < 5 {
-		t.Errorf("the machines lost at most %v percent of a second", stolen)
-	}
-	if s, a := shared.RelayLoop.Cores.Mean, ample.RelayLoop.Cores.Mean; s < 2*a {
-		t.Errorf("a relay's loop takes %.4f cores, and %.4f on an ample machine", s, a)
-	}
-	if _, slow := run(t, healthy, sim.Options{Machines: 16, Cores: 1, Slowness: 2}); slow.RelayLoop.Cores.Mean < 1.7*shared.RelayLoop.Cores.Mean {
-		t.Errorf("on machines that are twice as slow it takes %.4f cores, against %.4f", slow.RelayLoop.Cores.Mean, shared.RelayLoop.Cores.Mean)
-	}
-}

@@ -3,13 +3,16 @@
 package sim_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
 )
 
@@ -71,5 +74,52 @@ fault = [{kind = "starve", at = "1s", for = "9s", builders = "all", cores = 1}]`
 	}
 	if links > relays {
 		t.Errorf("%d relays made %d new links with builders in 9 s", relays, links)
+	}
+}
+
+func TestAnEquivocatorDoesNotHideAGateThatNeverReopens(t *testing.T) {
+	t.Parallel()
+	_, result := run(t, scenarioFile("after-equivocator"), sim.Options{Threads: 1, Wrap: func(_ core.Config, m core.Machine) core.Machine {
+		return broken{m, neverReopens}
+	}})
+	wantViolation(t, result, "refusals went on")
+}
+
+func TestSharedMachinesAreUnequalAndDearerThanAmpleOnes(t *testing.T) {
+	healthy := file(32, 2, "2s", "")
+	rec, shared := run(t, healthy, sim.Options{Machines: 16, Cores: 1})
+	_, ample := run(t, healthy, sim.Options{})
+	var stolen []uint8
+	for _, m := range rec.Machine.Simulated {
+		stolen = append(stolen, slices.Max(m.StolenPercent))
+	}
+	if slices.Min(stolen) > 1 || slices.Max(stolen) < 5 {
+		t.Errorf("the machines lost at most %v percent of a second", stolen)
+	}
+	if s, a := shared.RelayLoop.Cores.Mean, ample.RelayLoop.Cores.Mean; s < 2*a {
+		t.Errorf("a relay's loop takes %.4f cores, and %.4f on an ample machine", s, a)
+	}
+	if _, slow := run(t, healthy, sim.Options{Machines: 16, Cores: 1, Slowness: 2}); slow.RelayLoop.Cores.Mean < 1.7*shared.RelayLoop.Cores.Mean {
+		t.Errorf("on machines that are twice as slow it takes %.4f cores, against %.4f", slow.RelayLoop.Cores.Mean, shared.RelayLoop.Cores.Mean)
+	}
+}
+
+// The relays that join do so after the load, so until then their seats are spare.
+func TestAHealthyNetworkKeepsItsLinks(t *testing.T) {
+	for name, rest := range map[string]string{
+		"a mesh":      `network = {relays = 24, builders = 4, rated_items_per_s = 50, block_interval = "2s"}`,
+		"shards":      `network = {relays = 24, builders = 7, shards = 3, fan_in = 4, rated_items_per_s = 50, block_interval = "2s"}`,
+		"few relays":  `network = {relays = 2, builders = 4, rated_items_per_s = 50, block_interval = "2s"}`,
+		"spare seats": `network = {relays = 24, builders = 4, shards = 2, rated_items_per_s = 50, block_interval = "2s"}` + "\n" + `change = [{at = "40s", for = "14s", kind = "join", relays = "3-23"}]`,
+	} {
+		plan := fixture.Must(scenario.Parse([]byte(`name = "healthy"
+load = [{from = "0s", until = "40s", items_per_s = 20, relays = "0,1", lifetime = ["20s", "20s"]}]
+` + rest)))
+		for _, link := range fixture.Must(sim.Run(t.Context(), plan, sim.Options{})).Links {
+			if 0 < link.Down && link.Down < 40*record.Second {
+				t.Errorf("%s: node %d's link with %d ended at %v", name, link.Node, link.Peer, link.Down)
+				break
+			}
+		}
 	}
 }

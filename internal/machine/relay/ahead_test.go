@@ -1,3 +1,5 @@
+//go:build sweeps
+
 package relay_test
 
 import (

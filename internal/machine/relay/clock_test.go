@@ -44,26 +44,6 @@ func TestARelayStartedWithAWrongClockLearnsTheTimeFromPeersThatAreSure(t *testin
 	}
 }
 
-func TestARelayWhoseClockIsNeverConfirmedIsNeverBanned(t *testing.T) {
-	for _, skew := range []time.Duration{400 * time.Millisecond, -400 * time.Millisecond, time.Minute, -time.Minute} {
-		t.Run(skew.String(), func(t *testing.T) {
-			t.Parallel()
-			s := stage.New(fixture.NewNetwork(2, "free"))
-			s.Kill(0)
-			s.Nodes[0].Skew, s.Intercept = skew, unsurePeers
-			s.Start(0)
-			for range wire.MaxRows + 20 {
-				s.Submit(1, lasting(s, 100*time.Second))
-				s.Ticks(1)
-			}
-			nobodyIsConvicted(t, s)
-			if status := s.Relay(0).Status(); status.Ready || status.Segments > wire.MaxRows {
-				t.Errorf("the relay has %d segments, and ready is %v", status.Segments, status.Ready)
-			}
-		})
-	}
-}
-
 // The whole network's clocks are ahead, so the relay accepts an item that outlives the horizon by the true time.
 func TestAnItemWaitsForItsRowAfterTheClockIsSetBack(t *testing.T) {
 	const ahead = 10 * time.Second

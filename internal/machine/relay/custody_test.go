@@ -1008,18 +1008,6 @@ func TestAHostileBuilderCannotConfirmARelaysWrongClock(t *testing.T) {
 	}
 }
 
-// The builders that it has asked must not push out those that it has yet to hear.
-func TestNorCanAQuarterOfManyBuilders(t *testing.T) {
-	t.Parallel()
-	const wrong = 30 * time.Second
-	s := newTimed(48, 40)
-	liar := slices.Min(slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay))
-	tellTime(s.Stage, wrong, func(n genesis.Node) bool { return n == liar || n%4 == 1 || s.Genesis.IsRelay(n) })
-	s.restartWrong(wrong)
-	s.seconds(6)
-	offBy(t, s.Stage, 0)
-}
-
 // A relay must be ready in 10 s, so its peers decide if it has not heard a third of the builders by then.
 func TestNorCanTheyWhereTicksAreLong(t *testing.T) {
 	t.Parallel()

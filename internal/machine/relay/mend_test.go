@@ -38,21 +38,3 @@ func TestTheEndOfAFalseTimeThatWasAnHourAheadClosesTheExpiriesThatItIncluded(t *
 		t.Errorf("the item is included: %v, and the tip's leap is %+v", s.included[pending[0].ID()], tip.Leap)
 	}
 }
-
-func TestAnItemThatWaitsLongForItsRowKeepsNoOtherInTheLog(t *testing.T) {
-	t.Parallel()
-	s, _, pending := pendingAtTheMend(t, 10*time.Minute, true)
-	s.seconds(125)
-	for range 3 * 32 {
-		accept(t, s.Stage, 0, lasting(s.Stage, time.Minute))
-		s.seconds(1)
-	}
-	if logged := len(s.Nodes[0].Disk.Items); logged > 2*32 {
-		t.Errorf("the log has %d items", logged)
-	}
-	s.restartAll()
-	s.seconds(int(pending[1].Expiry().Sub(s.Time())/time.Second) - 30)
-	if !s.included[pending[1].ID()] {
-		t.Error("the item is in no batch")
-	}
-}

@@ -153,13 +153,6 @@ func TestABuilderThatWasCutOffWithItsRelaysGetsThemBack(t *testing.T) {
 	}
 }
 
-func TestABuilderThatWasCutOffTwiceWithItsRelaysGetsThemBack(t *testing.T) {
-	t.Parallel()
-	if !fedAfterCuts(2) {
-		t.Error("20 s after the second heal it has no relay")
-	}
-}
-
 func restartAll(s *stage.Stage, meanwhile func()) {
 	for n := range s.Nodes {
 		s.Kill(n)

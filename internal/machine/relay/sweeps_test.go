@@ -5,11 +5,16 @@ package relay_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -66,5 +71,85 @@ func TestAnItemThatWasAcceptedUnderAFalseTimeIsIncludedBeforeItsTrueExpiry(t *te
 				}
 			})
 		}
+	}
+}
+
+func TestARelayWhoseClockIsNeverConfirmedIsNeverBanned(t *testing.T) {
+	for _, skew := range []time.Duration{400 * time.Millisecond, -400 * time.Millisecond, time.Minute, -time.Minute} {
+		t.Run(skew.String(), func(t *testing.T) {
+			t.Parallel()
+			s := stage.New(fixture.NewNetwork(2, "free"))
+			s.Kill(0)
+			s.Nodes[0].Skew, s.Intercept = skew, unsurePeers
+			s.Start(0)
+			for range wire.MaxRows + 20 {
+				s.Submit(1, lasting(s, 100*time.Second))
+				s.Ticks(1)
+			}
+			nobodyIsConvicted(t, s)
+			if status := s.Relay(0).Status(); status.Ready || status.Segments > wire.MaxRows {
+				t.Errorf("the relay has %d segments, and ready is %v", status.Segments, status.Ready)
+			}
+		})
+	}
+}
+
+// The builders that it has asked must not push out those that it has yet to hear.
+func TestNorCanAQuarterOfManyBuilders(t *testing.T) {
+	t.Parallel()
+	const wrong = 30 * time.Second
+	s := newTimed(48, 40)
+	liar := slices.Min(slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay))
+	tellTime(s.Stage, wrong, func(n genesis.Node) bool { return n == liar || n%4 == 1 || s.Genesis.IsRelay(n) })
+	s.restartWrong(wrong)
+	s.seconds(6)
+	offBy(t, s.Stage, 0)
+}
+
+func TestAnItemThatWaitsLongForItsRowKeepsNoOtherInTheLog(t *testing.T) {
+	t.Parallel()
+	s, _, pending := pendingAtTheMend(t, 10*time.Minute, true)
+	s.seconds(125)
+	for range 3 * 32 {
+		accept(t, s.Stage, 0, lasting(s.Stage, time.Minute))
+		s.seconds(1)
+	}
+	if logged := len(s.Nodes[0].Disk.Items); logged > 2*32 {
+		t.Errorf("the log has %d items", logged)
+	}
+	s.restartAll()
+	s.seconds(int(pending[1].Expiry().Sub(s.Time())/time.Second) - 30)
+	if !s.included[pending[1].ID()] {
+		t.Error("the item is in no batch")
+	}
+}
+
+func TestABuilderThatWasCutOffTwiceWithItsRelaysGetsThemBack(t *testing.T) {
+	t.Parallel()
+	if !fedAfterCuts(2) {
+		t.Error("20 s after the second heal it has no relay")
+	}
+}
+
+func TestAskingAgainCostsTheSameHoweverManySegmentsLackVouchers(t *testing.T) {
+	cost := func(segments int) (vouchers int) {
+		j := newJury()
+		rewrite(j.Stage, func(_, to genesis.Node, m *wire.Vouchers) wire.Message {
+			if vouchers += len(m.List); to == 0 {
+				return nil
+			}
+			return m
+		})
+		for nonce := range segments {
+			accept(t, j.Stage, 0, j.Body(nonce))
+			j.Ticks(1)
+		}
+		j.Ticks(104 - segments)
+		vouchers = 0
+		j.Ticks(8)
+		return vouchers
+	}
+	if few, many := cost(66), cost(100); few == 0 || many > few*11/10 {
+		t.Errorf("66 segments cost %d vouchers, and 100 cost %d", few, many)
 	}
 }

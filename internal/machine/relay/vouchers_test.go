@@ -327,29 +327,6 @@ func TestARestartedRelayGetsALongColumnVouchedForAtOnce(t *testing.T) {
 	}
 }
 
-func TestAskingAgainCostsTheSameHoweverManySegmentsLackVouchers(t *testing.T) {
-	cost := func(segments int) (vouchers int) {
-		j := newJury()
-		rewrite(j.Stage, func(_, to genesis.Node, m *wire.Vouchers) wire.Message {
-			if vouchers += len(m.List); to == 0 {
-				return nil
-			}
-			return m
-		})
-		for nonce := range segments {
-			accept(t, j.Stage, 0, j.Body(nonce))
-			j.Ticks(1)
-		}
-		j.Ticks(104 - segments)
-		vouchers = 0
-		j.Ticks(8)
-		return vouchers
-	}
-	if few, many := cost(66), cost(100); few == 0 || many > few*11/10 {
-		t.Errorf("66 segments cost %d vouchers, and 100 cost %d", few, many)
-	}
-}
-
 func TestAFloodOfVouchersGoesNoFurtherThanAnHonestShare(t *testing.T) {
 	j := newJury()
 	hostile, now := j.others[0], j.Genesis.Tick().At(j.Time())

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -61,14 +60,6 @@ func TestABuilderFitsInItsMemoryWhenAllThatWasProposedExpiresAtOnce(t *testing.T
 			t.Errorf("with %d in %d closed, %s", closing, each, parts)
 		}
 	}
-}
-
-func TestABuilderFitsInItsMemoryWithAFullCacheOfSearchedBatches(t *testing.T) {
-	if bytes, parts := fullBuilder(mostIncluded, 0, each); bytes+chain.MaxCachedBytes > 2e9 {
-		t.Error(parts)
-	}
-	bytes, parts := fullBuilder(mostIncluded, 2*13*400_000, each/2-1)
-	knownbug.Expect(t, 366, bytes+chain.MaxCachedBytes > 2e9, "when all that was proposed expires at once, %s", parts)
 }
 
 // A relay asks about that block when the ledger is as full again. A census that is made from the disk has nothing to share.

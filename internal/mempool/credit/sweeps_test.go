@@ -5,6 +5,8 @@ package credit
 import (
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"pgregory.net/rapid"
 )
@@ -28,4 +30,12 @@ func TestNoLoanForBundlesGetsASegmentDeferred(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABuilderFitsInItsMemoryWithAFullCacheOfSearchedBatches(t *testing.T) {
+	if bytes, parts := fullBuilder(mostIncluded, 0, each); bytes+chain.MaxCachedBytes > 2e9 {
+		t.Error(parts)
+	}
+	bytes, parts := fullBuilder(mostIncluded, 2*13*400_000, each/2-1)
+	knownbug.Expect(t, 366, bytes+chain.MaxCachedBytes > 2e9, "when all that was proposed expires at once, %s", parts)
 }

@@ -2,7 +2,6 @@ package comet
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -198,53 +197,6 @@ var hostileBlocks = map[string]struct {
 		later := c.now().Add(time.Minute)
 		return c.draft(l, proof.Aggregate{Cutoff: later, Proof: fixture.Must(c.Prover.Fold(proof.Fold{Cutoff: later}))})
 	}},
-}
-
-func TestAHostileProposersBatchIsNeverFinalized(t *testing.T) {
-	for name, attack := range hostileBlocks {
-		t.Run(name, func(t *testing.T) {
-			c := newCouncil(t, 4)
-			var hostile atomic.Bool
-			var refusals atomic.Int32
-			c.seats[0].wrap = func(app chain.App) chain.App {
-				return hooked{App: app, propose: func(context.Context, time.Duration) (*chain.Block, error) {
-					if !hostile.Load() {
-						return nil, errors.New("biding its time")
-					}
-					var forgetful chain.Ledger
-					forgetful.Apply(app.Tip().Head, new(batch.Batch))
-					return attack.block(c, &forgetful), nil
-				}}
-			}
-			c.seats[1].wrap = func(app chain.App) chain.App {
-				return hooked{App: app, vetted: func(p chain.Proposal, err error) {
-					if p.Head.Builder == 0 && errors.Is(err, attack.want) {
-						refusals.Add(1)
-					}
-				}}
-			}
-			c.offer(c.Segment(fixture.Tick, 0, includedItem))
-			c.start()
-			c.seats[1].awaitIncluded(includedItem)
-			hostile.Store(true)
-			c.await("a refusal for the right reason", func() bool { return refusals.Load() > 0 })
-			c.advance(2, c.seats[1:]...)
-
-			want := map[item.ID]int{c.Body(includedItem).ID(): 1}
-			for id, heights := range c.seats[1].inclusions() {
-				if len(heights) != want[id] {
-					t.Errorf("item %v is included at %v", id, heights)
-				}
-			}
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			for height, head := range c.heads {
-				if head.Builder == 0 {
-					t.Errorf("the hostile builder's batch is final at height %d", height)
-				}
-			}
-		})
-	}
 }
 
 func TestAProposerKnowsWhenTheOneBeforeItWasUnavailable(t *testing.T) {

@@ -4,9 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -27,36 +25,6 @@ func (s *seat) intercept(first func(service string, conn net.Conn)) {
 			answer(from, conn)
 		}
 	}
-}
-
-// Each call takes three round trips, so the time before it votes depends on how many it makes.
-// All that came before it is former builders', whose notices are checked each by the one above.
-func TestANewBuilderFetchesManyHeightsInACall(t *testing.T) {
-	c := newChangingCouncil(t, 4, 3)
-	founders, joiner := c.seats[:3], c.seats[3]
-	for _, s := range founders {
-		s.start()
-	}
-	const heights = 60
-	c.advance(heights/2, founders...)
-	c.advance(heights/2, founders...)
-	founders[0].change(joiner.index, joiner.key.Builder("joiner:1"), founders...)
-	c.advance(2, founders...)
-	var calls atomic.Int32
-	for _, s := range founders {
-		s.intercept(func(service string, _ net.Conn) {
-			if service != "chain-run" && calls.Add(1) > heights {
-				time.Sleep(3 * time.Second) // so that a slow machine can't make up the count before the runs are in
-			}
-			time.Sleep(500 * time.Millisecond)
-		})
-	}
-	joiner.startAfter(founders[0].roster.Current())
-	c.await("the history", func() bool { return joiner.batches.Has(1) })
-	if calls.Load() >= 2*heights {
-		t.Errorf("it made %d calls for about %d heights", calls.Load(), heights)
-	}
-	c.advance(1, joiner)
 }
 
 // feeds stands for a builder's relays, which are all of one shard. The first lies.

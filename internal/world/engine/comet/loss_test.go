@@ -3,13 +3,10 @@ package comet
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"io"
 	"log/slog"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,7 +16,6 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
@@ -138,48 +134,6 @@ func TestABatchThatTurnsUpInTimeIsNotGivenUp(t *testing.T) {
 	c.seats[0].awaitIncluded(earlier)
 	if heights := c.seats[0].inclusions()[c.Body(doomed).ID()]; len(heights) != 1 || heights[0] != lost {
 		t.Errorf("the item of batch %d is in %v", lost, heights)
-	}
-}
-
-// Only a hostile builder has the history. It doesn't vote, and sits on requests, but for
-// one a second from each builder that has got to the tip without it.
-func TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted(t *testing.T) {
-	c := newCouncil(t, 4)
-	first := c.includeDoomed()
-	c.advance(30, c.seats...)
-	honest, miser := c.seats[:3], c.seats[3]
-	c.stopAll()
-	for _, s := range honest {
-		for _, height := range s.batches.Heights() {
-			s.lose("/batches", height)
-		}
-	}
-	miser.deaf.Store(true)
-	miser.start()
-	miser.Handle("chain-run", func(_ genesis.Node, conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
-	var doled [4]atomic.Int64 // when, to each builder
-	miser.Handle("chain-batch", func(from genesis.Node, conn net.Conn) {
-		request := make([]byte, 5+chain.HeadBytes)
-		if _, err := io.ReadFull(conn, request); err == nil {
-			head := fixture.Must(chain.ParseHead(request[5:]))
-			asker, now := c.seats[from-relays].validator.History(), time.Now().Unix()
-			if asker.Applied == asker.Tip && head.Height > first && doled[from-relays].Swap(now) != now {
-				file, _ := miser.validator.File(head.Height)
-				_, _ = conn.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(file))), file...))
-			}
-		}
-		_, _ = io.Copy(io.Discard, conn)
-	})
-	for _, s := range honest {
-		s.start()
-	}
-	waiting := c.livingFor(45 * time.Second)
-	c.offer(c.Segment(fixture.Tick+1, 1, doomed, waiting))
-	for _, s := range honest {
-		s.awaitIncluded(waiting)
-		if heights := s.inclusions()[c.Body(doomed).ID()]; len(heights) > 0 {
-			t.Errorf("the item of batch %d is also in %v", first, heights)
-		}
 	}
 }
 

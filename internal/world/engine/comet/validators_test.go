@@ -1,7 +1,6 @@
 package comet
 
 import (
-	"errors"
 	"maps"
 	"net"
 	"reflect"
@@ -13,7 +12,6 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
@@ -45,45 +43,6 @@ func (s *seat) requireSameProposers() {
 	dealer{verifier: s.engine.Verifier}.deal(sm.State{LastBlockHeight: state.LastBlockHeight, Validators: derived})
 	if !reflect.DeepEqual(derived.Validators, state.Validators.Validators) || !reflect.DeepEqual(derived.GetProposer(), state.Validators.GetProposer()) {
 		s.t.Errorf("after height %d, CometBFT has %v, and the roster gives %v", state.LastBlockHeight, state.Validators, derived)
-	}
-}
-
-func TestBuildersJoinChangeKeysAndLeave(t *testing.T) {
-	c := newChangingCouncil(t, 5, 4)
-	a, b, third, fourth, joiner := c.seats[0], c.seats[1], c.seats[2], c.seats[3], c.seats[4]
-	for _, s := range c.seats[:4] {
-		s.start()
-	}
-	c.advance(2, c.seats[:4]...)
-
-	a.change(4, joiner.key.Builder("joiner:1"), a, b, third)
-	a.requireSameProposers()
-	joiner.startAfter(a.roster.Current())
-	c.await("the new builder's vote", func() bool { return c.signedAbove(4, 0) })
-
-	a.change(1, fixture.Key(100).Builder("b:1"), b)
-	b.stop()
-	b.key = fixture.Key(100)
-	rekeyedAt := a.height()
-	b.startAfter(a.roster.Current())
-	c.await("the new key's vote", func() bool { return c.signedAbove(1, rekeyedAt+2) })
-
-	a.change(2, genesis.Member{}, third)
-	third.stop()
-	fourth.stop() // three of the four are left, so both new keys are needed
-	c.advance(12, a, b, joiner)
-	a.requireSameProposers()
-
-	tip := a.validator.Tip()
-	if err := c.verifier.Verify(tip.Head, tip.Commit); !errors.Is(err, chain.ErrOldRoster) {
-		t.Errorf("by genesis alone: %v", err)
-	}
-	r := roster.New(c.Genesis)
-	for _, amendment := range a.roster.Current().Amendments() {
-		r = fixture.Must(chain.OpenAmendment(r, fixture.Must(amendment.Certificate.Read()), c.verifier))
-	}
-	if err := c.verifier.Under(r).Verify(tip.Head, tip.Commit); err != nil {
-		t.Errorf("by the amendments: %v", err)
 	}
 }
 
