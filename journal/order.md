@@ -55,13 +55,14 @@ So order is promised after the answer `replicated`. A relay takes `after=A` only
 **Can B still wait for A?** Only if no honest holder of A is in reach. Over a third of the builders vouched for A, so over a third are then hostile, wiped or away.
 Those that are away make no block, and hostile ones could as well halt the chain until B expires. Any link at all has such a case.
 
-**Restarts.** A restart puts the log's items in a new segment, before any voucher has come again. So each record of the log has the relay's ties, at about 12 bytes each beside a proof of 128 KB.
+**Restarts.** A restart puts the log's items in a new segment, before any voucher has come again. So each record of the log names the replicated segments that it follows, at about a byte each beside a proof of 128 KB.
 An item that is sent after a restart has no link to one that was answered before it. That would take a sync before each answer, and `after` covers the case by refusing.
 Nothing links to an unreplicated segment, so the guess of bug 491 is deleted (`TestNewItemsWaitForNoSegmentThatACrashHasLost`).
 
-**Two mistakes in the first version.**
+**Three mistakes in the first version.**
 
 - A restart linked to whatever the log named. That segment may be in no checkpoint, and go with the builders' disks. Its own items, which came back from the log, then waited for it until they expired.
   The outside check's `every-copy-of-a-batch-is-lost` led to it. A relay now links only to a segment that it holds, from its checkpoint or its peers (`TestARestartLinksToNoSegmentThatTheRelayLacks`). Otherwise the items keep only the order of the log.
 - A proposal has room for some dozens of proofs, and leaves out a young segment that none of those reaches. Links had kept its successor out too. Without them 2,757 items overtook in a healthy simulated `large` of 640 relays.
   A proposer now leaves such a successor for the next block, unless the successor is owed or would expire.
+- A record named only the segments that needed links of their own. If the crash took one of those, the earlier segments that it implied had no link (`TestARestartKeepsALinkThatALostSegmentImplied`, by someone who did not write the code). A record now names them all.

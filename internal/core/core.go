@@ -212,12 +212,8 @@ type (
 		Seq    uint64 // rises, across restarts too
 		Bodies []item.Body
 		Proof  proof.Proof
-		Ties   []Tie // a restart puts the items in a new segment, which must link to these too
-	}
-	// A Tie is one of the relay's replicated segments, which later items must follow until it expires.
-	Tie struct {
-		Tick  set.Tick
-		Until item.Time
+		// Follows is the relay's replicated segments. A restart puts the items in a new segment, which must link to those too.
+		Follows []set.Tick
 	}
 	// Logged is an event.
 	Logged struct {

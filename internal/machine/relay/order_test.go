@@ -137,15 +137,42 @@ func TestNewItemsWaitForNoSegmentThatACrashHasLost(t *testing.T) {
 // The first item's segment was in no checkpoint, so only the relay's log is left of it.
 func TestARestartLinksToNoSegmentThatTheRelayLacks(t *testing.T) {
 	s := newSaga(t)
-	s.Intercept = func(from int, e core.Effect) core.Effect {
-		if _, ok := e.(core.Checkpoint); ok && from == 0 {
-			return nil
-		}
-		return e
-	}
+	s.Intercept = withoutCheckpoints
 	first, second := lasting(s.Stage, time.Minute), lasting(s.Stage, 50*time.Second)
 	confirm(t, s.Stage, 0, first)
 	accept(t, s.Stage, 0, second)
+	s.restartOnlyTheRelays()
+	if err := s.vote(s.Time().Add(time.Second), s.segmentOf(first)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The third item would link only to the second item's segment, which the crash takes. The first item's is in a checkpoint.
+func TestARestartKeepsALinkThatALostSegmentImplied(t *testing.T) {
+	s := newSaga(t)
+	first := lasting(s.Stage, time.Minute)
+	confirm(t, s.Stage, 0, first)
+	earlier := s.segmentOf(first)
+	s.Ticks(14)
+	s.Intercept = withoutCheckpoints
+	second := lasting(s.Stage, time.Minute)
+	confirm(t, s.Stage, 0, second)
+	accept(t, s.Stage, 0, lasting(s.Stage, 70*time.Second))
+	s.restartOnlyTheRelays()
+	later := s.segmentOf(second)
+	if alone, both := s.vote(s.Time(), later), s.vote(s.Time(), earlier, later); !errors.Is(alone, chain.ErrUnfit) || both != nil {
+		t.Errorf("a block of the second alone gives %v, and a block of both %v", alone, both)
+	}
+}
+
+func withoutCheckpoints(from int, e core.Effect) core.Effect {
+	if _, ok := e.(core.Checkpoint); ok && from == 0 {
+		return nil
+	}
+	return e
+}
+
+func (s *saga) restartOnlyTheRelays() {
 	for n := range s.Nodes {
 		s.Kill(n)
 	}
@@ -154,7 +181,4 @@ func TestARestartLinksToNoSegmentThatTheRelayLacks(t *testing.T) {
 		s.Start(relay)
 	}
 	s.Ticks(12)
-	if err := s.vote(s.Time().Add(time.Second), s.segmentOf(first)); err != nil {
-		t.Error(err)
-	}
 }

@@ -218,7 +218,7 @@ func (in *Ingress) take(q *request) {
 	}
 	seq := in.outbox.Reserve(len(q.ids))
 	in.gate.Holding(in.outbox.Backlog().Unclosed)
-	in.logging[seq] = entry{core.Log{Seq: seq, Bodies: q.Bodies, Proof: q.Proof, Ties: in.outbox.Ties()}, q}
+	in.logging[seq] = entry{core.Log{Seq: seq, Bodies: q.Bodies, Proof: q.Proof, Follows: in.outbox.Followed()}, q}
 	for _, id := range q.ids {
 		in.writing[id] = seq
 	}

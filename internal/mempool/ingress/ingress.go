@@ -15,14 +15,15 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Outbox proves and sends what has been logged.
 type Outbox interface {
 	// Reserve returns the Seq of a new record in the log, of so many items. Enqueue or Cancel follows.
 	Reserve(items int) uint64
-	// Ties is what that record's items must follow.
-	Ties() []core.Tie
+	// Followed is the segments that the record's items must follow.
+	Followed() []set.Tick
 	Cancel(seq uint64)
 	Enqueue(core.Log)
 	Backlog() Backlog

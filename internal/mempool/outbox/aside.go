@@ -118,7 +118,7 @@ func (o *Outbox) relog() {
 				o.relogged = make(map[uint64]uint64)
 			}
 			o.relogged[o.nextSeq] = w.seqs[0]
-			o.mesh.Emit(core.Log{Seq: o.nextSeq, Bodies: w.bodies, Proof: w.Proof, Ties: o.Ties()})
+			o.mesh.Emit(core.Log{Seq: o.nextSeq, Bodies: w.bodies, Proof: w.Proof, Follows: o.Followed()})
 			if o.nextSeq++; len(o.relogged) == ShortLog { // a few in each tick, so that no client waits behind them
 				return
 			}

@@ -22,12 +22,13 @@ const tieWithin = 6
 type ties []tie
 
 type tie struct {
-	core.Tie
+	tick    set.Tick
+	until   item.Time // the segment's expiry
 	implied item.Time // until then a later replicated segment waits for this one, so a link to that would do
 }
 
 // gain is for how long nothing else does the tie's work.
-func (t tie) gain() item.Time { return t.Until - t.implied }
+func (t tie) gain() item.Time { return t.until - t.implied }
 
 // add ties a replicated segment, in place of those that it waits for and outlives. If there is no room, the tie that gains least goes.
 func (ts *ties) add(s *set.Segment, cadence set.Cadence) {
@@ -37,73 +38,83 @@ func (ts *ties) add(s *set.Segment, cadence set.Cadence) {
 			(*ts)[i].implied = max((*ts)[i].implied, s.Expiry())
 		}
 	}
-	*ts = slices.DeleteFunc(*ts, func(t tie) bool { return t.gain() <= 0 || t.Tick == s.Name().Tick })
+	*ts = slices.DeleteFunc(*ts, func(t tie) bool { return t.gain() <= 0 || t.tick == s.Name().Tick })
 	if len(*ts) == set.MaxLinks {
 		i := slices.Index(*ts, slices.MinFunc(*ts, func(a, b tie) int { return cmp.Compare(a.gain(), b.gain()) }))
 		*ts = slices.Delete(*ts, i, i+1)
 	}
-	*ts = append(*ts, tie{Tie: core.Tie{Tick: s.Name().Tick, Until: s.Expiry()}})
+	*ts = append(*ts, tie{tick: s.Name().Tick, until: s.Expiry()})
 }
 
 func (ts ties) index(tick set.Tick) int {
-	return slices.IndexFunc(ts, func(t tie) bool { return t.Tick == tick })
+	return slices.IndexFunc(ts, func(t tie) bool { return t.tick == tick })
 }
 
 // linking is what links are made from.
 type linking struct {
-	ties     ties
-	followed map[set.Name]bool // the live segments that have or had a tie
+	ties      ties
+	followed  []set.Tick // the live segments that have or had a tie; records of the log share it, so it is never changed in place
+	inherited []set.Tick // those that the recovered records follow, in order
 }
 
 // Replicated is for a segment that has got enough vouchers. Awaited says that a submission is about to get that as its first answer.
 func (o *Outbox) Replicated(s *set.Segment, awaited bool) {
 	g := o.cfg.Genesis
 	if g.Ordered && g.BlockInterval() > 0 && s.Term() == o.cfg.Term && (awaited || o.mesh.Row()-s.Name().Tick <= tieWithin) {
-		o.dropSpentTies()
-		o.linking.ties.add(s, g.Tick())
-		o.linking.followed[s.Name()] = true
+		o.follow(s)
+	}
+}
+
+func (o *Outbox) follow(s *set.Segment) {
+	if l := &o.linking; !slices.Contains(l.followed, s.Name().Tick) {
+		l.ties.add(s, o.cfg.Genesis.Tick())
+		l.followed = append(slices.Clip(l.followed), s.Name().Tick)
+	}
+}
+
+// forget is for a segment that is no longer live.
+func (l *linking) forget(tick set.Tick) {
+	l.ties = slices.DeleteFunc(l.ties, func(t tie) bool { return t.tick == tick })
+	if i := slices.Index(l.followed, tick); i >= 0 {
+		l.followed = slices.Concat(l.followed[:i], l.followed[i+1:])
 	}
 }
 
 // Follows reports whether all that the relay logs from now on will be in no earlier batch than one of its replicated segments.
 func (o *Outbox) Follows(name set.Name) bool {
-	return o.linking.followed[name] || o.mesh.Pool().Gone(name)
+	return slices.Contains(o.linking.followed, name.Tick) || o.mesh.Pool().Gone(name)
 }
 
-// dropSpentTies keeps them all while the log's items are being recovered, since peers may yet bring their segments back.
-func (o *Outbox) dropSpentTies() {
-	o.linking.ties = slices.DeleteFunc(o.linking.ties, func(t tie) bool { return !o.backlog && !o.holds(t.Tie) })
-}
+// Followed implements ingress.Outbox.
+func (o *Outbox) Followed() []set.Tick { return o.linking.followed }
 
-func (o *Outbox) holds(t core.Tie) bool {
-	return o.mesh.Live(set.Name{Tick: t.Tick, Shard: o.seat.Shard, Origin: o.seat.Origin}) != nil
-}
-
-// Ties implements ingress.Outbox.
-func (o *Outbox) Ties() (list []core.Tie) {
-	o.dropSpentTies()
-	for _, t := range o.linking.ties {
-		list = append(list, t.Tie)
+// inherit notes what some recovered records follow.
+func (l *linking) inherit(items []core.Log) {
+	for _, logged := range items {
+		l.inherited = append(l.inherited, logged.Follows...)
 	}
-	return list
+	slices.Sort(l.inherited)
+	l.inherited = slices.Compact(l.inherited)
 }
 
-// recoverTies takes those of the log's last record, which imply those of the records before it.
-func (o *Outbox) recoverTies(items []core.Log) {
-	if len(items) == 0 {
-		return
+// followInherited takes those that the checkpoint or the peers have brought back by now. The rest matter until the recovered items are in segments.
+func (o *Outbox) followInherited() {
+	if !o.backlog {
+		o.linking.inherited = nil
 	}
-	o.linking.ties = nil
-	for _, t := range items[len(items)-1].Ties {
-		o.linking.ties = append(o.linking.ties, tie{Tie: t})
+	for _, tick := range o.linking.inherited {
+		if s := o.mesh.Live(set.Name{Tick: tick, Shard: o.seat.Shard, Origin: o.seat.Origin}); s != nil {
+			o.follow(s)
+		}
 	}
 }
 
 // links returns those of a new segment.
 func (o *Outbox) links(tick set.Tick) (links []set.Link) {
-	for _, t := range o.Ties() {
-		if age := tick - t.Tick; age > 0 && age <= set.MaxLinkTicks && o.holds(t) {
-			links = append(links, set.NewLink(tick, t.Tick, t.Until, o.cfg.Genesis.Tick()))
+	o.followInherited()
+	for _, t := range o.linking.ties {
+		if age := tick - t.tick; age > 0 && age <= set.MaxLinkTicks {
+			links = append(links, set.NewLink(tick, t.tick, t.until, o.cfg.Genesis.Tick()))
 		}
 	}
 	return links

@@ -69,7 +69,6 @@ type Outbox struct {
 func New(cfg core.Config, m *mesh.Mesh, ledger *credit.Ledger, status boundary.Progress, owner Owner, disk core.Recovered) *Outbox {
 	o := &Outbox{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), mesh: m, ledger: ledger, status: status, owner: owner}
 	o.lineup, o.earlier = newLineup(disk), disk.Names
-	o.linking.followed = map[set.Name]bool{}
 	o.publisher = publish.New(cfg.Genesis, cfg.Self, m.Pool(), cfg.Random, m.Fetcher().Offered)
 	o.publisher.SetUplink(cfg.Uplink)
 	return o
@@ -109,7 +108,7 @@ func (o *Outbox) Proven(s *set.Segment) (returned bool) {
 // Dropped takes a segment of the relay's column that has ceased to be live.
 func (o *Outbox) Dropped(s *set.Segment) {
 	o.ownItems -= s.Len()
-	delete(o.linking.followed, s.Name())
+	o.linking.forget(s.Name().Tick)
 }
 
 // Delivered reports whether a builder has had the last of the relay's live segments.

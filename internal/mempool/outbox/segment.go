@@ -84,7 +84,7 @@ func (o *Outbox) Backlog() ingress.Backlog {
 // Recover lines up the items of the log whose proofs are good, and that are in no checkpoint.
 func (o *Outbox) Recover(items []core.Log) {
 	o.unfolded = records{}
-	o.recoverTies(items)
+	o.linking.inherit(items)
 	for _, logged := range items {
 		o.unfolded.add(logged.Seq, len(logged.Bodies))
 		o.enqueue(logged)

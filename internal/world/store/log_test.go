@@ -440,18 +440,18 @@ func TestACheckpointOfFormat2MayEndWithATick(t *testing.T) {
 	}
 }
 
-func TestARecordKeepsItsTies(t *testing.T) {
+func TestARecordKeepsWhatItFollows(t *testing.T) {
 	for _, bodies := range [][]item.Body{{network.Body(1)}, {network.Body(1), network.Body(2)}} {
-		want := core.Log{Seq: 1, Bodies: bodies, Proof: checkpointThrough(1).Column.Proof, Ties: []core.Tie{{Tick: 7, Until: 9000}, {Tick: 8, Until: 8000}}}
+		want := core.Log{Seq: 1, Bodies: bodies, Proof: checkpointThrough(1).Column.Proof, Follows: []set.Tick{8, 7, 300}}
 		if got, err := decodeItem(slices.Concat(itemRecord(want).parts...)); err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("%d items come back as %d, with the ties %v: %v", len(bodies), len(got.Bodies), got.Ties, err)
+			t.Errorf("%d items come back as %d, and follow %v: %v", len(bodies), len(got.Bodies), got.Follows, err)
 		}
 	}
 }
 
 func FuzzRecords(f *testing.F) {
 	c := checkpointThrough(1)
-	f.Add(slices.Concat(itemRecord(core.Log{Seq: 1, Bodies: []item.Body{network.Body(1)}, Ties: []core.Tie{{Tick: 7, Until: 9000}}}).parts...))
+	f.Add(slices.Concat(itemRecord(core.Log{Seq: 1, Bodies: []item.Body{network.Body(1)}, Follows: []set.Tick{7}}).parts...))
 	f.Add(slices.Concat(itemRecord(core.Log{Seq: 1, Bodies: []item.Body{network.Body(1)}}).parts...))
 	f.Add(bytes.TrimSuffix(encodeCheckpoint(network.ID, c), c.Column.Proof))
 	f.Add(storiesRecord(c.Stories).parts[0])

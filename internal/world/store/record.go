@@ -15,19 +15,19 @@ import (
 // bundleMark is where an item has its kind, and is no kind.
 const bundleMark = 0
 
-// tiesMark reads as a bundle of no items, which no record has.
-var tiesMark = []byte{bundleMark, 0}
+// followsMark reads as a bundle of no items, which no record has.
+var followsMark = []byte{bundleMark, 0}
 
-// itemRecord is the sequence number, any ties, the bodies and the proof. Ties, and a bundle's bodies, follow a mark and their count.
+// itemRecord is the sequence number, any ticks that it follows, the bodies and the proof. Those ticks, and a bundle's bodies, come after a mark and their count.
 func itemRecord(entry core.Log) record {
 	w := codec.AppendTo(nil)
-	if w.Uint(entry.Seq); len(entry.Ties) > 0 {
-		w.Bytes(tiesMark)
-		w.Count(len(entry.Ties))
+	if w.Uint(entry.Seq); len(entry.Follows) > 0 {
+		w.Bytes(followsMark)
+		w.Count(len(entry.Follows))
 	}
-	for _, t := range entry.Ties {
-		w.Int(int64(t.Tick))
-		w.Int(int64(t.Until))
+	var last set.Tick
+	for _, tick := range entry.Follows {
+		w.Tick(tick, &last)
 	}
 	if len(entry.Bodies) > 1 {
 		w.Uint(bundleMark)
@@ -43,13 +43,14 @@ func itemRecord(entry core.Log) record {
 func decodeItem(payload []byte) (core.Log, error) {
 	r := codec.NewReader(payload)
 	entry, items := core.Log{Seq: r.Uint()}, 1
-	if ahead := r; bytes.Equal(ahead.Bytes(len(tiesMark)), tiesMark) {
+	if ahead := r; bytes.Equal(ahead.Bytes(len(followsMark)), followsMark) {
 		r = ahead
-		for range r.Count("ties", set.MaxLinks, 2) {
-			entry.Ties = append(entry.Ties, core.Tie{Tick: set.Tick(r.Int()), Until: item.Time(r.Int())})
+		var last set.Tick
+		for range r.Count("ticks", len(payload), 1) {
+			entry.Follows = append(entry.Follows, r.Tick(&last))
 		}
-		if entry.Ties == nil {
-			r.Failf("a mark has no ties")
+		if entry.Follows == nil {
+			r.Failf("a mark has no ticks")
 		}
 	}
 	if ahead := r; ahead.Uint() == bundleMark {
