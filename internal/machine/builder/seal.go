@@ -19,7 +19,8 @@ import (
 
 const (
 	// sealInputs is how many feeds' proofs a seal folds beside the builder's own aggregate
-	// and one for each shard. What they don't reach waits for the next batch.
+	// and one for each shard. What they don't reach waits for the next batch, unless its row is owedTicks old.
+	// For those it takes all the inputs that a fold may have.
 	sealInputs = 16
 	maxQueued  = 8
 	// forgetEvery so many seals spaces out a sweep that may visit a million entries. None comes while a
@@ -210,7 +211,10 @@ func (b *Builder) gather(live snapshot) *fold.Gathering {
 	for i, r := range live {
 		wanted[i] = r.Cells
 	}
-	return b.mesh.Folder().Gather(wanted, b.mesh.Claims(), min(sealInputs+b.cfg.Genesis.ShardCount(), b.mesh.InputBudget()-1))
+	folder, claims := b.mesh.Folder(), b.mesh.Claims()
+	g := folder.Gather(wanted, claims, min(sealInputs+b.cfg.Genesis.ShardCount(), b.mesh.InputBudget()-1))
+	folder.Insist(g, b.mesh.Row()-owedTicks, claims, b.mesh.InputBudget())
+	return g
 }
 
 func (b *Builder) sealed(e sealed) {

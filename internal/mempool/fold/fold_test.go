@@ -247,3 +247,22 @@ func TestASmallFreshSegmentIsNotCrowdedOutOfAnExtract(t *testing.T) {
 		t.Errorf("the extract has only %v", e.Segments)
 	}
 }
+
+func TestAGatheringInsistsOnlyOnOldRowsAndWithinItsInputs(t *testing.T) {
+	const peers, usual = 8, 2
+	for most, want := range map[int]int{5: 5, 100: peers + usual} {
+		n := newNode("free")
+		for peer := 1; peer <= peers; peer++ {
+			n.receive(peer, network.Segment(n.row()-1, peer, 0))
+			n.receive(peer, network.Segment(n.row(), peer, 0), network.Segment(n.row(), peers+peer, 0))
+		}
+		var wanted []wire.Cells
+		for _, r := range n.pool.Rows() {
+			wanted = append(wanted, wire.Cells{RowID: r.ID, Origins: r.Live})
+		}
+		g := n.Gather(wanted, nil, usual)
+		if n.Insist(g, n.row()-1, nil, most); len(g.Inputs) != want || g.LeftOut() != (want == most) {
+			t.Errorf("it took %d inputs of %d, want %d; some old segment is left out: %v", len(g.Inputs), most, want, g.LeftOut())
+		}
+	}
+}

@@ -48,6 +48,19 @@ func (f *Folder) Gather(wanted []wire.Cells, claims []Claim, most int) *Gatherin
 	return g
 }
 
+// Insist adds inputs for what a gathering lacks of the rows up to some tick, until it has so many in all. It forgets what else was lacking.
+func (f *Folder) Insist(g *Gathering, until set.Tick, claims []Claim, most int) {
+	g.lacks = slices.DeleteFunc(g.lacks, func(l *lack) bool {
+		forgotten := l.row.ID.Tick > until || l.origins.Empty()
+		if forgotten {
+			delete(g.byRow, l.row.ID)
+		}
+		return forgotten
+	})
+	more := most - len(g.Inputs)
+	f.gather(g, claims, more, more, maps.Clone(f.turns))
+}
+
 func (f *Folder) begin(wanted []wire.Cells) *Gathering {
 	g := &Gathering{reach: map[set.RowID]set.Bitmap{}, byRow: map[set.RowID]*lack{}}
 	for _, cells := range wanted {
