@@ -38,6 +38,8 @@ const (
 	// A gateway's segments are larger than that. So there is also room for busiestTimes what any one feed has
 	// brought on average, over about busiestOver exports. One of its segments that misses a cut then holds up no other.
 	busiestTimes, busiestOver = 2, 4
+	// The copies of heaviestRooms take half of a tick. A heavier segment, or a feed that brings more on average, would fill the line, and is left to the mesh.
+	heaviestRooms = 4
 )
 
 // Pays reports whether builders with so many feeds and cores make exports. With one shard each has so many feeds
@@ -222,7 +224,10 @@ func (x *Exporter) relevel() {
 	}
 	x.busiest = 0
 	for feed, bytes := range x.usual {
-		if x.busiest, x.usual[feed] = max(x.busiest, bytes), bytes-bytes/busiestOver; bytes < busiestOver {
+		if bytes <= heaviestRooms*x.room {
+			x.busiest = max(x.busiest, bytes)
+		}
+		if x.usual[feed] = bytes - bytes/busiestOver; bytes < busiestOver {
 			delete(x.usual, feed)
 		}
 	}
@@ -246,7 +251,7 @@ func (x *Exporter) wholeRoom() int {
 // fits reports whether a feed may have another input, with a segment.
 func (x *Exporter) fits(feed genesis.Node, s *set.Segment) bool {
 	u, weight := x.usage(feed), wire.Weight(s)
-	return u.inputs < feedInputs && (u.bytes+weight <= x.share || u.bytes+weight <= x.level && x.bytes+weight <= x.wholeRoom())
+	return u.inputs < feedInputs && weight <= heaviestRooms*x.room && (u.bytes+weight <= x.share || u.bytes+weight <= x.level && x.bytes+weight <= x.wholeRoom())
 }
 
 func (x *Exporter) hasSpare(feed genesis.Node, other *set.Segment) bool {

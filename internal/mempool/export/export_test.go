@@ -183,6 +183,31 @@ func TestAnExportMakesRoomForASteadyGatewayAndNotForABurst(t *testing.T) {
 	}
 }
 
+func TestNoSteadyFeedMakesAnExportsCopiesFillTheLine(t *testing.T) {
+	g := *network.Genesis
+	g.RatedItemsPerS, g.Builders = 20_000, make([]genesis.Member, 40)
+	g.SegmentItems = g.AmpleCeiling()
+	const ticks, lineInTick = 20, 125e6 / 2
+	for _, segments := range []int{1, 2} {
+		b := newBuilder()
+		b.Exporter, b.System = export.New(&g, 4, false, b), trusting{}
+		bodies := slices.Repeat(network.Body(0), g.SegmentItems*item.MaxSize/len(network.Body(0))/segments)
+		for i := range ticks * segments {
+			if b.add(0, fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick + set.Tick(i)}, 0, bodies))); (i+1)%segments == 0 {
+				b.Tick()
+				b.prove()
+			}
+		}
+		sent := 0
+		for _, e := range b.exports {
+			sent += len(e.Set.Rows()) * len(bodies) * len(g.Builders)
+		}
+		if share := float64(sent) / ticks / lineInTick; share > 0.5 {
+			t.Errorf("with %d segments a tick, the copies take %.0f%% of the line", segments, 100*share)
+		}
+	}
+}
+
 // trusting proves any fold.
 type trusting struct{ proof.System }
 
