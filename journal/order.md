@@ -66,3 +66,6 @@ Nothing links to an unreplicated segment, so the guess of bug 491 is deleted (`T
 - A proposal has room for some dozens of proofs, and leaves out a young segment that none of those reaches. Links had kept its successor out too. Without them 2,757 items overtook in a healthy simulated `large` of 640 relays.
   A proposer now leaves such a successor for the next block, unless the successor is owed or would expire.
 - A record named only the segments that needed links of their own. If the crash took one of those, the earlier segments that it implied had no link (`TestARestartKeepsALinkThatALostSegmentImplied`, by someone who did not write the code). A record now names them all.
+
+**A third mistake** lost items. After a crash a hostile builder gave the relay B's segment back, but not A's, whose honest holder had been wiped. The relay put A and B in a new segment that linked to B's, and so waited for A's until B had expired.
+A relay now links to a segment only if it also holds all that the segment waits for (`TestARestartLinksToNoSegmentThatWaitsForOneWhichTheRelayLacks`).

@@ -11,7 +11,7 @@ import (
 
 // A new segment links to the relay's replicated ones, so that no batch has it before them (set.Link).
 //
-// Invariant: a link names only a segment that the relay holds, and that over a third of the builders have vouched for.
+// Invariant: a link names only a segment that the relay holds with all that it waits for, and that over a third of the builders have vouched for.
 // So no item waits for a segment that is late in a backlog, or that is lost while the item is not.
 
 // tieWithin is the age in ticks at which a segment counts as backlog. A backlog's segments
@@ -60,9 +60,19 @@ type linking struct {
 // Replicated is for a segment that has got enough vouchers. Awaited says that a submission is about to get that as its first answer.
 func (o *Outbox) Replicated(s *set.Segment, awaited bool) {
 	g := o.cfg.Genesis
-	if g.Ordered && g.BlockInterval() > 0 && s.Term() == o.cfg.Term && (awaited || o.mesh.Row()-s.Name().Tick <= tieWithin) {
+	if g.Ordered && g.BlockInterval() > 0 && s.Term() == o.cfg.Term && (awaited || o.mesh.Row()-s.Name().Tick <= tieWithin) && len(o.unfollowed(s)) == 0 {
 		o.follow(s)
 	}
+}
+
+// unfollowed lists what a segment waits for, and the relay does not follow. Only a segment of an earlier life has any.
+func (o *Outbox) unfollowed(s *set.Segment) (ticks []set.Tick) {
+	for _, link := range s.Links() {
+		if name, until := link.Target(s.Name(), o.cfg.Genesis.Tick()); o.mesh.Time() < until && !o.Follows(name) {
+			ticks = append(ticks, name.Tick)
+		}
+	}
+	return ticks
 }
 
 func (o *Outbox) follow(s *set.Segment) {
@@ -98,12 +108,14 @@ func (l *linking) inherit(items []core.Log) {
 }
 
 // followInherited takes those that the checkpoint or the peers have brought back by now. The rest matter until the recovered items are in segments.
+// It passes over a segment that waits for one of the rest, which may be lost. Whatever else a segment links to was in a batch before the crash.
 func (o *Outbox) followInherited() {
 	if !o.backlog {
 		o.linking.inherited = nil
 	}
+	inherited := func(tick set.Tick) bool { return slices.Contains(o.linking.inherited, tick) }
 	for _, tick := range o.linking.inherited {
-		if s := o.mesh.Live(set.Name{Tick: tick, Shard: o.seat.Shard, Origin: o.seat.Origin}); s != nil {
+		if s := o.mesh.Live(set.Name{Tick: tick, Shard: o.seat.Shard, Origin: o.seat.Origin}); s != nil && !slices.ContainsFunc(o.unfollowed(s), inherited) {
 			o.follow(s)
 		}
 	}
