@@ -10,6 +10,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/machine/builder"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -170,4 +172,73 @@ func twinsThatExpire(siege int, life time.Duration, links ...set.Link) int {
 		owed = slices.DeleteFunc(owed, func(o *set.Segment) bool { return holds(decided, o) })
 	}
 	return len(owed)
+}
+
+// strand has a hostile builder and one honest one vouch for two items, after which their relay logs a third.
+// The relay then crashes with no checkpoint, the honest builder loses its disk, and the hostile one passes on only the second item.
+func (s *saga) strand(t *testing.T) (first, second item.Body, passOn func(to ...int)) {
+	const hostile, wiped = sagaBuilder + 1, sagaBuilder + 2
+	s.blocks(4)
+	carries := []wire.Kind{wire.KindOffer, wire.KindProof, wire.KindExport, wire.KindSegments, wire.KindHave}
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && slices.Contains(carries, send.Message.Kind()) {
+			return nil
+		}
+		return withoutCheckpoints(from, e)
+	}
+	first, second = lasting(s.Stage, time.Minute), lasting(s.Stage, 30*time.Second)
+	var segment *set.Segment
+	for _, body := range []item.Body{first, second} {
+		sent, _ := s.Submit(0, body)
+		segment = s.segmentOf(body)
+		s.export(segment, sagaBuilder, wiped, hostile)
+		if code := answer(t)(s.Await(0, sent.Request)); code != "" {
+			t.Fatalf("the relay answered %q", code)
+		}
+	}
+	accept(t, s.Stage, 0, lasting(s.Stage, 40*time.Second))
+	s.Kill(0)
+	for _, n := range []int{wiped, hostile} {
+		s.Kill(n)
+		s.Nodes[n].Replicas = nil
+		s.Start(n)
+	}
+	s.Intercept = nil
+	s.Ticks(12)
+	passOn = func(to ...int) { s.export(segment, hostile, to...) }
+	passOn(sagaBuilder, wiped, sagaBuilder+3)
+	s.Ticks(4)
+	if _, held := s.Nodes[sagaBuilder].Machine.(*builder.Builder).Story(second.ID()); !held {
+		t.Fatal("the proposer lacks the second item")
+	}
+	return first, second, passOn
+}
+
+// The relay could return with the first item at any time, so order and inclusion conflict.
+func TestADeliveredItemWaitsForNoSegmentThatEveryHonestBuilderLacks(t *testing.T) {
+	s := withFourBuilders(t)
+	_, second, _ := s.strand(t)
+	s.blocks(25)
+	knownbug.Expect(t, 560, s.included[second.ID()] == 0, "every honest builder had the item, and it has expired")
+}
+
+// The hostile builder gives the relay its second segment back. That waits for the first, whose item is now only in the log.
+func TestARestartLinksToNoSegmentThatWaitsForOneWhichTheRelayLacks(t *testing.T) {
+	s := withFourBuilders(t)
+	first, second, passOn := s.strand(t)
+	s.Start(0)
+	s.Ticks(1)
+	passOn(0)
+	if s.blocks(55); s.included[first.ID()] == 0 || s.included[second.ID()] < s.included[first.ID()] {
+		t.Errorf("the items are in batches %d and %d, where 0 is none", s.included[first.ID()], s.included[second.ID()])
+	}
+}
+
+// export has one builder send a segment to some others.
+func (s *saga) export(segment *set.Segment, from int, to ...int) {
+	a := proof.Aggregate{Set: fixture.Must(set.Of(segment))}
+	for _, n := range to {
+		s.Post(n, core.Received{Peer: from, Message: &wire.Export{Set: a.Set}})
+		s.Post(n, core.Received{Peer: from, Message: &wire.Proof{Proof: fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())}})
+	}
 }
