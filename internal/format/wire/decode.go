@@ -114,7 +114,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 }
 
 func (d *Decoder) beat(r *codec.Reader) *Beat {
-	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying|clockFresh|hasApplied|shedding|aligns)+1)
+	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying|clockFresh|hasApplied|shedding|aligns|starved)+1)
 	m := &Beat{
 		Time:       item.Time(at),
 		Echo:       item.Time(echo),
@@ -124,6 +124,7 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Fresh:      clock&clockFresh != 0,
 		Surveying:  clock&surveying != 0,
 		Shedding:   clock&shedding != 0,
+		Starved:    clock&starved != 0,
 		Aligns:     clock&aligns != 0,
 		Lead:       item.Time(r.Int()),
 		Offers:     r.Uint(),

@@ -140,6 +140,9 @@ func (m *Beat) encode(w *codec.Writer) {
 	if m.Shedding {
 		clock |= shedding
 	}
+	if m.Starved {
+		clock |= starved
+	}
 	if m.Aligns {
 		clock |= aligns
 	}

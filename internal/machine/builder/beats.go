@@ -13,7 +13,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 	}
 	beat.Aligns = b.schedule.aligned
 	if !p.IsRelay() {
-		beat.Shedding = b.relief.shed > 0
+		beat.Shedding, beat.Starved = b.relief.shed > 0, b.relief.wantsEveryExport()
 		beat.Feeds, beat.Fresh = b.feeds, true
 		if tip := b.mesh.Chain().Tip(); tip != nil {
 			watch := b.Watch()

@@ -21,6 +21,8 @@ const (
 	shortTicks, calmTicks = 2, 8
 	// With a queue of swampedAt, a builder gets items after their deadline.
 	swampedAt set.Ticks = 3
+	// Folds that take crowdedAt times their price show a want of cores before any export is late.
+	crowdedAt = 2
 	// A full uplink shows only after a round trip through its queue, so each try costs some ticks of delay. It stays muted for a shortage's 20, twice over.
 	mutedTicks = 40
 	// Builders that were muted together try again in so many turns. Or each one's queue would hold up the news of the others' too.
@@ -43,9 +45,11 @@ type relief struct {
 	muted       int // ticks for which it exports nothing, to spare its uplink
 
 	slowdown time.Duration // how much longer than usual the median builder's beats take
+	unread   time.Duration // how long that builder's messages are waiting now, up to swampedAt
 	swamped  int           // ticks, since for want of cores it was far behind with its messages
 	stale    bool          // it is, if overdue beats count. They may never have been sent, so it sheds nothing for that.
 	unshedAt time.Duration // when it last shed nothing
+	crowded  bool          // its queues are put down to a want of cores
 
 	heldUntil time.Duration // the last tick that waited for an export
 	probing   bool
@@ -71,6 +75,7 @@ func (r *relief) tick(overran bool) {
 		r.muted = mutedTicks + r.cfg.Self%returnTurns*calmTicks
 	}
 	backlogged := r.watchQueues()
+	r.crowded = starved || r.mesh.Folder().Slowdown() > crowdedAt || r.shed > 0 && r.wantsEveryExport() // what it has shed may hide the cause
 	if starved || backlogged {
 		r.short, r.calm = r.short+1, 0
 	} else {
@@ -99,6 +104,7 @@ func (r *relief) watchQueues() (backlogged bool) {
 	tick := r.cfg.Genesis.Tick()
 	wait, unread := r.median(func(p *peers.Peer) time.Duration { return p.In.Wait }), r.median((*peers.Peer).Unread)
 	r.slowdown, r.swamped, backlogged = min(wait, tick.Length()), max(0, r.swamped-1), r.backlogged()
+	r.unread = min(unread, tick.Of(swampedAt))
 	farBehind := func(was bool, wait time.Duration) bool {
 		return r.shed > 0 && r.unstarved < 2*calmTicks && wait >= tick.Of(swampedAt) || was && wait >= tick.Length()
 	}
@@ -117,6 +123,11 @@ func (r *relief) watchQueues() (backlogged bool) {
 // laggard reports whether the builder is far behind, and one of few. When many are, the chain needs them all the same.
 func (r *relief) laggard() bool {
 	return (r.swamped > 0 || r.stale) && 3*(1+len(builders(r.mesh, func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < r.mesh.Roster().Builders()
+}
+
+// wantsEveryExport reports whether the builder's queues are for its cores, and still short enough for exports to be read in time.
+func (r *relief) wantsEveryExport() bool {
+	return r.crowded && r.swamped == 0 && r.unread < r.cfg.Genesis.Tick().Of(peers.SilentAfter)
 }
 
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
@@ -216,7 +227,7 @@ func (r *relief) shedding() string {
 func (b *Builder) advanceBackfill() {
 	at := b.mesh.Time()
 	if b.relief.shed > 0 && b.exports() {
-		at = at.Add(-b.relief.slowdown)
+		at = at.Add(-b.relief.unread)
 	}
 	b.backfill.Advance(b.mesh.Steady(), at)
 }
