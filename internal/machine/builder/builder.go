@@ -165,7 +165,7 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 
 // Status implements core.Machine.
 func (b *Builder) Status() core.Status {
-	s := b.mesh.Status(b.notReady())
+	s := b.mesh.Status(b.toldNotReady())
 	s.Role, s.Index, s.Shedding = "builder", b.cfg.Self-len(b.cfg.Genesis.Relays), b.relief.shedding()
 	return s
 }

@@ -72,7 +72,18 @@ func (b *Builder) notReady() string {
 		return "its prover is failing: it checks none of the peers' proofs"
 	}
 	if why == "" && b.relief.laggard() {
-		return "it is too short of time to read what its peers send"
+		return tooShortOfTime
+	}
+	return why
+}
+
+const tooShortOfTime = "it is too short of time to read what its peers send"
+
+// toldNotReady is notReady for the builder's status.
+func (b *Builder) toldNotReady() string {
+	why := b.notReady()
+	if why == "" && b.relief.missesDeadlines() {
+		return tooShortOfTime
 	}
 	return why
 }

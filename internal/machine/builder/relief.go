@@ -122,12 +122,22 @@ func (r *relief) watchQueues() (backlogged bool) {
 
 // laggard reports whether the builder is far behind, and one of few. When many are, the chain needs them all the same.
 func (r *relief) laggard() bool {
-	return (r.swamped > 0 || r.stale) && 3*(1+len(builders(r.mesh, func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < r.mesh.Roster().Builders()
+	return (r.swamped > 0 || r.stale) && r.oneOfFew()
+}
+
+// missesDeadlines reports whether, at this moment, an export that came as late as usual would be read too late. It waits
+// neither for a tick nor for news of the others, since both may be seconds away. So it only tells clients, and stops no block.
+func (r *relief) missesDeadlines() bool {
+	return (r.crowded || r.probing) && r.median((*peers.Peer).Unread) >= r.cfg.Genesis.Tick().Of(swampedAt) && r.oneOfFew()
+}
+
+func (r *relief) oneOfFew() bool {
+	return 3*(1+len(builders(r.mesh, func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < r.mesh.Roster().Builders()
 }
 
 // wantsEveryExport reports whether the builder's queues are for its cores, and still short enough for exports to be read in time.
 func (r *relief) wantsEveryExport() bool {
-	return r.crowded && r.swamped == 0 && r.unread < r.cfg.Genesis.Tick().Of(peers.SilentAfter)
+	return r.crowded && r.swamped == 0 && !r.stale && r.unread < r.cfg.Genesis.Tick().Of(swampedAt)
 }
 
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
