@@ -86,7 +86,7 @@ func (x *exchange) patchTime() time.Duration {
 func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
 	var due []*peers.Peer
 	for _, p := range builders {
-		if to := x.partner(p); !to.proving && x.mesh.Steady() >= to.nextProof+p.Pause() {
+		if to := x.partner(p); !to.proving && x.mesh.Steady() >= to.nextProof+x.pause(p) {
 			due = append(due, p)
 		} else if export.Proof != nil { // too soon after one that was late, so it goes with the next
 			x.backfill.Owe(p, export.Set)
@@ -115,6 +115,15 @@ func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
 	if export.Proof != nil {
 		x.send(slices.DeleteFunc(due, func(p *peers.Peer) bool { return x.partner(p).proving }), export)
 	}
+}
+
+// pause spares a full line, but not a builder that is short of cores: an export costs that one a check, and what is
+// held back comes late, in a patch. If this builder is short too, all may be, and none has the time for more checks.
+func (x *exchange) pause(p *peers.Peer) time.Duration {
+	if p.Beat != nil && p.Beat.Starved && x.relief.shed == 0 {
+		return 0
+	}
+	return p.Pause()
 }
 
 // makeUp joins the last export to this one, for those who are due and missed it. It returns the others that are due.

@@ -45,7 +45,7 @@ type relief struct {
 	muted       int // ticks for which it exports nothing, to spare its uplink
 
 	slowdown time.Duration // how much longer than usual the median builder's beats take
-	unread   time.Duration // how long that builder's messages are waiting now, up to swampedAt
+	unread   time.Duration // how long that builder's messages are waiting now
 	swamped  int           // ticks, since for want of cores it was far behind with its messages
 	stale    bool          // it is, if overdue beats count. They may never have been sent, so it sheds nothing for that.
 	unshedAt time.Duration // when it last shed nothing
@@ -104,7 +104,7 @@ func (r *relief) watchQueues() (backlogged bool) {
 	tick := r.cfg.Genesis.Tick()
 	wait, unread := r.median(func(p *peers.Peer) time.Duration { return p.In.Wait }), r.median((*peers.Peer).Unread)
 	r.slowdown, r.swamped, backlogged = min(wait, tick.Length()), max(0, r.swamped-1), r.backlogged()
-	r.unread = min(unread, tick.Of(swampedAt))
+	r.unread = unread
 	farBehind := func(was bool, wait time.Duration) bool {
 		return r.shed > 0 && r.unstarved < 2*calmTicks && wait >= tick.Of(swampedAt) || was && wait >= tick.Length()
 	}
@@ -237,7 +237,7 @@ func (r *relief) shedding() string {
 func (b *Builder) advanceBackfill() {
 	at := b.mesh.Time()
 	if b.relief.shed > 0 && b.exports() {
-		at = at.Add(-b.relief.unread)
+		at = at.Add(-b.relief.slowdown)
 	}
 	b.backfill.Advance(b.mesh.Steady(), at)
 }

@@ -55,10 +55,9 @@ func (p *Peer) Unread() time.Duration {
 // Pause is how much longer than a tick to leave between two proofs for a peer whose line is full. A proof is as large for
 // several ticks' items as for one's, so the items arrive sooner if they wait here for a later proof than if they join that queue.
 // If most links show a queue, it is this node's own, and to single out a peer would not help.
-// Nor would it help a builder that is short of cores: an export costs it one check, and one that is held back comes late, in a patch.
 func (p *Peer) Pause() time.Duration {
 	tick := p.table.cadence
-	if !p.Heard() || p.Beat.Starved || !p.ahead().Full(tick) {
+	if !p.Heard() || !p.ahead().Full(tick) {
 		return 0
 	}
 	free := 0 // less the others
