@@ -14,8 +14,9 @@ const (
 	crowdedAt = 2
 	// Fewer peers take a quarter off its work. So until folds are down to easedAt, to take them again would only crowd it again.
 	easedAt = crowdedAt * 0.75
-	// If folds take starvedAt times their price even so, the relay is starved, until they are down to crowdedAt.
-	starvedAt = 3
+	// If folds take starvedAt times their price even so, the relay is starved, until they have been down to crowdedAt for starvedFor.
+	// That is well under a block's interval, or each block's burst would keep a fifth of all relays from the mesh.
+	starvedAt, starvedFor = 4, set.Ticks(6)
 	// fewPeers are taken until then: one may be dead.
 	fewPeers = 2
 	// crowdedFor is how long a relay goes without the others' proofs. A peer that is taken again must describe its whole set.
@@ -50,7 +51,7 @@ func (o *Outbox) Inputs() int {
 func (o *Outbox) judgeCrowding() {
 	g, now, slowdown := o.cfg.Genesis, o.mesh.Steady(), o.mesh.Folder().Slowdown()
 	if o.stillCrowded() && slowdown > starvedAt || now < o.crowding.starvedUntil && slowdown > crowdedAt {
-		o.crowding.starvedUntil = now + g.Tick().Of(crowdedFor)
+		o.crowding.starvedUntil = now + g.Tick().Of(starvedFor)
 	}
 	turn := (int(o.mesh.Ticks()) + o.cfg.Self) / meshEvery
 	o.crowding.resting, o.crowding.turn = now < o.crowding.starvedUntil && turn == o.crowding.turn && !o.inputNeedsMesh() && o.served(), turn
