@@ -11,11 +11,12 @@ The hostile builder gains nothing by it: B would also have expired had it kept B
 
 The relay's return ends the wait. It takes over a third of the builders to be hostile, wiped or away, and A must have reached no other builder and no peer of its relay.
 
-**Why it has no fix.** The relay may return with A at any time, so including B could break [the promise of order](../order.md).
+**Why it is open.** The relay may return with A at any time, so including B could break [the promise of order](../order.md).
 
 | option | verdict, by reasoning |
 | --- | --- |
 | A link ends shortly before B expires | It was there, and let items overtake after a plain cut. |
+| Voters ignore a link to a segment that they have long lacked | This would keep the row on time, and give up order in this case. But it is a new rule for batches, on which honest voters would differ whenever a hostile builder gave A to a few. Not built. |
 | Link only where a quorum has vouched | The default answer would then promise no order, and more lost disks would bring the same case. |
 
 **Test.** `TestADeliveredItemWaitsForNoSegmentThatEveryHonestBuilderLacks` is expected to fail.
