@@ -77,7 +77,7 @@ So, with a longer lead: do the five promises hold at either rate, when the chain
 
 - **The chain keeps up.** A batch of about a million items came every 11 s, was decided 2.2 to 2.9 s after its sealing, and was final about 5.5 s later. No relay said `pool_full`.
 - **Gateways are at their roofline.** At 900 single items a second the prover needs 6.2 cores, the rest of the relay 0.7 to 1.2, and the machine's tunnels 0.6 to 0.8. That is all of 8, before any theft.
-  The eight busiest relays made 93% of the refusals as `prover_busy`, with their machines 85% busy. The next sixteen, from 750 single items a second down, made none. So such a machine is good for about 750.
+  The eight busiest relays made 94% of the refusals, as `prover_busy`, with their machines 85% busy. The next sixteen, from 750 single items a second down, made none. So such a machine is good for about 750.
 - **Late answers are of two kinds.** At 100,000, four gateways were late in the first 2 s, while all their clients dialled at once ([bug 432](bugs/bug-432-a-starved-gateway-does-not-answer.md)).
   Later ones were nearly all `unconfirmed`, and a little late: a relay leaves only 100 ms for that reply. We did not widen the margin, since no machines were left to measure what that costs.
 - **Order broke in both runs.** A batch left out a segment that its proposer had covered 2 s before, and took the next one of that relay. 0bf4d4f is meant to mend that, and has not been run on these machines.
