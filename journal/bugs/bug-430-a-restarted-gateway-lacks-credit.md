@@ -27,6 +27,9 @@ They stay within its savings until its credit has risen, and it reports ready on
 
 In the second scenario the gateway's own builder has restarted too, and takes 6 s to see that the network is calm. A warm-up that didn't wait for that was ready after 5.2 s, and then refused 883 items.
 
+**A mistake.** The first warm-up, which those rows are of, always began by declaring twice the load, and gave up in an overload. It passed its scenario, and failed on three other seeds of five:
+where the network was not known to be calm, the declaration itself looked like an overload. It now doubles only in a calm, and doesn't give up. Seeds 1 to 8 pass, with 17,000 to 28,000 items refused as `not_ready`.
+
 **Not built.** Others could keep an origin's rate while it is silent. Nodes that restarted too would not know it, and would defer the gateway for good, which is worse than a refusal. And hostile relays could earn rates in turns, and spend them together.
 
-**Test.** `scenarios/regressions/a-gateway-returns-with-its-credit.toml`. The first scenario still fails by its cold start, which is [bug 545](bug-545-a-gateways-load-leaps.md).
+**Test.** `scenarios/regressions/a-gateway-returns-with-its-credit.toml` and `a-warm-up-looks-like-an-overload.toml`. The first scenario still fails by its cold start, which is [bug 545](bug-545-a-gateways-load-leaps.md).

@@ -23,9 +23,9 @@ type warmUp struct {
 func (w *warmUp) on() bool { return w.demand > 0 }
 
 // formerDemand is what the segments of a warm-up declare. Credit goes by the mean of fresh rows, and the savings may pay for only one of them.
-// The larger segments that follow declare no more than the load, or the log would look like an overload.
+// But more than the load must not look like an overload. It can't while segments are small and the network is calm, since demand then goes by the items carried.
 func (l *Ledger) formerDemand() float64 {
-	if l.own.rate < l.warmUp.demand {
+	if l.own.rate < l.warmUp.demand && l.terms.calm() {
 		return fresh * l.warmUp.demand
 	}
 	return l.warmUp.demand
@@ -68,7 +68,7 @@ func (g *Gate) warm(steady time.Duration) {
 		w.lastRow = l.now
 	}
 	earned := l.own.rate >= w.demand && !g.wary || l.now > w.lastRow+current
-	if g.unclosed == 0 && earned || steady >= w.until || l.terms.overloaded() {
+	if g.unclosed == 0 && earned || steady >= w.until {
 		*w = warmUp{}
 	}
 }
