@@ -29,7 +29,8 @@ In the second scenario the gateway's own builder has restarted too, and takes 6 
 
 **A mistake.** The first warm-up, which those rows are of, always began by declaring twice the load, and gave up in an overload. It passed its scenario, and failed on three other seeds of five:
 where the network was not known to be calm, the declaration itself looked like an overload. It now doubles only in a calm, and doesn't give up. Seeds 1 to 8 pass, with 17,000 to 28,000 items refused as `not_ready`.
+It also left out relays of about 700 items a second, which refused 3 to 6% on three seeds of six, and now none. Not charging their saved segments to their savings gained nothing more.
 
 **Not built.** Others could keep an origin's rate while it is silent. Nodes that restarted too would not know it, and would defer the gateway for good, which is worse than a refusal. And hostile relays could earn rates in turns, and spend them together.
 
-**Test.** `scenarios/regressions/a-gateway-returns-with-its-credit.toml` and `a-warm-up-looks-like-an-overload.toml`. The first scenario still fails by its cold start, which is [bug 545](bug-545-a-gateways-load-leaps.md).
+**Test.** `scenarios/regressions/a-gateway-returns-with-its-credit.toml`, `a-warm-up-looks-like-an-overload.toml` and `a-small-gateway-restarts.toml`. The first scenario still fails by its cold start, which is [bug 545](bug-545-a-gateways-load-leaps.md).

@@ -43,7 +43,7 @@ func (g *Gate) WarmUp(saved iter.Seq[*set.Segment]) {
 			items += float64(min(s.Len(), 2*int(s.Demand()))) // any more were a log that it had recovered itself
 		}
 	}
-	if l := g.ledger; items > l.afforded() {
+	if l := g.ledger; 2*items > l.afforded() { // its log has about as many, and so have the ticks that a rise takes
 		l.warmUp.demand = items / maxLag
 	}
 }
