@@ -47,7 +47,8 @@ func alterEach(v reflect.Value, path string, check func(path string)) {
 
 // Whoever gathers denials can change anything that their tags leave out.
 func TestADenialsTagCoversEveryFieldThatBearsOnIt(t *testing.T) {
-	idle := []string{".Asked.Anchor", ".Asked.Floor", ".Asked.Extra", ".Asked.Search", ".Denial.Tag"} // the first four choose the evidence, or whether there is any denial
+	// The first four choose the evidence, or whether there is any denial. Hasty says only how long the gatherer itself waits.
+	idle := []string{".Asked.Anchor", ".Asked.Floor", ".Asked.Extra", ".Asked.Search", ".Asked.Hasty", ".Denial.Tag"}
 	keys := keysOf(t, network.Genesis, relay)
 	m := struct {
 		Asked  wire.Inquiry
