@@ -33,3 +33,17 @@ Tried and dropped:
 
 The rest is spread over the product's own work: simulated protocol steps, SHA-256, and in `node`, handshakes (26%) and consensus (23%).
 Five minutes needs some simulations or whole-node tests to move to another step of the gate.
+
+## The tag `sweeps`
+
+We then timed each dear test alone, and gave the 50 dearest a build tag, unchanged. Both tiers run them, as do the race detector and the planted bugs. **Five minutes is still missed,** on a machine whose other 30 cores were all busy.
+
+| a clean clone on two cores, with the dependencies compiled | time | core-seconds | the machine's load |
+| --- | --- | --- | --- |
+| 27 tests have the tag, which cost about 300 core-seconds alone | 7 min 11 s | 667 | about 100 |
+| 23 more have it, which cost 75 | 7 min 39 s | 637 | up to 365 |
+
+Each is one run. A quiet machine was not measured. With an empty build cache, compiling, vetting and linking cost 630 core-seconds, so no choice of tests can make five minutes then.
+Nearly every test that is left costs under 2.4 core-seconds. The next step would be all of `node` and `comet`, at 130 s, but then the plain command would test no consensus between builders under faults.
+
+`GOGC=400` saved an eighth in some of `relay`'s tests, and nothing in some of `node`'s, so we left it.
