@@ -19,6 +19,9 @@ const (
 	maxFound = 1 << 16
 	// absentFor is how long the builders' word that an item is in no batch is passed on.
 	absentFor set.Ticks = 2
+	// The evidence for a relay's old stories is hundreds of kilobytes, and a third of the relays may start at once. So unless a client
+	// asks, they take turns: turnRelays begin in each tick, or more if that would take over mostTurns.
+	turnRelays, mostTurns = 100, 40
 )
 
 // recall is how a relay finds out what an earlier life may have known.
@@ -35,6 +38,7 @@ type recall struct {
 	clientsNext bool
 	searched    []item.ID // in the last search
 	earliest    item.Time // the least expiry that it was for
+	turn        uint64    // the tick from which it searches for stories that no client has asked about
 	tracing
 	begun int // stories, by searches
 }
@@ -77,7 +81,7 @@ func (t *Tracker) search() {
 	if !t.remembers || t.recovering {
 		return
 	}
-	ids := t.stories.unrecalled(chain.MaxInquiry)
+	ids := t.unrecalled(chain.MaxInquiry)
 	t.sift(len(ids) == chain.MaxInquiry)
 	if traced := t.trace(); len(traced) > 0 {
 		ids = traced
@@ -113,7 +117,7 @@ func (t *Tracker) search() {
 
 // unsearched is for extra searches. It is empty unless the inherited stories are more than one search takes.
 func (t *Tracker) unsearched() (doubts []follower.Doubt) {
-	if ids := t.stories.unrecalled(chain.MaxInquiry + follower.MaxFurther); len(ids) > chain.MaxInquiry && t.remembers && !t.recovering {
+	if ids := t.unrecalled(chain.MaxInquiry + follower.MaxFurther); len(ids) > chain.MaxInquiry && t.remembers && !t.recovering {
 		for _, id := range ids {
 			doubts = append(doubts, follower.Doubt{ID: id, Expiry: t.stories.byID[id].Expiry})
 		}
@@ -123,11 +127,12 @@ func (t *Tracker) unsearched() (doubts []follower.Doubt) {
 
 // unrecalled lists a few inherited stories that wait for a search, but for the lost, which clients ask about.
 // Those that a client waits for take the places of the last that none does.
-func (ss *stories) unrecalled(most int) (ids []item.ID) {
+func (t *Tracker) unrecalled(most int) (ids []item.ID) {
 	var unasked []int // places in ids
-	for _, s := range ss.open {
+	early := t.mempool.Ticks() < t.turn
+	for _, s := range t.stories.open {
 		switch last := len(unasked) - 1; {
-		case !s.inherited || s.Final || s.State == core.StateLost:
+		case !s.inherited || s.Final || s.State == core.StateLost || early && !s.asked && !s.doubted:
 		case len(ids) < most:
 			if ids = append(ids, s.ID); !s.asked || s.unlikely {
 				unasked = append(unasked, len(ids)-1)

@@ -54,6 +54,7 @@ func New(cfg core.Config, client *finality.Client, written []core.Story) *Tracke
 	if t.judge = (byChain{t}); cfg.Genesis.BlockInterval() == 0 {
 		t.judge = byClock{t}
 	}
+	t.turn = uint64(cfg.Self % min(1+len(cfg.Genesis.Relays)/turnRelays, mostTurns))
 	t.stories.restore(written)
 	return t
 }
