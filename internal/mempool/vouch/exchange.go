@@ -21,6 +21,8 @@ const (
 	errandLife set.Ticks = 16
 	// After quickTries, about one on each link, the builder is likely to be down, and the relay waits an errandLife between tries.
 	quickTries = 10
+	// A relay asks a second builder only after loneTries. When many relays start at once, their pulls queue, and each copy lengthens the queue.
+	loneTries = 2
 	// A relay may have so many pulls of its own passed on by one node, and as many of others'. Each brings back up to 5 KB from every builder.
 	pullsPerTick, pullBurst = 0.25, 3
 	// All builders together ask one for at most sealsInTick, which takes 0.6 core and serves 4,000 relays in 5 s.
@@ -144,7 +146,7 @@ func (x *Exchange) Unlinked(p *peers.Peer) {
 	}
 }
 
-// ask has a relay pull what it lacks: from each of its builders once, and then from all of its links in turn.
+// ask has a relay pull what it lacks: from each of its builders once, and from all of its links in turn.
 func (x *Exchange) ask() {
 	lacking, tick := x.keys.lacking(), x.cfg.Genesis.Tick()
 	more := !lacking.Within(x.lacked)
@@ -159,7 +161,8 @@ func (x *Exchange) ask() {
 	}
 	for _, p := range x.peers.Linked() {
 		asked := slices.ContainsFunc(x.errands, func(e *errand) bool { return e.from == nil && e.to == p })
-		if !p.IsRelay() && (more || !asked) {
+		another := slices.ContainsFunc(x.errands, func(e *errand) bool { return e.from == nil && e.standing() })
+		if !p.IsRelay() && (asked && more || !asked && (!another || x.tries >= loneTries)) {
 			send(p)
 		}
 	}
