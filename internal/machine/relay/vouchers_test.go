@@ -382,6 +382,23 @@ func TestAWipedRelayGetsItsSecretsThoughItsBuildersWithholdOrSpoilThem(t *testin
 	}
 }
 
+func TestARelayWhosePullIsQueuedDoesNotAskItsOtherBuilderAtOnce(t *testing.T) {
+	j, pulls := newJury(), 0
+	rewrite(j.Stage, func(from, _ genesis.Node, _ *wire.SecretPull) wire.Message {
+		if from == 0 {
+			pulls++
+		}
+		return nil
+	})
+	j.wipe(0)
+	for i := 0; pulls == 0 && i < 10; i++ {
+		j.Ticks(1)
+	}
+	if pulls != 1 || len(j.own) < 2 {
+		t.Errorf("it has %d builders, and sent %d pulls in one tick", len(j.own), pulls)
+	}
+}
+
 func TestWipedBuildersNeedNoExchange(t *testing.T) {
 	j := newJury()
 	rewrite(j.Stage, func(from, _ genesis.Node, _ *wire.SecretPull) wire.Message {
