@@ -23,7 +23,7 @@ var mutants = []mutant{
 	{"removed-keeps-calls", "world/p2p/members.go", "if !h.seated(c) {", "if false {", links},
 
 	{"foreign-shard-offer", "mempool/fetch/view.go", "case change.Shard != s.seat.Shard:", "case change.Shard >= f.g.ShardCount():", builder},
-	{"patch-unpaced", "machine/builder/exchange.go", " && x.mesh.Steady() >= to.nextProof+p.Pause()", "", builder},
+	{"patch-unpaced", "machine/builder/exchange.go", " && x.mesh.Steady() >= to.nextProof+x.pause(p)", "", builder},
 	{"column-unpaced", "machine/builder/exchange.go", " || x.mesh.Steady() < to.nextProof", "", builder},
 	{"patch-unbounded", "machine/builder/exchange.go", "x.patching >= x.patchTime()", "false", builder},
 
