@@ -50,10 +50,10 @@ func TestTheKnownIssuesAreTheBugsThatAreExpectedToFail(t *testing.T) {
 		t.Fatal(err)
 	}
 	unlisted := markedBugs(t)
-	for _, row := range regexp.MustCompile(`(?m)^\| \[(\d+)\]\((.*?)\) \|(.*)`).FindAllStringSubmatch(string(page), -1) {
-		bug, journal, words := row[1], row[2], row[3]
-		if _, marked := unlisted[bug]; !marked && !strings.Contains(strings.ToLower(words), "no test") {
-			t.Errorf("bug %s has no expected failure, and its line doesn't say why no test can show it", bug)
+	for _, row := range regexp.MustCompile(`(?m)^\| \[(\d+)\]\((.*?)\) \|`).FindAllStringSubmatch(string(page), -1) {
+		bug, journal := row[1], row[2]
+		if _, marked := unlisted[bug]; !marked {
+			t.Errorf("bug %s has no expected failure", bug)
 		}
 		delete(unlisted, bug)
 		if _, err := os.Stat(journal); err != nil {
