@@ -179,9 +179,9 @@ func (h *Follower) compareAmendment(p *peer, r *roster.Roster) bool {
 	return true
 }
 
-// couldForge reports whether so many builders have left since a height that they and the hostile ones may be a quorum of those before it.
+// couldForge reports whether so many builders have left since a height that they and the hostile ones may be a quorum of its signers.
 func couldForge(r *roster.Roster, since uint64) bool {
-	g, before, seated, left := r.Genesis(), roster.Epoch{Builders: r.InForceAfter(since)}, 0, 0
+	g, before, seated, left := r.Genesis(), roster.Epoch{Builders: r.InForceAfter(since - 1)}, 0, 0
 	for n := len(g.Relays); n < g.Nodes(); n++ {
 		if holder := r.Holder(n, before); !holder.Vacant() {
 			if seated++; holder.MemberKey != r.Latest(n).MemberKey {
