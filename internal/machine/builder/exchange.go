@@ -261,7 +261,9 @@ func (x *exchange) patch(export proof.Aggregate, askers []asker, cells []wire.Ce
 	}
 	weight := wire.MaxExportBytes(g) - weigh(export.Set)
 	e, leftOut := folder.Extract(cells, x.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(g)))
-	if x.pressing = x.pressing || leftOut; len(e.Segments) == 0 {
+	// One that is short of time wants more than any patch could have, and all the others would fold more for it in every tick.
+	pressed := leftOut && slices.ContainsFunc(askers, func(a asker) bool { return a.peer.Beat == nil || !a.peer.Beat.Shedding })
+	if x.pressing = x.pressing || pressed; len(e.Segments) == 0 {
 		return 0
 	}
 	if export.Proof != nil {
