@@ -740,6 +740,12 @@ def _long_after(record, facts, **fields):
     record.fates.append(record.fates[0]._replace(node=node, sent=at, answered=at, **fields))
 
 
+@caught_by(fates.fates_are_true)
+def never_of_an_item_that_could_still_come(record, facts):
+    item, expiry = "00" * 32, int(record.end + 1100 * TICK)
+    _long_after(record, facts, status=200, questions=[[item, expiry]], told=[{"id": item, "state": "never", "final": True, "expiry_ms": expiry}])
+
+
 @caught_by(fates.fates_are_told)
 def no_fates_after_the_faults(record, facts):
     _long_after(record, facts, status=503, told=[])

@@ -21,6 +21,7 @@ KNOWN_BUGS = {
     "most-builders-forget": {55: {41}},
     "old-stories-at-once": {476: {33}},
     "only-a-new-builder-in-reach": {477: {11, 14}},
+    "restarted-beside-half-the-builders": {575: {23}},
 }
 
 ANY = float("inf")
@@ -40,10 +41,12 @@ BY_CHANCE = {
     "all-wake-ahead": {13: {"40: the chain stands still": ANY, "15: not ready, 10 s after every fault: it is catching up": 25}},
     "most-builders-forget": {13: {"33: ended late, still `undecided`": 315, "33: never ended, still `undecided`": 4}},
     "most-builders-forget-a-decision": {94: {"14: late, after a cut": ANY}},
-    "one-witness-wiped": {13: {"33: ended late, still `undecided`": 400, "33: never ended, still `undecided`": 200}},
+    "one-witness-wiped": {13: {"33: ended late, still `undecided`": 400, "33: never ended, still `undecided`": 200}, 576: {"32: in doubt, of an item of a lost batch": 20, "11: probably in a lost batch": 5}},
     "one-witness-rolled-back": {94: GOING_OVER},
     "bundles-over-the-rating": {360: {"22: under": 1}},
     "exit-queue-in-churn": {476: {"33: still 503": 40}},
+    "chained-with-after": {575: {"23: too many `unconfirmed` in all, at a restarted relay with no quorum": 30}},  # all that its 6 s without a quorum bring
+    "fates-in-churn": {55: {"41: the chain stands still": 2}},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},
 }

@@ -10,6 +10,7 @@ from record import Record
 from spec.codec import TICK
 from summary import FAILED, PROMISE_OF, Result
 from verdicts.facts import Miss
+from verdicts.forgeries import unnoticed
 
 
 def judge(record):
@@ -24,6 +25,7 @@ def _judge_script(record):
     busy = sorted(share for _, share in record.busy)
     lines = [f"{len(record.sends)} submissions, {len(record.asks)} questions, {len(record.lives)} processes in {(record.end - record.start) / 1000:.0f} s; "
              f"the cores were {sum(busy) / len(busy):.0%} busy, and {busy[-1]:.0%} at most; the checker stalled for {facts.stalled(record.start, record.end):.0f} ms"]
+    lines += [f"{FAILED}: {why}" for why in unnoticed(facts, misses)]
     lines += facts.figures + record.notes + [f"{n} {what}" for what, n in facts.seen.items() if isinstance(what, str)]
     return Result(record.name, lines, facts.seen, misses, _for_replicated(facts))
 

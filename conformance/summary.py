@@ -19,7 +19,7 @@ BY_SCENARIO = {
     45: dict.fromkeys(["churn-disks", "damaged-files", "damage"], SAFETY | ANSWERS),
     46: dict.fromkeys(["roster", "new-builder-needed", "roster-changes", "a-relay-leaves", "the-only-builder-is-replaced", "removed-while-cut-off", "removed-with-two-peers",
                        "removed-with-its-peers", "removed-beside-two-builders"], ALL),
-    47: dict.fromkeys(["hostile", "hostile-shards", "hostile-members", "hostile-members-in-shards", "two-builders-lie", "a-liar-confirms-a-wrong-clock"], ALL),
+    47: dict.fromkeys(["hostile", "hostile-shards", "hostile-members", "hostile-members-in-shards", "two-builders-lie", "twins-beside-rivals", "a-liar-confirms-a-wrong-clock"], ALL),
     48: dict.fromkeys(["floods", "floods-as-peers-restart", "one-address-floods", "strangers-ask-for-changes"], ALL),
     49: dict.fromkeys(["clocks", "one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead", "a-lone-relay-wakes-ahead-and-restarts",
                        "a-liar-confirms-a-wrong-clock"], ALL),
@@ -97,7 +97,8 @@ def surprises(result):
     caps |= {mark: cap for chances in BY_CHANCE.get(result.name, {}).values() for mark, cap in chances.items()}
     certain = [miss for miss in result.misses if not any(fits(miss, mark) for mark in caps)]
     for mark, cap in caps.items():
-        if (count := sum(fits(miss, mark) and not miss.starved for miss in result.misses)) > cap:
+        narrower = [other for other in caps if other != mark and other.startswith(mark + ",")]
+        if (count := sum(fits(miss, mark) and not miss.starved and not any(fits(miss, other) for other in narrower) for miss in result.misses)) > cap:
             yield f"it has {count} misses of the kind '{mark}', where a known bug explains {cap}"
     if others := markable(result._replace(misses=certain), False).difference(*marks.values()):
         yield f"it breaks {sorted(others)}"

@@ -137,6 +137,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | | the question |
 | --- | --- |
 | [review-of-replicas](reviews/review-of-replicas.md), [review-of-answers](reviews/review-of-answers.md), [review-of-orphans-and-bundles](reviews/review-of-orphans-and-bundles.md), [review-of-fates-and-order](reviews/review-of-fates-and-order.md), [second-review-of-fates-and-order](reviews/second-review-of-fates-and-order.md), [review-of-allowances-and-order](reviews/review-of-allowances-and-order.md) | What did a reader who wrote none of that code find? |
+| [review-from-outside-of-order](reviews/review-from-outside-of-order.md) | Were the checks of fates, order and fees as strict as the promises, and do those hold? |
 | [review-from-outside-of-fates](reviews/review-from-outside-of-fates.md) | Do fates, order, the exit queue and upgrades hold, by what clients were told while nodes failed? |
 | [review-from-outside-of-bundles](reviews/review-from-outside-of-bundles.md) | Do the promises hold for bundles, by what clients were told while nodes failed? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |

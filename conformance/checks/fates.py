@@ -5,6 +5,7 @@ from typing import Any
 
 from acks import REPAIR_LASTS
 from record import NEVER, Fates
+from spec.codec import TICK
 
 from .facts import ATTACKS, SIX_TICKS, Facts, overlap
 
@@ -24,13 +25,15 @@ def fates_are_true(facts: Facts) -> Iterator[str]:
         own = facts.sent[item][0].expiry if item in facts.sent else stated
         if state == "included":
             unfetched = item in facts.sent and height not in facts.chain and (height <= facts.loss[0] or height > max(facts.chain, default=0))
-            right = (batch.height == height if batch else unfetched) and fate["expiry_ms"] in (own, 0)
+            right = (batch.height == height if batch else unfetched) and fate["expiry_ms"] == own
         elif state == "never" and fate["expiry_ms"] == own:
             right = not batch
         elif state == "never":  # it is true of the stated expiry, but a batch that had the item must have been searched
             right = fate["expiry_ms"] == stated and call.sent < _final_at(facts, item)
         else:
             right = state == "unseen" or state == "pending" and item in facts.sent or state == "pruned" and facts.loss[0] > 0
+        if state == "never" and call.answered + 2 * TICK < fate["expiry_ms"]:  # no batch can be past that yet
+            right = False
         if fate["final"] and fate["expiry_ms"] in (own, 0):
             right = right and endings.setdefault((item, own), height) == height
         if not right or fate["final"] != (state in ("included", "never")):

@@ -81,3 +81,29 @@ async def bundles_at_a_removed_relay(n):
     n.note(f"it accepted {len(before)} items before the cut, and {len(behind)} behind it")
     n.heal()
     await expect_included(n, before + behind + await offer(n, removed.api, 4, draw))
+
+
+@play(**AMPLE | {"asking": 0.2}, tap=True, relays=10, hostile=[8, 9, 13], cores=3)
+async def twins_beside_rivals(n):
+    """A relay runs twice and is then removed, while another proves rivals and a builder censors. Both twins take bundles, and an honest builder restarts."""
+    (relay, rival, censor), draw = n.hostile, random.Random(n.play.seed)
+
+    async def fail():
+        await sleep(8)
+        await n.bounce(n.builders[1:2], 1)
+        await sleep(10)
+        await ask(n, "roster", "submit", await draft(n, ["remove", relay.name], *keys(n.builders)), "--timeout", "60s")
+
+    await n.at(4)
+    n.tap.turn(rival.number, "rivals")
+    n.tap.turn(censor.number, "censor")
+    twins = relay.api, n.start_beside(relay, relay.key, n.folder / "twin", finds_itself=True)
+    _, *accepted = await together(fail(), *(offer(n, twin, 30, draw) for twin in twins))
+    assert all(accepted), "so nothing would be tried"
+    n.note(f"the twins accepted {list(map(len, accepted))} items")
+    await expect_included(n, accepted[0] + accepted[1])
+    for twin, items in zip(twins, accepted):
+        for item in items[::50]:
+            if (story := (await twin.call(f"/v1/items/{item}")).json()).get("final"):
+                truth = (await n.builders[0].api.call(f"/v1/items/{item}")).json()
+                n.expect(25, story.get("height") == truth.get("height"), f"a twin says {story}, and a builder has it at {truth.get('height')}")

@@ -72,3 +72,18 @@ async def too_few_builders(n):
         for s in sends:
             story = (await n.nodes[s.node].api.call(f"/v1/items/{s.id}")).json()
             n.expect(14, story.get("replicated") is True, f"10 s after the heal the story is {story}")
+
+
+@play(relays=4, genesis=["--shards", "2", "--fan-in", "4"], rate=20, lifetime=(25, 30), habits="plain", asking=0.1, proofs=5, settle=False, cores=0.6)
+async def restarted_beside_half_the_builders(n):
+    """In two shards, a long-lived item is included, and one relay restarts on its own disk. When repair is over, two builders of four are down for 10 s. The other two are enough for `replicated`."""
+    assert (await n.relays[1].api.call("/v1/items?ack=logged", await n.make_item(100))).status == 202
+    await n.at(8)
+    await n.bounce(n.relays[:1], 1)
+    await n.at(25)
+    await n.bounce(n.builders[2:], 10)
+    for relay in n.relays:
+        sends = [s for s in n.record.sends if s.node == relay.number and s.ack == "replicated" and now() - 8000 < s.sent]
+        n.note(f"{relay.name} said `unconfirmed` to {sum(s.unconfirmed for s in sends)} of {len(sends)}")
+        n.expect(23, all(s.succeeded for s in sends), n.record.notes[-1])
+    await sleep(15)

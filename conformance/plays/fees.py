@@ -1,5 +1,7 @@
 """A spammer and paying clients share one address, in a network with a fee market."""
 
+import random
+
 from record import now
 from rig.clients import Prover
 from spec.codec import Reader
@@ -48,6 +50,7 @@ async def paying_gets_in(n):
     outpriced = [(fee, reply) for fee, reply in spam + rich + advised if reply.json().get("code") == "fee_too_low"]
     assert len(outpriced) > len(spam) / 3, "so nothing would be tried"
     n.note(f"{taken} were accepted of {[len(spam), len(rich), len(advised)]}")
+    n.note("paying clients were refused at " + str([(round((r.sent - n.record.start) / 1000, 1), r.json().get("code")) for _, r in rich + advised if r.status != 202]))
     n.expect(76, taken[1] >= 0.99 * len(rich), f"{taken[1]} of the {len(rich)} items that paid most were accepted")
     n.expect(77, taken[2] >= 0.9 * len(advised), f"{taken[2]} of the {len(advised)} items with the suggested fee were accepted")
     for fee, reply in outpriced:
@@ -57,3 +60,37 @@ async def paying_gets_in(n):
     await expect_included(n, [reply.json()["id"] for _, reply in spam + rich + advised if reply.status == 202])
     after = (await n.hostile[0].api.call("/v1/fees")).json()
     n.expect(77, after == {"market": True, "min_fee": "0", "suggested_fee": "0"}, f"after the overload the estimate is {after}")
+
+
+@play(genesis=["--fee-market"], relays=3, rating=2 * RATING, loads=[(1, 20, 0.5)], habits="plain", asking=0.1, lifetime=(15, 30), cores=2)
+async def the_best_quarter_gets_in(n):
+    """Every relay is offered twice its share of the rating, with fees that are drawn evenly, while a builder restarts."""
+    async def send(i):
+        await n.at(START + i / (2 * n.play.rating))
+        request = await prover.prove(nonce=i, fee=fees[i], expiry_ms=int(now() + 60_000))
+        reply = await draw.choice(n.relays).api.call("/v1/items?ack=logged", request)
+        n.record.offered.update([Item.read(Reader(request)).id.hex()] * (reply.status != 429))
+        return fees[i], reply
+
+    async def fail():
+        await n.at(16)
+        await n.bounce(n.builders[1:2], 2)
+
+    draw, prover = random.Random(n.play.seed), await Prover.start(n.binary, n.folder / "genesis.json")
+    fees = [draw.randrange(10**6) for _ in range(2 * n.play.rating * (END - START))]
+    _, *bids = await together(fail(), *map(send, range(len(fees))))
+    await prover.close()
+    ranked = sorted(((fee, reply.status == 202) for fee, reply in bids if reply.sent > bids[0][1].sent + 5000), reverse=True)
+    refused, earned = market(ranked)
+    n.note(f"{refused:.2%} of the best quarter was refused, and the accepted fees were {earned:.1%} of the best possible")
+    n.expect(76, refused <= 0.01 and earned >= 0.9, n.record.notes[-1])
+    refused, earned = market([(fee, rank % 2 == 0) for rank, (fee, _) in enumerate(ranked)])
+    assert refused > 0.01 and earned < 0.9, "a relay that ignores fees would pass"
+    judge_overload(n, [reply for _, reply in bids])
+    await expect_included(n, [reply.json()["id"] for _, reply in bids if reply.status == 202])
+
+
+def market(ranked):
+    """Takes each fee, highest first, and whether it was accepted. Returns the share of the best quarter that was refused, and the share of the best possible fees that was earned."""
+    best, accepted = ranked[:len(ranked) // 4], [fee for fee, taken in ranked if taken]
+    return sum(not taken for _, taken in best) / len(best), sum(accepted) / sum(fee for fee, _ in ranked[:len(accepted)])

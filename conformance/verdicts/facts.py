@@ -173,6 +173,11 @@ class Facts:
             return item not in self.included and self.told.get(item, key[0]) == key[0]
         return life.start < self.heard[key]
 
+    def owed_to_a_lost_batch(self, item):
+        """Whether no batch that was read has it, and every builder had it before a batch that was given up unread."""
+        had = max(min(self.covered.get((item, builder), [NEVER])) for builder in self.builders)
+        return item not in self.included and any(key[0] <= self.lost_height and had < key[1] + TICK for key in self.unseen)
+
     def final_since(self, item):
         return self.final.get(self.included.get(item), NEVER)
 

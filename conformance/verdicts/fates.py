@@ -1,11 +1,14 @@
-"""Fates, bodies and order, in the scripts that start rig/askers.py."""
+"""Fates and bodies, in the scripts that start rig/askers.py."""
 
 from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-from .facts import Facts, Miss, group
+from acks import REPAIR_LASTS
+from checks.fates import ANSWER_WITHIN, ENDS_WITHIN
+
+from .facts import SIX, TICK, Facts, Miss, group
 
 
 def fates(j: Facts) -> Iterator[Miss]:
@@ -22,7 +25,8 @@ def fates(j: Facts) -> Iterator[Miss]:
             own, height = j.sent[item][0].expiry if j.sent.get(item) else stated, fate.get("height", 0)
             changed = fate["final"] and fate["expiry_ms"] in (own, 0) and endings.setdefault(item, height) != height
             first_asked = said.setdefault((call.node, item, stated, fate["state"]), call.sent)  # a node may repeat what was true of a wrong expiry
-            if changed or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, fate, first_asked, stated, own):
+            early = fate["state"] == "never" and call.answered + 2 * TICK < fate["expiry_ms"]  # no batch can be past that yet
+            if changed or early or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, fate, first_asked, stated, own):
                 yield Miss(65, f"a false `{fate['state']}`, {j.state_of(call.node, call.answered)}", f"{j.where(call)}: {fate}, and the chain has {j.included.get(item)}")
     for asked in getattr(j.r, "evidence", ()):
         states[f"evidence with status {asked.status}"] += 1
@@ -34,12 +38,41 @@ def fates(j: Facts) -> Iterator[Miss]:
 def _is_true(j: Facts, fate: dict[str, Any], asked: float, stated: int, own: int) -> bool:
     item, state = fate["id"], fate["state"]
     if state == "included":
-        return bool(j.sent.get(item)) and not j.misplaced(item, fate["height"]) and fate["expiry_ms"] in (own, 0)
+        return bool(j.sent.get(item)) and not j.misplaced(item, fate["height"]) and fate["expiry_ms"] == own
     if state == "never" and fate["expiry_ms"] == own:
         return item not in j.included and item not in j.told
     if state == "never":
         return bool(fate["expiry_ms"] == stated and asked < j.final_since(item))
     return bool(state == "unseen" or state == "pending" and j.sent.get(item) or state == "pruned" and j.lost_height)
+
+
+def told(j: Facts) -> Iterator[Miss]:
+    """Promise 66."""
+    for call in getattr(j.r, "fates", ()):
+        calm = _calm(j, call.node, call.sent, call.answered)
+        j.seen[66] += calm
+        if calm and (call.status != 200 or call.answered - call.sent - j.stalled(call.sent, call.answered) > ANSWER_WITHIN):
+            yield Miss(66, "no fates in 2 s", f"{j.where(call)}: {call.status}, after {call.answered - call.sent:.0f} ms", j.starved(call.sent - SIX, call.answered))
+        for (item, stated), fate in zip(call.questions, call.told):
+            if fate["state"] in ("unseen", "pending") and (why := _stale(j, call, item, stated, fate["state"], calm)):
+                yield Miss(66, f"`{fate['state']}` {why}, {j.state_of(call.node, call.answered)}", f"{j.where(call)}: {fate}", j.starved(call.sent - SIX, call.answered))
+
+
+def _stale(j: Facts, call: Any, item: str, stated: int, state: str, calm: bool) -> str:
+    sends = j.sent.get(item, [])
+    if j.final_since(item) + SIX < call.sent:
+        return "6 ticks after it was final"
+    if calm and max([stated] + [s.expiry for s in sends]) + ENDS_WITHIN < call.sent:
+        return "25 s after its expiry"
+    overdue = state == "unseen" and any(s.taken and s.answered + SIX < call.sent and call.answered < s.expiry and _calm(j, call.node, s.sent, call.answered) for s in sends)
+    return "after its deadline" * overdue
+
+
+def _calm(j: Facts, node: int, start: float, end: float) -> bool:
+    """Whether a node could ask a quorum all that time, with no overload, fault or repair, and no batch was lost."""
+    since = start - REPAIR_LASTS
+    return not (j.lost_height or j.faults(since, end) or any(since < at <= end for life in j.r.lives for at in (life.ready, life.end))
+                or any(a <= end and start < b + SIX for a, b in j.r.overloads)) and bool(j.could_ask(node, start, end))
 
 
 def bodies(j: Facts) -> Iterator[Miss]:
@@ -52,13 +85,3 @@ def bodies(j: Facts) -> Iterator[Miss]:
                 yield Miss(70, "skipped with no gap", f"{j.name(builder)} at {j.t(frame.at)}: {frame.name} {frame.cursor} follows {before.cursor}")
             if (same := announced.get((builder, frame.dated))) and frame.items not in [e.data for e in same]:
                 yield Miss(70, "other bodies than were announced", f"{j.name(builder)} at {j.t(frame.at)}: {frame.cursor}")
-
-
-def order(j: Facts) -> Iterator[Miss]:
-    """Promise 75, for items that were sent once, to a relay that kept its disk."""
-    once = [s for s in j.taken.values() if hasattr(j.r, "fates") and s.id in j.included and len(j.sent[s.id]) == 1 and not j.lost_with_its_disk(s, s.expiry)]
-    for taken in group(once, lambda s: s.node).values():
-        for later in taken:
-            j.seen[75] += 1
-            if passed := [s for s in taken if s.answered < later.sent and j.included[s.id] > j.included[later.id]]:
-                yield Miss(75, "an item overtakes", f"{j.where(later)}: in {j.included[later.id]}, before that of {j.t(passed[0].sent)}, in {j.included[passed[0].id]}")

@@ -79,7 +79,8 @@ def stories(j):
                 long = doubt < a.sent - LONG_DOUBT and j.could_ask(relay, a.sent - LONG_DOUBT, a.sent)
                 yield Miss(32, f"undecided for over {40 if long else 12} ticks", f"{what}, since {j.t(doubt)}", j.starved(first, a.sent))
             if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or over and a.answered + SLACK < ack.expiry):
-                yield Miss(32, "another item, or expired early", what)
+                unsure = (a.said["id"], a.said["expiry_ms"], state) == (item, ack.expiry, "undecided") and j.owed_to_a_lost_batch(item)
+                yield Miss(32, "in doubt, of an item of a lost batch" if unsure else "another item, or expired early", what)
             if a.status == 200 and (state == "included" or "height" in a.said) and not (state == "included" and a.said["final"]):
                 yield Miss(26, "a story tells of an inclusion that is not final", what)
             if state == "included" and j.misplaced(item, a.said["height"]):
@@ -200,7 +201,7 @@ def inclusion(j):
         fates["included" if key else f"left out of {min(len(missed), 2)} batches that owed them a place" if sealed else "with no batch between their sixth tick and their expiry"] += 1
         if len(missed) >= 2 and not (promise == 9 and key):
             kind = "ruled out by a lost batch" if s.expiry <= j.lost_until else "included late" if key else "never included"
-            yield Miss(promise, kind, f"{item[:12]} accepted by {j.where(s)}, to live until {j.t(s.expiry)}: left out of {len(missed)} batches from {min(missed)}")
+            yield Miss(promise, "probably in a lost batch" if j.owed_to_a_lost_batch(item) else kind, f"{item[:12]} accepted by {j.where(s)}, to live until {j.t(s.expiry)}: left out of {len(missed)} batches from {min(missed)}")
     j.figures.append("items taken: " + ", ".join(f"{n} {fate}" for fate, n in fates.items()))
 
 

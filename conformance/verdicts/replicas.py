@@ -3,7 +3,7 @@
 import acks
 from record import NEVER
 
-from .facts import SIX, TICK, Miss
+from .facts import HORIZON, SIX, TICK, Miss
 
 
 def replicas(j):
@@ -58,4 +58,5 @@ def unconfirmed(j):
     causes = [j.r.start, *(time for f in j.r.faults for time in (f.start, f.end)), *(time for life in j.r.lives for time in (life.ready, life.end))]
     for kind, requests, most in (("in all", owed, acks.MOST_UNCONFIRMED), ("outside repair", acks.outside_repair(owed, causes), acks.MOST_UNCONFIRMED_OUTSIDE_REPAIR)):
         for s in acks.excess(requests, most):
-            yield Miss(23, f"too many `unconfirmed` {kind}", f"{j.where(s)}, of {len(requests)} requests", j.starved(s.sent - SIX, s.answered))
+            unsearched = j.r.start < j.life(s.node, s.sent).start > s.sent - HORIZON and 3 * sum(able(s, b) for b in j.builders) <= 2 * len(j.builders)
+            yield Miss(23, f"too many `unconfirmed` {kind}" + ", at a restarted relay with no quorum" * unsearched, f"{j.where(s)}, of {len(requests)} requests", j.starved(s.sent - SIX, s.answered))

@@ -26,3 +26,6 @@ The third case stands as well. So the conclusion holds: that narrows the wait, a
 
 **Left to try.** Nothing that ends it. Whatever else is asked, the absent builder may hold a precommit and the only copy of its block. Votes at relays, always or under a promise of some seconds, would shorten the wait in other cases.
 But a builder would then sign on the silence of others, which an old disk or a liar can cause, and we don't buy progress with a chance of a second signature. Neither was built.
+
+**In churn the wait adds up.** In the script `fates-in-churn`, all four builders come back on old or empty disks within 40 s. Each further fault starts their waits again, and faults come every 2 to 6 s.
+So the chain stood for 67 s, until 7 s after the last fault. The judge counts the longest stretch with under a third away, which was 17 to 25 s, as at e9d4227. That script now has this bug's mark.
