@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
@@ -10,7 +11,13 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
 )
 
-// bequeath has a call cost both ends a handshake, its bytes and its round trips. It takes no time on a line, and a hostile heir takes nothing.
+// A parked connection is one that a builder keeps for its next call to an heir's process, as package p2p does.
+type parked struct {
+	to    *process
+	until time.Duration
+}
+
+// bequeath has a call cost both ends its bytes and its round trips, and a handshake unless a connection is parked. It takes no time on a line, and a hostile heir takes nothing.
 func (p *process) bequeath(offer bequest.Offer) {
 	heir, giver, trip := p.hosts[offer.Heir], p.host, p.plan.RoundTrip(p.node, offer.Heir)
 	key, ended := bequest.Giver{Seat: p.node}, false
@@ -27,9 +34,14 @@ func (p *process) bequeath(offer bequest.Offer) {
 	if p.plan.Cut(p.node, heir.node, p.now) || p.plan.Cut(heir.node, p.node, p.now) {
 		return
 	}
-	listed := handshakeLegs*handshakeBytes/2 + len(offer.List())
+	handshakes := 1
+	if c := p.parked[heir.node]; c.to == heir.process && p.now < c.until {
+		handshakes = 0
+	}
+	delete(p.parked, heir.node)
+	listed := handshakes*handshakeLegs*handshakeBytes/2 + len(offer.List())
 	p.countOut(heir, listed)
-	p.network.start(p.charge(cost.Handshake, 1), nothing)
+	p.network.start(p.charge(cost.Handshake, handshakes), nothing)
 	answer := func(to *process) {
 		reply, ok := to.builder.Answer(key, offer.Listed())
 		b, outcome := offer.Draw(reply)
@@ -38,16 +50,30 @@ func (p *process) bequeath(offer bequest.Offer) {
 		} else if !ok {
 			outcome = offer.Failure()
 		}
-		to.post(giver.actor, 3*trip/2, func() {
+		back := trip / 2
+		if outcome.Bytes > 0 {
+			back += trip
+		}
+		to.post(giver.actor, back, func() {
+			if ok && p.builder != nil {
+				p.park(to)
+			}
 			p.countOut(heir, outcome.Bytes)
 			p.do(func() { end(outcome) })
 		})
 	}
-	p.post(heir.actor, (handshakeLegs+1)*trip/2, func() {
+	p.post(heir.actor, time.Duration(handshakes*handshakeLegs+1)*trip/2, func() {
 		if to := heir.process; to != nil && to.running() && !heir.plan.HostileAt(heir.node, heir.now) {
-			to.network.start(heir.charge(cost.Handshake, 1), func() { to.do(func() { answer(to) }) })
+			to.network.start(heir.charge(cost.Handshake, handshakes), func() { to.do(func() { answer(to) }) })
 		}
 	})
+}
+
+func (p *process) park(to *process) {
+	if p.parked == nil {
+		p.parked = map[genesis.Node]parked{}
+	}
+	p.parked[to.node] = parked{to, p.now + handshakeTimeout/2}
 }
 
 // firstResubmission is above the number of any client's request.

@@ -64,7 +64,8 @@ type process struct {
 	alarms       int                            // that the machine has set; all but the last are void
 	soonestProof map[genesis.Node]time.Duration // by the steady clock
 	readQuotas   map[genesis.Node]*p2p.ReadQuota
-	requests     map[uint64]*request // that the machine has not answered
+	requests     map[uint64]*request     // that the machine has not answered
+	parked       map[genesis.Node]parked // by heir
 	resubmitted  []func(*core.Refusal)
 	coverage     *record.Coverage
 	announced    int           // Covered effects so far
