@@ -16,17 +16,19 @@ A builder vouches before it knows that a segment has a rival, so it can't refuse
 
 ## How it works
 
-- An origin's allowance is 9/8 of a bundle of the largest items, and 48 ticks of its recent load. Four ticks of the rating are common to all.
+- An origin's allowance is 2.4 bundles of usual items, and 48 to 96 ticks of its recent load, by the block interval. Four ticks of the rating are common to all.
+- A relay claims at most half of that for segments that lack some builder's voucher. It signs the rest as *excess*, which can draw only on the common part.
 - A list has each segment's weight, and the heir says what it has room for. That goes first, outside the pace, and a backlog of it at 20 MiB a tick.
 - An heir never forgets a reserved orphan, and passes it on. Each giver draws lots for each bequest, so the heirs get different parts and one uplink is no limit.
 - A reserved orphan that a quorum holds has all the room that live segments leave in a block.
-- Once a known equivocator has drawn an eighth of a bundle, a builder vouches for its segments only when a quorum has room for them. Its clients may hear `unconfirmed`.
+- A builder vouches at once only for a claimed segment, of an origin that has drawn next to nothing. Otherwise it first asks the others whether they keep the segment.
+  For a known equivocator a quorum must, and its clients may hear `unconfirmed`. For any other origin, all that it hears must, but for 13 of 40.
 - A twentieth of the rating goes back into the allowances, in equal parts, while blocks are within 115% of the rating.
 
 ## What it gained
 
 In virtual time, once each: 4,000 seats, 27 honest builders of 40, and a block in 8 ticks. One builder has the twins' segments, and never proposes. It also has a rival from each of 400 hostile relays, which have another at a second builder.
-Hostile builders bequeath further rivals in each tick. Messages take no time here, and a builder's busiest tick had 65 MB, which is a whole tick of 1 Gbit/s.
+Hostile builders bequeath further rivals in each tick. Messages take no time here, and a builder's busiest tick had 65 MB, which is a whole tick of 1 Gbit/s. The allowance was then 576 KB, and is now 789.
 
 | twins | each rival | blocks after the one with the other twin's segment |
 | --- | --- | --- |
@@ -43,20 +45,39 @@ Calling again at once whenever a backlog outweighs a proof, and not only after a
 
 ## What it costs
 
-A healthy builder adds one number for each segment, and scales 4,000 in a tick. Nothing waits for that.
+A healthy builder adds one number for each segment, and goes through 4,000 in a tick. Nothing waits for that. An excess segment waits for a round trip between builders.
 
-An attacker gains one burst. An idle hostile tenth can have every builder take, pass on and hold 230 MB, and then 330 KB a second. If its load is the whole rating, the burst is 160 MB more.
+An attacker gains one burst. An idle hostile tenth can have every builder take, pass on and hold 316 MB, and then 330 KB a second. If its load is the whole rating, the burst is 160 to 320 MB more.
 That memory is outside the builder's room ([bug 366](bugs/bug-366-searches-add-to-a-full-builder.md)). A hostile heir that claims room for everything is sent 0.5 MB/s, where it was sent 0.1.
 A busy relay that goes on running twice gets `unconfirmed` sooner than before.
 
+## Refusing what passes the allowance
+
+At first builders still vouched at once for more than the allowance held. Two attacks then kept a `replicated` item out: a twin whose load leaps,
+and hostile clients who send the twin further bundles, which a hostile builder bequeaths first.
+
+| option | verdict |
+| --- | --- |
+| The builder counts an origin's live weight, and beyond the allowance waits for a quorum | Built. In `busy-side-of-a-cut`, simulated, 47% of the requests outside repair ended `unconfirmed`. The bound is 0.1% wherever over a third of the builders are in reach. |
+| The same, waiting only for the builders that it hears, but for the hostile number | Built: 0% there, and it stopped the leap. But no builder sees what a hostile one holds back, so the bundles kept an item out of 26 blocks. |
+| An origin's older segment displaces a younger one | Not built. A hostile relay would send its rows in falling order, and hostile clients can come first too. |
+| The relay refuses items beyond its allowance | Not built. A relay that is cut off owes `logged` to 90% of the rating. |
+| **The relay signs them as excess, and builders wait as in the second row** | Kept. Only the relay knows all that it has signed. In that cut, none ended `unconfirmed` outside repair and 0.4% in all, and the p99 of `replicated` went from 685 to 1,250 ms. |
+
+In virtual time, a leaping twin had 14 segments vouched for, of which 5 were in none of 7 blocks. It now has 3, all in the next block. The bundles delay nothing.
+Healthy `bundles` and `gateway` have the same figures as before. With a claim of half a bundle, the p99 in `bundles` was 1,558 ms in place of 840, so each process now has a whole one.
+At 100,000 items a second on 640 simulated relays, 49 segments were excess in the first 10 s of load, nearly all at gateways, and 2 in the next 5 s.
+
 ## What no design can mend
 
-Each side of a cut owes 90% of the rating. So twins in 27 sides, each with one honest builder and the hostile ones, can be owed 24 times what the chain includes. A hostile builder and a hostile relay can claim the same at no cost.
-Some bound on an origin's orphans is therefore needed, and it can't come from what the giver says. Beyond that bound is [bug 520](bugs/bug-520-large-orphans-are-late.md).
+A relay that reaches 14 honest builders is owed `replicated`, for 90% of the rating. No builder can tell those from itself and 13 hostile ones.
+So if cuts part all 27 honest builders, twins beside them can be owed 24 times what the chain includes, and a hostile builder and relay can claim the same at no cost.
+The first row above is what refusing that costs. It is left in [bug 520](bugs/bug-520-large-orphans-are-late.md).
 
 ## Wrong guesses
 
 - That reservations could share the old 128 MiB. Rivals that link to nothing stay until they expire, so any room smaller than a hostile tenth's allowances can be filled.
 - That a tenth of the rating could always go back. In an overload blocks then had 132% of the rating, and 127% with a twentieth. The ration had to have a say, as of the block's date.
 - That every builder knows a twin for an equivocator once its orphans have gone round. Only the holder did, so each of 27 builders in turn would have vouched at once, on one allowance.
+- That a builder could ask as often as it liked. An heir took two lists in a tick and hung up on the third, which left 3.5% `unconfirmed` in that cut.
 - That an heir which is ahead of a giver's pace should refuse its lists. Honest givers that race each other would then learn nothing of who holds what. It now answers, and says that it is busy.

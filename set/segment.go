@@ -202,8 +202,17 @@ func (s *Segment) IsStub() bool { return s.count == 0 }
 // Len counts the items.
 func (s *Segment) Len() int { return int(s.count) }
 
-// Demand is how many items the origin says it was asked to take in that tick.
+// Demand is the field that holds Asked and Excess.
 func (s *Segment) Demand() uint16 { return s.demand }
+
+// ExcessFlag is the top bit of a demand.
+const ExcessFlag = 1 << 15
+
+// Asked is how many items the origin says it was asked to take in that tick.
+func (s *Segment) Asked() int { return int(s.demand &^ ExcessFlag) }
+
+// Excess reports whether the origin claims none of its allowance for the segment. Builders then vouch for it only once others hold it.
+func (s *Segment) Excess() bool { return s.demand&ExcessFlag != 0 }
 
 // Expiry is when the last of the items expires.
 func (s *Segment) Expiry() item.Time { return s.expiry }

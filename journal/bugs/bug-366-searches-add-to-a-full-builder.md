@@ -10,7 +10,7 @@
 
 The batch that a search is reading comes on top, at up to 205 MB. The model never counted that, so the last two rows could pass 2 GB before there was a cache.
 
-Nor does the model count orphans. Hostile nodes can add 128 MiB of bequests, and 230 to 430 MB that have [room reserved](../allowances.md), each with its index.
+Nor does the model count orphans. Hostile nodes can add 128 MiB of bequests, and 316 to 740 MB that have [room reserved](../allowances.md), each with its index.
 
 **Test.** `TestABuilderFitsInItsMemoryWithAFullCacheOfSearchedBatches`.
 

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -23,9 +24,17 @@ func (b *Builder) tendOrphans() {
 	if b.noteExpired(b.orphans.Tick(b.will.Available(), !b.ration.overdrawn)); b.cfg.Genesis.BlockInterval() > 0 {
 		orphans, lapsed := b.orphans.Estate()
 		b.resubmitter.Tick(lapsed, b.mesh.Roster(), b.mesh.Time())
-		b.will.Tick(b.estate(orphans), b.mesh.Roster())
+		b.will.Hears(b.liveBuilders())
+		b.will.Tick(append(b.estate(orphans), b.probes()...), b.mesh.Roster())
 		b.replicas.Covered(b.will.Released())
 	}
+}
+
+func (b *Builder) liveBuilders() (live set.Bitmap) {
+	for _, p := range b.builders((*peers.Peer).Live) {
+		live.Add(p.Node - len(b.cfg.Genesis.Relays))
+	}
+	return live
 }
 
 func (b *Builder) equivocates(seat genesis.Seat) bool {
@@ -44,16 +53,36 @@ func (b *Builder) estate(orphans []bequest.Asset) []bequest.Asset {
 			live = append(live, r.Pick(equivocators.And(r.Live))...)
 		}
 	}
-	slices.SortFunc(live, func(a, b *set.Segment) int { return a.Name().Compare(b.Name()) })
-	live = slices.DeleteFunc(slices.Compact(live), func(s *set.Segment) bool { return s.Expiry() <= b.mesh.Time() })
-	estate := orphans
-	for _, e := range b.mesh.Folder().Holding(live) {
-		estate = bequest.Under(estate, e.Inputs[0], e.Segments)
-	}
+	estate := b.assets(orphans, live)
 	for i := len(orphans); i < len(estate); i++ {
 		estate[i].Waits = b.courier.Waits(estate[i].Segment)
 	}
 	return estate
+}
+
+// probes is the live segments of exposed origins, and those whose vouchers wait. The builder must learn who else holds them.
+func (b *Builder) probes() []bequest.Asset {
+	live := slices.DeleteFunc(b.will.Withheld(), func(s *set.Segment) bool { return b.mesh.Live(s.Name()) != s })
+	for _, seat := range b.orphans.Exposed() {
+		for _, cells := range b.mesh.Pool().Column(seat) {
+			live = append(live, b.mesh.Live(cells.Cell(seat.Origin)))
+		}
+	}
+	probes := b.assets(nil, live)
+	for i := range probes {
+		probes[i].Probe = true
+	}
+	return probes
+}
+
+// assets appends some live segments under their proofs.
+func (b *Builder) assets(assets []bequest.Asset, live []*set.Segment) []bequest.Asset {
+	slices.SortFunc(live, func(a, b *set.Segment) int { return a.Name().Compare(b.Name()) })
+	live = slices.DeleteFunc(slices.Compact(live), func(s *set.Segment) bool { return s.Expiry() <= b.mesh.Time() })
+	for _, e := range b.mesh.Folder().Holding(live) {
+		assets = bequest.Under(assets, e.Inputs[0], e.Segments)
+	}
+	return assets
 }
 
 // find returns an item, and a live segment or an orphan that has it; or nil.

@@ -151,6 +151,7 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 		b.ration.spend(b.mesh.Rated(), b.mesh.Time(), e.Notice, b.orphans.Drop(e.Notice.Settlement.Settles))
 	case bequest.Offered:
 		b.will.Offered(e)
+		b.replicas.Overdue(b.will.ReleasedBy(e))
 	case resubmit.Answered:
 		b.resubmitter.Answered(e)
 	default:
@@ -302,6 +303,7 @@ func (b role) Wake() {
 	b.courier.Wake()
 	b.ask()
 	b.serveWants(b.builders((*peers.Peer).Heard)...)
+	b.will.Wake()
 	b.replicas.Gather(b.unexported)
 	b.aggregate()
 	b.index.flush(b.mesh.Emit)

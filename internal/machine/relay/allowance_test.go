@@ -92,3 +92,35 @@ func TestAReservedOrphanOutlastsItsGiversOtherBequests(t *testing.T) {
 		t.Error("the builder has forgotten the twin's segment")
 	}
 }
+
+func TestARelayClaimsHalfOfItsAllowanceForWhatSomeBuilderMayLack(t *testing.T) {
+	t.Parallel()
+	for _, down := range []bool{false, true} {
+		network := fixture.NewChain(3, 4, time.Second)
+		network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 200, 4<<10
+		s := stage.New(network)
+		if down {
+			s.Kill(sagaBuilder)
+		}
+		s.Ticks(12)
+		next := newItems(s)
+		for range 16 {
+			for range 16 {
+				accept(t, s, 0, next())
+			}
+			s.Ticks(1)
+		}
+		confirm(t, s, 0, next())
+		claimed, excess := 0, 0
+		for _, segment := range s.Builder().Pool(set.Name{}, item.MaxBundle) {
+			if segment.Excess() {
+				excess++
+			} else {
+				claimed += bequest.Weight(segment)
+			}
+		}
+		if half := bequest.BaseClaim(s.Genesis); (claimed <= half) != down || (excess > 0) != down {
+			t.Errorf("with a builder down: %v; the relay claims %d of %d bytes, and has %d excess segments", down, claimed, half, excess)
+		}
+	}
+}

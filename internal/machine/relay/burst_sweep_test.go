@@ -8,3 +8,13 @@ func TestATwinsBundleThatOneBuilderHasIsWithinTwoBlocksAmidABurst(t *testing.T) 
 	t.Parallel()
 	burst{shards: 1, twins: 1, rows: 1, items: 1000, hostile: 25, rivals: 500}.play(t, 2)
 }
+
+func TestAllThatIsVouchedForOfATwinWhoseLoadLeapsIsIncluded(t *testing.T) {
+	t.Parallel()
+	burst{shards: 1, twins: 1, rows: 14, items: 2000, leaps: true, hostile: 25, rivals: 999, repeats: -1}.play(t, 2)
+}
+
+func TestHostileClientsSpendNoAllowanceThatAReplicatedItemNeeds(t *testing.T) {
+	t.Parallel()
+	burst{shards: 1, twins: 1, rows: 1, items: 1000, hostile: 25, rivals: 999, spoilers: 3}.play(t, 2)
+}

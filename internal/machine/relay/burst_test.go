@@ -25,8 +25,10 @@ type burst struct {
 	twins, rows, items int  // each twin has a segment of so many items in each of so many rows
 	before             int  // ticks in which its relay had that load, and no twin
 	after              int  // further rows, which count only if the builder vouches for them
+	leaps              bool // so do all, and its load doubles up to that in every other, while the other twin has one item
 	hostile, rivals    int  // relays, and the items in each one's rival
-	repeats            int  // further ticks in which they do so
+	repeats            int  // further ticks in which they do so; with -1 only the hostile builders bring rivals
+	spoilers           int  // bundles that hostile clients then send the twin. A hostile builder bequeaths those, and nobody vouches for them.
 	unfit              bool // the rivals link to nothing, so no block takes them away
 }
 
@@ -93,6 +95,19 @@ func (s *burstStage) call(from int, offer bequest.Offer) bequest.Offered {
 	return outcome
 }
 
+// bequeath has the hostile builder of a turn offer some segments to every honest one.
+func (s *burstStage) bequeath(turn int, segments []*set.Segment) {
+	offer := bequest.Offer{Assets: bequest.Under(nil, s.prove(segments).Input(), segments)}
+	for offer.Heir = s.first; offer.Heir < s.first+burstHonest; offer.Heir++ {
+		s.call(s.first+burstHonest+turn%(burstBuilders-burstHonest), offer)
+	}
+}
+
+// asExcess is a segment as its relay signs it beyond its base claim: see TestARelayClaimsHalfOfItsAllowanceForWhatSomeBuilderMayLack.
+func asExcess(s *set.Segment) *set.Segment {
+	return fixture.Must(set.NewSegment(s.Name(), s.Demand()|set.ExcessFlag, s.Bodies()))
+}
+
 // play fails the test unless the twins' items are in so many blocks, after the one that shows the twins up.
 func (b burst) play(t *testing.T, blocks int) {
 	running := 2 * burstBuilders * min(b.shards, 2) // relays, which confirm the builders' clocks
@@ -118,19 +133,33 @@ func (b burst) play(t *testing.T, blocks int) {
 		}
 		return segments
 	}
+	for turn := 0; (b.spoilers > 0 || b.leaps) && turn < b.hostile*9/8+40; turn++ { // these use up the hostile allowances, and the common room
+		row := s.Genesis.Tick().At(s.Time()) - set.Tick(2*turn/b.hostile+16)
+		if s.bequeath(turn, rivals(row, item.MaxBundle, turn%b.hostile, b.hostile)); turn%(burstBuilders-burstHonest) == 0 {
+			s.Ticks(1)
+		}
+	}
+	clear(s.sent)
 	var ledger chain.Ledger
 	var owed, later []*set.Segment
 	most, shown := 0, b.rows+3 // by then the last row is ripe
 	for tick := -b.before; tick <= shown+blocks*burstBlockTicks; tick++ {
 		row := s.Genesis.Tick().At(s.Time())
 		var ours, theirs []*set.Segment
-		for twin := 0; twin < b.twins && tick < b.rows+b.after; twin++ {
+		for twin := 0; twin < b.twins && tick < b.rows+b.after && (tick >= 0 || !b.leaps); twin++ {
 			name, items := s.name(row, running+twin), max(1, b.items>>max(0, -tick/2-b.before/8)) // a builder defers a load that leaps
-			ours, theirs = append(ours, s.segment(name, items)), append(theirs, s.segment(name, items))
+			visible := items
+			if b.leaps {
+				items, visible = min(items, 100<<(tick/2)), 1
+			}
+			ours, theirs = append(ours, s.segment(name, items)), append(theirs, s.segment(name, visible))
+		}
+		if b.leaps && tick > 2 && ours != nil {
+			ours[0] = asExcess(ours[0])
 		}
 		if tick < 0 {
 			ours = theirs
-		} else if tick < b.rows {
+		} else if tick == 0 || tick < b.rows && !b.leaps {
 			owed = append(owed, ours...)
 		} else {
 			later = append(later, ours...)
@@ -155,13 +184,11 @@ func (b burst) play(t *testing.T, blocks int) {
 				s.export(s.first+i, segments)
 			}
 		}
+		if b.rows <= tick && tick < b.rows+b.spoilers {
+			s.bequeath(tick+1, []*set.Segment{asExcess(s.segment(s.name(row, running), item.MaxBundle))})
+		}
 		if b.hostile > 0 && tick >= 0 {
-			offer := bequest.Offer{}
-			junk := rivals(row, b.rivals, tick%b.hostile, max(1, b.hostile/4))
-			offer.Assets = bequest.Under(nil, s.prove(junk).Input(), junk)
-			for offer.Heir = s.first; offer.Heir < s.first+burstHonest; offer.Heir++ {
-				s.call(s.first+burstHonest+tick%(burstBuilders-burstHonest), offer)
-			}
+			s.bequeath(tick, rivals(row, b.rivals, tick%b.hostile, max(1, b.hostile/4)))
 		}
 		proposer, proposes := s.first+1+tick/burstBlockTicks, tick >= shown && (tick-shown)%burstBlockTicks == 0
 		if proposes {

@@ -372,8 +372,8 @@ func TestEndlessBequestsTakeASmallPartOfABlockAndKeepNoItemOut(t *testing.T) {
 	if items := blockAmidBequests(t, ignoreOffers); items > mostDoubtful {
 		t.Errorf("the block has %d items that no voter has", items)
 	}
-	// The builder passes on the relay's allowance: 9/8 of a bundle of the largest items, and 4 ticks of the rating, of which a twentieth comes back in each tick.
-	const allowance = 625*item.MaxSize*9/8/bequest.ItemWeight + 4*500 + 30*500/20
+	// The builder passes on the relay's allowance: about 2.4 bundles, and 4 ticks of the rating, of which a twentieth comes back in each tick.
+	const allowance = 625*24/10 + 4*500 + 30*500/20
 	if items := blockAmidBequests(t, func(*stage.Stage) {}); items > mostDoubtful+allowance {
 		t.Errorf("the block has %d of the hostile relay's items", items)
 	}

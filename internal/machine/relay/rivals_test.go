@@ -121,12 +121,15 @@ func TestABuilderVouchesForNoMoreRivalsThanItCanPassOn(t *testing.T) {
 	if !slices.Contains(synced, common) {
 		t.Error("it has not vouched for the segment that every builder was given")
 	}
-	for _, node := range s.Nodes[hostileBuilder:] {
-		for _, vouched := range synced {
-			b, same := node.Machine.(*builder.Builder), func(held *set.Segment) bool { return held != nil && held.Digest() == vouched.Digest() }
-			if !slices.ContainsFunc(append(b.Orphans(vouched.Name()), b.Segment(vouched.Name())), same) {
-				t.Fatalf("it has vouched for %d segments, want only those that every builder holds", len(synced))
+	for _, vouched := range synced {
+		holders, same := 0, func(held *set.Segment) bool { return held != nil && held.Digest() == vouched.Digest() }
+		for _, node := range s.Nodes[hostileBuilder:] {
+			if b := node.Machine.(*builder.Builder); slices.ContainsFunc(append(b.Orphans(vouched.Name()), b.Segment(vouched.Name())), same) {
+				holders++
 			}
+		}
+		if holders < chain.Quorum(len(s.Genesis.Builders)) {
+			t.Errorf("it has vouched for a segment that only %d builders hold", holders)
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 // Hostile relays can give each builder another version of every segment, which is far more than builders can pass on or blocks can hold.
 //
-// Invariant: a builder vouches at once only for an origin whose allowance (package orphan) it takes to be nearly whole. While an origin
-// that has made rivals is strained, or the builder is behind with its rivals, the builder vouches only once a quorum has room for the segment.
+// Invariant: a builder vouches at once only for a segment that has a claim on an allowance (package orphan) which is nearly whole.
+// If the segment is excess, or its origin is strained, or the builder is behind with that origin's rivals, others must first keep the segment.
 
 // A builder is behind with a segment for which a quorum has had no room in arrearsTicks, and with all if they would take that long to send.
 const arrearsTicks = 3 * seatedTicks
@@ -70,16 +70,19 @@ func (w *Will) noteArrears() {
 func (w *Will) Vouchable(segments []*set.Segment, equivocates, strained func(genesis.Seat) bool) []*set.Segment {
 	doubtful := func(s *set.Segment) bool {
 		seat := genesis.SeatOf(s.Name())
-		return equivocates(seat) && (strained(seat) || w.accounts[seat] != nil && w.accounts[seat].arrears > 0)
+		return s.Excess() || strained(seat) || equivocates(seat) && w.accounts[seat] != nil && w.accounts[seat].arrears > 0
 	}
-	if !slices.ContainsFunc(segments, doubtful) {
+	if w.cfg.Genesis.BlockInterval() == 0 || w.quorum == 1 || !slices.ContainsFunc(segments, doubtful) { // with no chain, or alone, it includes what it likes
 		return segments
 	}
 	return slices.DeleteFunc(slices.Clone(segments), func(s *set.Segment) bool {
 		if !doubtful(s) {
 			return false
 		}
-		w.enter(s).withheld = true
+		e := w.enter(s)
+		if e.withheld = true; !equivocates(e.seat()) && len(w.awaited) < mostAwaited {
+			e.Probe, w.awaited = true, append(w.awaited, e)
+		}
 		return true
 	})
 }
@@ -87,8 +90,32 @@ func (w *Will) Vouchable(segments []*set.Segment, equivocates, strained func(gen
 // Released returns, once, each segment that Vouchable has kept back and that a quorum now has room for.
 func (w *Will) Released() (segments []*set.Segment) {
 	for _, e := range w.order {
-		if e.withheld && w.secured(e) {
-			e.withheld, e.released, segments = false, true, append(segments, e.Segment)
+		segments = w.release(segments, e)
+	}
+	return segments
+}
+
+// ReleasedBy is Released for the segments of a call that has just ended.
+func (w *Will) ReleasedBy(o Offered) (segments []*set.Segment) {
+	for _, a := range o.Assets {
+		segments = w.release(segments, w.entries[a.Digest()])
+	}
+	return segments
+}
+
+func (w *Will) release(segments []*set.Segment, e *entry) []*set.Segment {
+	if e == nil || !e.withheld || !w.secured(e) {
+		return segments
+	}
+	e.withheld, e.released = false, w.available(e)
+	return append(segments, e.Segment)
+}
+
+// Withheld lists the segments that Released has yet to return.
+func (w *Will) Withheld() (segments []*set.Segment) {
+	for _, e := range w.order {
+		if e.withheld {
+			segments = append(segments, e.Segment)
 		}
 	}
 	return segments

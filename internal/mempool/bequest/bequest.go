@@ -33,7 +33,19 @@ const (
 )
 
 // Weight is the room that a segment takes as an orphan: its bytes, or more if its items are small.
-func Weight(s *set.Segment) int { return max(len(s.Bodies()), ItemWeight*s.Len()) }
+func Weight(s *set.Segment) int { return WeightOf(s.Len(), len(s.Bodies())) }
+
+// WeightOf is Weight for a segment that has yet to be made.
+func WeightOf(items, bytes int) int { return max(bytes, ItemWeight*items) }
+
+// BaseClaim is what each of two processes with one key may claim of an idle origin's allowance: a full bundle of usual items, and some more.
+func BaseClaim(g *genesis.Genesis) int { return g.MaxBundle() * ItemWeight * 9 / 8 }
+
+// LoadTicks is how much of its usual load is in an origin's allowance: three times as long as a segment waits for a block, within bounds.
+func LoadTicks(g *genesis.Genesis) int {
+	const least, most, toRipenAndDecide = 48, 96, 8
+	return min(max(3*(int(g.BlockInterval()/g.Tick().Length())+toRipenAndDecide), least), most)
+}
 
 // MaxBytes bounds an encoded list or bequest: bodies and stubs, a proof, and heads and names for over an hour of rows.
 func MaxBytes(g *genesis.Genesis) int {
@@ -56,6 +68,8 @@ type Asset struct {
 	Waits bool
 	// Reserved says that it is inherited, and has room of its origin's at the giver.
 	Reserved bool
+	// Probe says that the mesh carries it, so it is sent only to an heir that has a rival.
+	Probe bool
 
 	since    int  // the tick at which it came into the estate
 	pressing bool // it may have been vouched for, and this heir has never had it
@@ -82,11 +96,13 @@ type (
 	// Listed is one place of an offer's list.
 	Listed struct {
 		Stub   *set.Segment
-		Weight int
+		Weight int // 0 if the giver will not send it
+		Excess bool
 	}
 	// An Answer is an heir's to a list, by its places.
 	Answer struct {
-		Lacking set.Bitmap
+		Lacking  set.Bitmap
+		Rivalled set.Bitmap // those of the lacking whose names are live there
 		// Room has what the heir will keep and propose whatever else comes, or would if it were sent now.
 		Room set.Bitmap
 		Busy bool // it takes no bequest from this giver now
@@ -118,6 +134,7 @@ func (o Offer) List() []byte {
 	w.Segments(stubs)
 	for _, l := range list {
 		w.Count(l.Weight)
+		w.Bool(l.Excess)
 	}
 	return w.Buffer()
 }
@@ -126,7 +143,9 @@ func (o Offer) List() []byte {
 func (o Offer) Listed() []Listed {
 	list := make([]Listed, len(o.Assets))
 	for i, a := range o.Assets {
-		list[i] = Listed{set.Stub(a.Name(), a.Digest()), Weight(a.Segment)}
+		if list[i] = (Listed{Stub: set.Stub(a.Name(), a.Digest()), Excess: a.Excess()}); a.Under != nil {
+			list[i].Weight = Weight(a.Segment)
+		}
 	}
 	return list
 }
@@ -135,7 +154,7 @@ func (o Offer) Listed() []Listed {
 func parseList(encoded []byte) (list []Listed, _ error) {
 	r := codec.NewReader(encoded)
 	for _, stub := range r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: 1, Bytes: MaxListed * stubBytes, Count: MaxListed}) {
-		list = append(list, Listed{stub, r.Index("weight", math.MaxInt32)})
+		list = append(list, Listed{stub, r.Index("weight", math.MaxInt32), r.Bool()})
 	}
 	return list, r.Finish()
 }
@@ -146,7 +165,7 @@ func (o Offer) wanted(answer Answer) (reserved, others []int) {
 	lottery, lots := rand.New(rand.NewPCG(o.turn, uint64(o.Heir))), make([]float64, len(o.Assets))
 	for i, a := range o.Assets {
 		switch {
-		case answer.Busy || !answer.Lacking.Has(i) || a.Under == nil:
+		case answer.Busy || !answer.Lacking.Has(i) || a.Under == nil || a.Probe && !answer.Rivalled.Has(i):
 		case answer.Room.Has(i):
 			reserved, lots[i] = append(reserved, i), lottery.Float64()*float64(Weight(a.Segment))
 		case !o.Paced:
@@ -245,7 +264,7 @@ type Call func(request []byte) (answer []byte, _ error)
 func (o Offer) Make(call Call) Offered {
 	encoded, err := call(o.List())
 	r := codec.NewReader(encoded)
-	answer := Answer{r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bool()}
+	answer := Answer{r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bool()}
 	if cmp.Or(err, r.Finish()) != nil {
 		return o.Failure()
 	}
@@ -290,6 +309,7 @@ func (h *Heir) Answer(request []byte) ([]byte, error) {
 	}
 	w := codec.AppendTo(nil)
 	w.Bitmap(answer.Lacking)
+	w.Bitmap(answer.Rivalled)
 	w.Bitmap(answer.Room)
 	w.Bool(answer.Busy)
 	return w.Buffer(), nil

@@ -38,6 +38,7 @@ type Will struct {
 	order   []*entry
 	heirs   []heir // by builder
 	accounts
+	probes
 }
 
 type entry struct {
@@ -66,7 +67,7 @@ const (
 
 func (w *Will) rankOf(e *entry) rank {
 	switch {
-	case e.Under == nil:
+	case e.Under == nil || e.Probe:
 		return onlyListed
 	case e.Reserved:
 		return reserved
@@ -82,6 +83,9 @@ func (e *entry) seat() genesis.Seat { return genesis.SeatOf(e.Name()) }
 
 type heir struct {
 	calling, done bool // it is done if it has been told of all
+	seated        bool // another node has its seat
+	failed        bool // its last call
+	questions     int  // in this tick
 	// In ticks: when it may be called, sent a bequest, and reminded.
 	callAt, sendAt, remindAt int
 	bequests                 int // that it has been sent
@@ -97,7 +101,7 @@ func (w *Will) Tick(estate []Asset, seats *roster.Roster) {
 	w.ticks++
 	w.accounts.tick(w.lifeTicks())
 	grown := w.hold(estate)
-	if len(w.order) == 0 {
+	if len(w.order) == 0 && w.cfg.Genesis.IsRelay(w.cfg.Self) { // a builder may have probes before the next tick
 		return
 	}
 	w.quorum, w.seated = roster.Quorum(seats.Builders()), !seats.Latest(w.cfg.Self).Follows(w.cfg.Term)
@@ -107,7 +111,9 @@ func (w *Will) Tick(estate []Asset, seats *roster.Roster) {
 	w.noteArrears()
 	for i := range w.heirs {
 		h, builder := &w.heirs[i], len(w.cfg.Genesis.Relays)+i
-		if holder := seats.Latest(builder); holder.Vacant() || builder == w.cfg.Self && w.seated {
+		holder := seats.Latest(builder)
+		h.questions = 0
+		if h.seated = !holder.Vacant() && (builder != w.cfg.Self || !w.seated); !h.seated || len(w.order) == 0 {
 			continue
 		}
 		if w.ticks >= h.remindAt {
@@ -152,7 +158,7 @@ func (w *Will) hold(estate []Asset) (grown bool) {
 		if e.heldAt == w.ticks {
 			return false
 		}
-		if delete(w.entries, e.Digest()); e.Inherited || !w.available(e) {
+		if delete(w.entries, e.Digest()); e.Inherited || !e.Probe && !w.available(e) {
 			w.accounts.of(e.seat()).had += float64(e.Len())
 		}
 		return true
@@ -236,7 +242,7 @@ func (w *Will) Offered(o Offered) {
 			h.callAt = w.ticks + o.Bytes*len(w.heirs)/reservedBytes
 		}
 	}
-	if o.Failed {
+	if h.failed = o.Failed; o.Failed {
 		h.callAt = max(h.callAt, w.ticks+retryTicks)
 		return
 	}
@@ -275,4 +281,6 @@ func (w *Will) Available() map[item.Hash]bool {
 // available stays true of a segment that the builder has vouched for on a quorum's word, or hostile builders could take theirs back.
 func (w *Will) available(e *entry) bool { return e.released || 1+e.holders.Len() >= w.quorum }
 
-func (w *Will) secured(e *entry) bool { return e.secured || 1+e.keepers.Len() >= w.quorum }
+func (w *Will) secured(e *entry) bool {
+	return e.secured || 1+e.keepers.Len() >= w.quorum || e.Probe && w.keptInReach(e)
+}

@@ -63,6 +63,44 @@ func TestABacklogOfRivalsHidesNoSegmentThatEveryBuilderHas(t *testing.T) {
 	}
 }
 
+// The builder is the first of 40. The last 13 are hostile.
+func TestAnExcessSegmentsVoucherWaitsForTheHonestBuildersInReach(t *testing.T) {
+	n := fixture.NewChain(1, 40, 4*set.DefaultTick)
+	for name, c := range map[string]struct {
+		heard, holding int // the first so many of the others
+		lying, vouches bool
+	}{
+		"the honest hold it":                     {39, 26, false, true},
+		"too few beside the liars do":            {39, 12, true, false},
+		"the liars keep silent on their links":   {26, 0, true, false},
+		"a side of a cut with over a third does": {13, 13, false, true},
+	} {
+		var offers []bequest.Offer
+		var heard set.Bitmap
+		for i := range c.heard {
+			heard.Add(1 + i)
+		}
+		will := bequest.NewWill(core.Config{Genesis: n.Genesis, Self: 1}, func(e core.Effect) { offers = append(offers, e.(bequest.Offer)) })
+		will.Hears(heard)
+		will.Tick(nil, roster.New(n.Genesis))
+		excess, no := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick}, set.ExcessFlag, n.Body(0))), func(genesis.Seat) bool { return false }
+		vouched := will.Vouchable([]*set.Segment{excess}, no, no)
+		will.Wake()
+		for _, offer := range offers {
+			answer := bequest.Answer{Lacking: set.Bitmap{1}}
+			if index := offer.Heir - 1; index <= c.holding || index > 26 && c.lying {
+				answer = bequest.Answer{Room: set.Bitmap{1}}
+			}
+			_, outcome := offer.Draw(answer)
+			will.Offered(outcome)
+			vouched = append(vouched, will.ReleasedBy(outcome)...)
+		}
+		if (len(vouched) == 1) != c.vouches {
+			t.Errorf("when %s, the builder vouches %d times", name, len(vouched))
+		}
+	}
+}
+
 // Of the three heirs, the first is honest, the second hostile, and the third lacks the segment.
 func TestAStrainedTwinsVoucherWaitsForAQuorumsRoomWhichNoLiarTakesBack(t *testing.T) {
 	const self, honest, liar = 1, 2, 3

@@ -117,7 +117,7 @@ func (l *Ledger) savings(a *account) float64 {
 // whether the segment goes live. If not it is deferred, and kept as a stub.
 func (l *Ledger) Carry(s *set.Segment) bool {
 	weight := weigh(s.Len(), len(s.Bodies()))
-	return l.carry(s.Name(), weight, entry{used: float32(s.Len()), asked: float32(s.Demand())})
+	return l.carry(s.Name(), weight, entry{used: float32(s.Len()), asked: float32(s.Asked())})
 }
 
 func (l *Ledger) carry(name set.Name, weight float64, e entry) bool {

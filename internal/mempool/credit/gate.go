@@ -223,7 +223,7 @@ func (g *Gate) Depth() int { return int(g.depth) }
 // Declare returns the demand field of the segment that is being closed: the items offered in the
 // last tick, and a fading part of those before it that no segment has told of.
 func (g *Gate) Declare() uint16 {
-	demand := min(math.Round(max(g.undeclared, g.ledger.formerDemand())), math.MaxUint16)
+	demand := min(math.Round(max(g.undeclared, g.ledger.formerDemand())), math.MaxInt16)
 	g.undeclared = 0
 	return uint16(demand)
 }

@@ -40,7 +40,7 @@ func (g *Gate) WarmUp(saved iter.Seq[*set.Segment]) {
 	items := 0.0
 	for s := range saved {
 		if s.Name().Tick+maxLag > last {
-			items += float64(min(s.Len(), 2*int(s.Demand()))) // any more were a log that it had recovered itself
+			items += float64(min(s.Len(), 2*s.Asked())) // any more were a log that it had recovered itself
 		}
 	}
 	if l := g.ledger; 2*items > l.afforded() { // its log has about as many, and so have the ticks that a rise takes

@@ -3,78 +3,105 @@ package orphan
 import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
-	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
-	// loadTicks of an origin's usual load are in its allowance. A twin shows by the next honest block, which is usually within a quarter of that.
-	loadTicks = 48
-	// commonTicks of the rating are for whichever origins first pass their own allowances, so with no attack a far larger backlog has room.
+	// commonTicks of the rating are for excess segments and whichever origins first pass their own allowances, so with no attack a far larger backlog has room.
 	commonTicks = 4
 	// repaidPart of the rating goes back into the allowances, in equal parts. None does while blocks have no room to spare, so orphans add to no lasting overload.
 	repaidPart = 0.05
-	// An origin is strained once it has drawn one in slackPart of a full bundle. Its allowance has that much more than a full bundle.
-	slackPart = 8
+	// An origin is strained once it has drawn one in slackPart of the base. Its allowance has that much more.
+	slackPart = 16
 )
 
 // allowances is the room, by bequest.Weight, that each origin may reserve for orphans.
 //
-// Invariant: an origin that is not strained has room for a full bundle and loadTicks of its load, whatever the others have drawn.
+// Invariant: an origin that is not strained has room for two base claims and its recent load, whatever the others have drawn.
 type allowances struct {
-	loads     [][]float32 // by shard and origin: what has lately become live
-	drawn     map[genesis.Seat]int
-	overdrawn int // beyond their own, by all together
-	bundle    int
+	usages    [][]usage // by shard and origin
+	drawn     map[genesis.Seat]drawing
+	overdrawn int // of the common room, by all together
+	base      int
 	rating    float64 // for a tick
 }
 
+// usage is the weight of an origin's segments that have lately become live, and of those that are live.
+type usage struct{ load, live int }
+
+func (as *allowances) usage(seat genesis.Seat) *usage { return &as.usages[seat.Shard][seat.Origin] }
+
 func newAllowances(g *genesis.Genesis) *allowances {
-	as := &allowances{drawn: map[genesis.Seat]int{}}
+	as := &allowances{drawn: map[genesis.Seat]drawing{}}
 	for shard := range g.ShardCount() {
-		as.loads = append(as.loads, make([]float32, g.ShardSize(shard)))
+		as.usages = append(as.usages, make([]usage, g.ShardSize(shard)))
 	}
 	as.tick(g, false)
 	return as
 }
 
 func (as *allowances) tick(g *genesis.Genesis, spare bool) {
-	as.bundle, as.rating = g.MaxBundle()*item.MaxSize, g.RatedPerTick()*bequest.ItemWeight
-	for _, loads := range as.loads {
-		for origin, load := range loads {
-			if load >= 1 {
-				loads[origin] = load * (1 - 1.0/loadTicks)
-			}
+	as.base, as.rating = 2*bequest.BaseClaim(g), g.RatedPerTick()*bequest.ItemWeight
+	loadTicks := bequest.LoadTicks(g)
+	for _, usages := range as.usages {
+		for origin := range usages {
+			usages[origin].load -= usages[origin].load / loadTicks
 		}
 	}
+	if !spare {
+		return
+	}
 	repaid := 1 + int(repaidPart*as.rating)/max(1, len(as.drawn))
-	as.overdrawn = 0
-	for seat := range as.drawn {
-		if spare {
-			as.repay(seat, repaid)
-		}
-		as.overdrawn += max(0, -as.left(seat))
+	for seat, d := range as.drawn {
+		d.adopted = max(0, d.adopted-repaid)
+		as.drawn[seat] = d
+		as.repay(seat, repaid, false)
 	}
 }
 
-// left is what an origin has yet to draw of its own.
-func (as *allowances) left(seat genesis.Seat) int {
-	return as.bundle + as.bundle/slackPart + int(as.loads[seat.Shard][seat.Origin]) - as.drawn[seat]
+// A drawing is what an origin has had of its own allowance and of the common room, and the builder's own orphans that will draw elsewhere.
+type drawing struct{ own, common, adopted int }
+
+// left is what an origin has yet to draw of its own, for a segment that is excess or is not.
+func (as *allowances) left(seat genesis.Seat, excess bool) int {
+	if excess {
+		return 0
+	}
+	return max(0, as.base+as.base/slackPart+as.usage(seat).load-as.drawn[seat].own)
 }
 
 // room is the most that an origin may draw now.
-func (as *allowances) room(seat genesis.Seat) int {
-	return max(0, as.left(seat)) + max(0, int(commonTicks*as.rating)-as.overdrawn)
+func (as *allowances) room(seat genesis.Seat, excess bool) int {
+	return as.left(seat, excess) + max(0, int(commonTicks*as.rating)-as.overdrawn)
 }
 
-func (as *allowances) draw(seat genesis.Seat, weight int) {
-	as.overdrawn += max(0, weight-max(0, as.left(seat)))
-	as.drawn[seat] += weight
+func (as *allowances) draw(seat genesis.Seat, weight int, excess bool) {
+	d, own := as.drawn[seat], min(weight, as.left(seat, excess))
+	d.own, d.common, as.overdrawn = d.own+own, d.common+weight-own, as.overdrawn+weight-own
+	as.drawn[seat] = d
 }
 
-func (as *allowances) repay(seat genesis.Seat, weight int) {
-	if as.drawn[seat] -= weight; as.drawn[seat] <= 0 {
+func (as *allowances) adopt(s *set.Segment) {
+	if seat := genesis.SeatOf(s.Name()); !s.Excess() {
+		d := as.drawn[seat]
+		d.adopted = min(d.adopted+bequest.Weight(s), as.base+as.usage(seat).load)
+		as.drawn[seat] = d
+	}
+}
+
+func (as *allowances) repay(seat genesis.Seat, weight int, excess bool) {
+	d := as.drawn[seat]
+	if own := min(weight, d.own); !excess {
+		d.own, weight = d.own-own, weight-own
+	}
+	common := min(weight, d.common)
+	d.common, as.overdrawn = d.common-common, as.overdrawn-common
+	if as.drawn[seat] = d; d == (drawing{}) {
 		delete(as.drawn, seat)
 	}
 }
 
-func (as *allowances) strained(seat genesis.Seat) bool { return as.drawn[seat] > as.bundle/slackPart }
+func (as *allowances) strained(seat genesis.Seat) bool {
+	d := as.drawn[seat]
+	return d.own+d.adopted > as.base/slackPart
+}

@@ -26,9 +26,9 @@ const (
 )
 
 type giver struct {
-	lists int     // in this tick
-	given float64 // items since its key left the roster
-	ahead int     // bytes by which it has passed twice the pace of a builder that has its seat
+	lists, questions int     // in this tick
+	given            float64 // items since its key left the roster
+	ahead            int     // bytes by which it has passed twice the pace of a builder that has its seat
 }
 
 func (p *Pool) giver(key bequest.Giver) *giver {
@@ -42,7 +42,7 @@ func (p *Pool) tickGivers() {
 	g := p.mesh.Rated()
 	for key, from := range p.givers {
 		from.ahead = max(0, from.ahead-2*bequest.Pace(g))
-		if from.lists = 0; *from == (giver{}) {
+		if from.lists, from.questions = 0, 0; *from == (giver{}) {
 			delete(p.givers, key)
 		}
 	}
@@ -58,18 +58,28 @@ func (p *Pool) spent(from *giver) bool {
 // Answer is to a giver's list. It reports false if the builder hears nothing from that giver now.
 func (p *Pool) Answer(key bequest.Giver, list []bequest.Listed) (a bequest.Answer, ok bool) {
 	from := p.giver(key)
-	if from.lists++; from.lists > listsInTick || p.spent(from) || p.mesh.Removed() {
+	question, calls, most := bequest.IsQuestion(list), &from.lists, listsInTick
+	if question {
+		calls, most = &from.questions, listsInTick*(1+bequest.QuestionsInTick)
+	}
+	if *calls++; *calls > most || p.spent(from) || p.mesh.Removed() {
 		return a, false
 	}
-	a.Busy = from.ahead > bequest.MaxBytes(p.cfg.Genesis)
-	settled, invited := p.settlements(), map[genesis.Seat]int{}
+	a.Busy = question || from.ahead > bequest.MaxBytes(p.cfg.Genesis)/2
+	type claim struct {
+		genesis.Seat
+		excess bool
+	}
+	settled, invited := p.settlements(), map[claim]int{}
 	for i, l := range list {
 		room := true
 		if p.lacks(key, l.Stub, settled) {
-			a.Lacking.Add(i)
-			seat := genesis.SeatOf(l.Stub.Name())
-			if room = p.hasRoom(key, l.Stub.Name(), invited[seat]+l.Weight); room {
-				invited[seat] += l.Weight
+			if a.Lacking.Add(i); p.mesh.Live(l.Stub.Name()) != nil {
+				a.Rivalled.Add(i)
+			}
+			c := claim{genesis.SeatOf(l.Stub.Name()), l.Excess}
+			if room = p.hasRoom(key, l.Stub.Name(), invited[c]+l.Weight, l.Excess); room {
+				invited[c] += l.Weight
 			}
 		} else if o := p.find(l.Stub); o != nil {
 			room = o.Own() || o.Reserved || p.isLive(l.Stub)

@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
@@ -122,15 +121,14 @@ func (p *Pool) Owns(s *set.Segment) bool {
 	return o != nil && o.Own()
 }
 
-// Adopt takes segments that have been live at this builder, in this life or an earlier one. They need no room here, but draw on their origins' allowances as they will elsewhere.
+// Adopt takes segments that have been live at this builder, in this life or an earlier one. They need no room here, but strain their origins as they will elsewhere.
 func (p *Pool) Adopt(under proof.Input, segments []*set.Segment) {
 	settled := p.settlements()
 	for _, a := range bequest.Under(nil, under, segments) {
 		if o := p.find(a.Segment); o != nil {
 			*o = Orphan{Asset: a}
 		} else if a.Expiry() > p.mesh.Time() && !settled.settle(a.Segment) {
-			seat := genesis.SeatOf(a.Name())
-			p.allowances.draw(seat, min(bequest.Weight(a.Segment), max(0, p.allowances.left(seat))))
+			p.allowances.adopt(a.Segment)
 			p.add(&Orphan{Asset: a})
 		}
 	}
@@ -145,6 +143,7 @@ func (p *Pool) add(o *Orphan) {
 
 // Dropped takes segments in the step in which they have ceased to be live, and adopts those that are void.
 func (p *Pool) Dropped(segments []*set.Segment) {
+	p.uncovered(segments)
 	if seats := p.mesh.Roster(); seats.Number() > 0 {
 		p.adoptFromPool(slices.DeleteFunc(slices.Clone(segments), func(s *set.Segment) bool { return !seats.Void(s) }))
 	}

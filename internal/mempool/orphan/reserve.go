@@ -16,7 +16,7 @@ import (
 // their pace, and no ration keeps it out of a block.
 const (
 	// reservedWeight bounds all that is reserved, at 20,000 items a second. A hostile tenth can't fill it, even with the whole rating for its load.
-	reservedWeight = 640 << 20
+	reservedWeight = 704 << 20
 	// reservedSegments of one origin are held at a time. Each tick goes through them all.
 	reservedSegments = 64
 	// reservedVersions of one name are held at a time, since a block takes one.
@@ -49,27 +49,47 @@ func (r *reservations) count(o *Orphan) {
 // Covered takes segments that have become live.
 func (p *Pool) Covered(segments []*set.Segment) {
 	for _, s := range segments {
-		p.allowances.loads[s.Name().Shard][s.Name().Origin] += float32(bequest.Weight(s))
+		u, weight := p.allowances.usage(genesis.SeatOf(s.Name())), bequest.Weight(s)
+		u.load, u.live = u.load+weight, u.live+weight
 	}
+}
+
+func (p *Pool) uncovered(segments []*set.Segment) {
+	for _, s := range segments {
+		p.allowances.usage(genesis.SeatOf(s.Name())).live -= bequest.Weight(s)
+	}
+}
+
+// Exposed lists the origins whose live segments have waited so long that their allowances are fading away under them.
+// The builder can wait no longer for a block to show whether those have rivals.
+func (p *Pool) Exposed() (seats []genesis.Seat) {
+	for shard, usages := range p.allowances.usages {
+		for origin, u := range usages {
+			if u.live > p.allowances.base+u.load*3/2 {
+				seats = append(seats, genesis.Seat{Shard: shard, Origin: origin})
+			}
+		}
+	}
+	return seats
 }
 
 // Strained reports whether an origin's orphans may have left too little room for its next segments, should those be orphans too.
 func (p *Pool) Strained(seat genesis.Seat) bool { return p.allowances.strained(seat) }
 
-func (p *Pool) hasRoom(from bequest.Giver, name set.Name, weight int) bool {
+func (p *Pool) hasRoom(from bequest.Giver, name set.Name, weight int, excess bool) bool {
 	r, seat := &p.reserved, genesis.SeatOf(name)
-	return weight <= p.allowances.room(seat) && r.segments[seat] < reservedSegments && r.versions[name] < reservedVersions &&
+	return weight <= p.allowances.room(seat, excess) && r.segments[seat] < reservedSegments && r.versions[name] < reservedVersions &&
 		r.unmerged[from] < unmergedBytes && r.weight+weight <= chain.ForRating(p.mesh.Rated(), reservedWeight)
 }
 
 // reserve gives an inherited orphan room, if it needs some and its origin has enough.
 func (p *Pool) reserve(o *Orphan) {
 	weight := bequest.Weight(o.Segment)
-	if o.Own() || o.Reserved || !p.hasRoom(o.from, o.Name(), weight) || p.isLive(o.Segment) || !chain.Fits(o.Segment, p.mesh.Time()) {
+	if o.Own() || o.Reserved || !p.hasRoom(o.from, o.Name(), weight, o.Excess()) || p.isLive(o.Segment) || !chain.Fits(o.Segment, p.mesh.Time()) {
 		return
 	}
 	o.Reserved, o.Segment = true, o.Unpacked()
-	p.allowances.draw(genesis.SeatOf(o.Name()), weight)
+	p.allowances.draw(genesis.SeatOf(o.Name()), weight, o.Excess())
 	p.reserved.count(o)
 }
 
@@ -80,7 +100,7 @@ func (p *Pool) tickReservations() {
 	for _, o := range p.orphans {
 		if o.Reserved && p.isLive(o.Segment) {
 			o.Reserved = false
-			p.allowances.repay(genesis.SeatOf(o.Name()), bequest.Weight(o.Segment))
+			p.allowances.repay(genesis.SeatOf(o.Name()), bequest.Weight(o.Segment), o.Excess())
 		} else if o.Reserved {
 			p.reserved.count(o)
 			p.showUp(o.Segment)

@@ -51,7 +51,7 @@ type Outbox struct {
 	publisher *publish.Publisher
 	status    boundary.Progress
 	owner     Owner
-	ownItems  int // in live segments of this relay's column
+	own       ownSegments
 	linking   linking
 
 	crowding crowding
@@ -63,6 +63,12 @@ type Outbox struct {
 	pursuit
 	alignment
 	prefold prefolding
+}
+
+// ownSegments is what the outbox knows of the live segments of its relay's column.
+type ownSegments struct {
+	items    int
+	exposure exposure
 }
 
 // New returns an outbox that carries on from what the disk held. Recover follows, once the disk's proofs have been checked.
@@ -97,7 +103,8 @@ func (o *Outbox) Handle(event core.Event) bool {
 
 // Proven takes a segment of the relay's column that has become live. It reports whether an earlier life of this key made it.
 func (o *Outbox) Proven(s *set.Segment) (returned bool) {
-	o.ownItems += s.Len()
+	o.own.items += s.Len()
+	o.own.exposure.unsure = append(o.own.exposure.unsure, s)
 	o.lastName = max(o.lastName, s.Name().Tick) // peers remember what a lost disk forgot
 	if returned = s.Name() != o.closedName && s.Term() == o.cfg.Term; returned {
 		o.noteUnvouched(s.Name(), true)
@@ -107,12 +114,13 @@ func (o *Outbox) Proven(s *set.Segment) (returned bool) {
 
 // Dropped takes a segment of the relay's column that has ceased to be live.
 func (o *Outbox) Dropped(s *set.Segment) {
-	o.ownItems -= s.Len()
+	o.own.items -= s.Len()
 	o.linking.forget(s.Name().Tick)
+	o.endExposure(s)
 }
 
 // Delivered reports whether a builder has had the last of the relay's live segments.
 func (o *Outbox) Delivered() bool {
 	reached := func(p *peers.Peer) bool { return p.Beat.Report.Reached >= o.lastName }
-	return o.ownItems == 0 || slices.ContainsFunc(o.mesh.Peers().Reporting(), reached)
+	return o.own.items == 0 || slices.ContainsFunc(o.mesh.Peers().Reporting(), reached)
 }

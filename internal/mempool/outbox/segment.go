@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -76,7 +77,7 @@ func (o *Outbox) Enqueue(logged core.Log) {
 func (o *Outbox) Backlog() ingress.Backlog {
 	return ingress.Backlog{
 		Parts: len(o.waiting) - o.bundlers + o.bundling, MostParts: o.mostParts() + o.maxBundlers()*o.mesh.InputBudget(),
-		Unclosed: o.unfolded.items - o.closedLogged, Unfolded: o.unfolded.items, Live: o.ownItems,
+		Unclosed: o.unfolded.items - o.closedLogged, Unfolded: o.unfolded.items, Live: o.own.items,
 		Submissions: len(o.unfolded.sizes) - len(o.closed.seqs),
 	}
 }
@@ -89,7 +90,7 @@ func (o *Outbox) Recover(items []core.Log) {
 		o.unfolded.add(logged.Seq, len(logged.Bodies))
 		o.enqueue(logged)
 	}
-	if o.backlog = len(o.waiting) > 0; o.backlog || o.ownItems > 0 {
+	if o.backlog = len(o.waiting) > 0; o.backlog || o.own.items > 0 {
 		o.mesh.Peers().WantPair() // no vouchers will say in time whether a new link's builder censors these
 	}
 	o.Bundle()
@@ -204,7 +205,11 @@ func (o *Outbox) closeSegment() *proof.Own {
 
 func (o *Outbox) sign(name set.Name, demand uint16, parts []proof.Part, bodies []item.Body) *proof.Own {
 	title := set.TitleOf(o.cfg.Term, o.mesh.Roster().Title(o.cfg.Self, o.cfg.Term))
-	segment, err := set.NewTitledSegment(name, title, demand, slices.Concat(bodies...), o.links(name.Tick)...)
+	all := slices.Concat(bodies...)
+	if o.isExcess(bequest.WeightOf(len(bodies), len(all))) {
+		demand |= set.ExcessFlag
+	}
+	segment, err := set.NewTitledSegment(name, title, demand, all, o.links(name.Tick)...)
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}

@@ -71,6 +71,16 @@ func (c cells) take(name set.Name) bool {
 // Covered takes segments that have become live.
 func (l *Log) Covered(segments []*set.Segment) { l.unsynced.put(segments) }
 
+// Overdue is Covered for segments whose exports have gone by.
+func (l *Log) Overdue(segments []*set.Segment) {
+	if len(segments) > 0 {
+		l.Covered(segments)
+		overdue := cells{}
+		overdue.put(segments)
+		l.Gather(func(id set.RowID, origins set.Bitmap) set.Bitmap { return origins.And(overdue[id]) })
+	}
+}
+
 // Exported writes what is waiting of a verified export.
 func (l *Log) Exported(a proof.Aggregate) {
 	if l.mayWrite() {
