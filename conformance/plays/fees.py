@@ -4,6 +4,7 @@ import random
 
 from record import now
 from rig.clients import Prover
+from rig.watchers import Send
 from spec.codec import Reader
 from spec.commitments import Item
 
@@ -68,8 +69,11 @@ async def the_best_quarter_gets_in(n):
     async def send(i):
         await n.at(START + i / (2 * n.play.rating))
         request = await prover.prove(nonce=i, fee=fees[i], expiry_ms=int(now() + 60_000))
-        reply = await draw.choice(n.relays).api.call("/v1/items?ack=logged", request)
-        n.record.offered.update([Item.read(Reader(request)).id.hex()] * (reply.status != 429))
+        item, relay = Item.read(Reader(request)), draw.choice(n.relays)
+        reply = await relay.api.call("/v1/items?ack=logged", request)
+        n.record.offered.update([item.id.hex()] * (reply.status != 429))
+        if reply.status == 202:  # the shared judges know no fee_too_low
+            n.record.sends.append(Send(item.id.hex(), item.expiry, None, "", "plain", relay.number, reply.sent, reply.answered, 202, reply.json(), "", "", 0, "logged"))
         return fees[i], reply
 
     async def fail():
@@ -86,7 +90,7 @@ async def the_best_quarter_gets_in(n):
     n.expect(76, refused <= 0.01 and earned >= 0.9, n.record.notes[-1])
     refused, earned = market([(fee, rank % 2 == 0) for rank, (fee, _) in enumerate(ranked)])
     assert refused > 0.01 and earned < 0.9, "a relay that ignores fees would pass"
-    judge_overload(n, [reply for _, reply in bids])
+    judge_overload(n, [reply for _, reply in bids if reply.status != 202])
     await expect_included(n, [reply.json()["id"] for _, reply in bids if reply.status == 202])
 
 
