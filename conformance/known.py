@@ -45,7 +45,7 @@ BY_CHANCE = {
     "one-witness-rolled-back": {94: GOING_OVER},
     "bundles-over-the-rating": {360: {"22: under": 1}},
     "exit-queue-in-churn": {476: {"33: still 503": 40}},
-    "chained-with-after": {575: {"23: too many `unconfirmed` in all, at a restarted relay with no quorum": 30}},  # all that its 6 s without a quorum bring
+    "chained-with-after": {575: {"23: too many `unconfirmed` in all, at a restarted relay with no quorum": 30}, 577: {"23: too many `unconfirmed` outside repair, for a copy": 2}},
     "fates-in-churn": {55: {"41: the chain stands still": 2}},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},

@@ -287,3 +287,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [531](bugs/bug-531-a-wiped-relay-has-no-lease.md) | a wiped relay needs a quorum for `replicated` at first | open |
 | [575](bugs/bug-575-a-restarted-relay-needs-a-quorum.md) | a restarted relay needs a quorum for `replicated` | open |
 | [576](bugs/bug-576-a-second-copy-of-a-lost-item.md) | a second copy of a lost batch's item stays undecided | open |
+| [577](bugs/bug-577-a-copy-of-what-is-just-decided.md) | a copy of an item that is just decided can end `unconfirmed` | open |

@@ -59,4 +59,6 @@ def unconfirmed(j):
     for kind, requests, most in (("in all", owed, acks.MOST_UNCONFIRMED), ("outside repair", acks.outside_repair(owed, causes), acks.MOST_UNCONFIRMED_OUTSIDE_REPAIR)):
         for s in acks.excess(requests, most):
             unsearched = j.r.start < j.life(s.node, s.sent).start > s.sent - HORIZON and 3 * sum(able(s, b) for b in j.builders) <= 2 * len(j.builders)
-            yield Miss(23, f"too many `unconfirmed` {kind}" + ", at a restarted relay with no quorum" * unsearched, f"{j.where(s)}, of {len(requests)} requests", j.starved(s.sent - SIX, s.answered))
+            copy = j.sent[s.id][0].answered < s.sent < j.final_since(s.id) and j.heard.get(j.included.get(s.id), NEVER) < s.answered
+            why = ", at a restarted relay with no quorum" if unsearched else ", for a copy of what is just decided" * copy
+            yield Miss(23, f"too many `unconfirmed` {kind}{why}", f"{j.where(s)}, of {len(requests)} requests", j.starved(s.sent - SIX, s.answered))

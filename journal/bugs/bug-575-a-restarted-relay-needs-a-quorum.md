@@ -9,6 +9,6 @@ So it has the builders search, which takes a quorum, and `replicated` waits for 
 **Test.** In `restarted-beside-half-the-builders`, on real processes, the restarted relay said `unconfirmed` to 17 requests of 17, and the others to 0 of 52.
 Three earlier forms of that script showed nothing. One had one mesh, and two had no long-lived item before the restart.
 
-**The mark.** `chained-with-after` may have 30 such answers, which is all that its clients ask while it has no quorum. They used to count against the 5% of [bug 240](bug-240-too-many-unconfirmed.md), which its other answers still must keep.
+**The mark.** `chained-with-after` may have 30 such answers, which is about all that its clients ask while it has no quorum. They used to count against the 5% of [bug 240](bug-240-too-many-unconfirmed.md), which its other answers still must keep.
 
 **Left to try.** Vouchers make an item safe whether or not a batch has it, so the answer need not wait. But the story in that answer [must not deny an inclusion](bug-19-expired-of-an-included-item.md).
