@@ -92,6 +92,9 @@ func (s *burstStage) call(from int, offer bequest.Offer) bequest.Offered {
 	if s.sent[from] += outcome.Bytes; outcome.Bytes > 0 {
 		s.Post(offer.Heir, bequest.Received{From: bequest.Giver{Seat: from}, Bequest: b})
 	}
+	if offer.Heir >= s.first+burstHonest {
+		outcome.Lacking = answer.Lacking
+	}
 	return outcome
 }
 
