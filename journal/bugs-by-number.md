@@ -257,7 +257,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late, and a twin's `replicated` item can expire | closed |
 | [406](bugs/bug-406-vouchers-wait-for-a-late-backlog.md) | vouchers wait for a late backlog | closed |
 | [410](bugs/bug-410-unheard-relays-flood-once.md) | relays that were never heard can flood a builder | open, in whole or part |
-| [420](bugs/bug-420-a-returning-builder-is-swamped.md) | returning relays swamp the slow builders | fixed |
+| [420](bugs/bug-420-a-returning-builder-is-swamped.md) | returning relays swamp the slow builders | closed |
 | [430](bugs/bug-430-a-restarted-gateway-lacks-credit.md) | a restarted gateway lacks credit | open, in whole or part |
 | [431](bugs/bug-431-the-busiest-shard-is-full.md) | the busiest gateway says `pool_full` within the rating | open, in whole or part |
 | [432](bugs/bug-432-a-starved-gateway-does-not-answer.md) | a starved gateway leaves requests unanswered | open, in whole or part |
