@@ -33,12 +33,14 @@ What remains is a hostile builder that exports to half of the others. Those that
 ## Paced beats
 
 A builder's tick sent 139 beats, with their vouchers and pledges, in one step: 36 ms of CPU, and 84 ms on a slow machine. After a late export that step was put off until just as the next proofs landed, so the next export was late too.
-An aligned builder now sends eight beats at a time.
+An aligned builder now sends its feeds' beats eight at a time.
+At first it paced the builders' too. A tick's announcement then went before its beat, and a greedy builder got 5,103 bytes of set encoding between two beats, for a bound of 4,000.
 
 ## Items included late
 
 A proposal took 32 inputs beside the builder's aggregate. Under attack many segments are under one export only, and proposals left out up to 623 segments that were over 3 s old, counting hostile relays'.
-Now a proposal takes all the inputs that a fold may have for rows that are owed. It used up to 65, and left out no honest segment older than 8 ticks in the runs that we traced. Such a block comes up to 170 ms later.
+Now a proposal takes all the inputs that a fold may have for rows that are owed. It used up to 65, and such a block comes up to 170 ms later.
+Of 14 traced proposals, 13 left out no honest segment older than 8 ticks. The other came 5 s into the hostile builders' attack, had time for 52 inputs, and left out 578. The next block had them.
 
 ## The healthy p99
 

@@ -12,6 +12,28 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
+// A link's budget of set encoding runs from beat to beat.
+func TestATicksBeatGoesToABuilderBeforeItsAnnouncement(t *testing.T) {
+	const relays, builders = 48, 4
+	n := fixture.NewChain(relays, builders, 0)
+	n.Genesis.Shards = 2
+	s, beatAt, haves := stage.New(n), map[int]item.Time{}, 0
+	s.Intercept = func(from int, effect core.Effect) core.Effect {
+		if send, ok := effect.(core.Send); ok && from == relays && send.Message.Kind() == wire.KindBeat {
+			beatAt[send.Peer] = s.Time()
+		} else if ok && from == relays && send.Message.Kind() == wire.KindHave {
+			if haves++; beatAt[send.Peer] != s.Time() {
+				t.Errorf("node %d gets an announcement before its beat", send.Peer)
+			}
+		}
+		return effect
+	}
+	s.Submit(0, s.Body(0))
+	if s.Ticks(6); haves == 0 {
+		t.Error("nothing was announced")
+	}
+}
+
 func TestAnAlignedBuilderSendsEachPeerOneBeatATickButNotAllAtOnce(t *testing.T) {
 	const relays, builders, ticks = 48, 4, 4
 	n := fixture.NewChain(relays, builders, 0)

@@ -181,6 +181,9 @@ func (p *Peer) Send(m wire.Message) {
 // Room is how many more bytes of set encoding the peer may be sent in this tick.
 func (p *Peer) Room() int { return wire.SetBudget(p.table.g) - p.setBytes }
 
+// Renew begins a tick's budget of set encoding. On a link, that runs from one tick's beat to the next.
+func (p *Peer) Renew() { p.setBytes = 0 }
+
 // ErrTooOften is the offence of a peer that empties one of its buckets.
 var ErrTooOften = errors.New("sent more often than the protocol allows")
 

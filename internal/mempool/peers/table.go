@@ -32,6 +32,9 @@ const (
 
 // Table is one node's peers. Times are of the steady clock.
 type Table struct {
+	// PacesFeeds says that linked relays get their beats some time after the tick, and their budgets only then.
+	PacesFeeds bool
+
 	// Secret is any number that others can't guess.
 	Secret int
 	// Short has a builder decline the proofs of the feeds that have a nearer builder, unless they need this one.
@@ -244,7 +247,9 @@ func (t *Table) unlink(p *Peer) {
 // fell silent has seconds of old messages ahead of any new one, so it is as good as dead.
 func (t *Table) Tick() {
 	for _, p := range t.known {
-		p.setBytes = 0
+		if p.Link == nil || !t.PacesFeeds || !p.IsRelay() {
+			p.Renew()
+		}
 	}
 	for _, p := range t.linked {
 		p.needy = p.needy && t.isHome(p)
