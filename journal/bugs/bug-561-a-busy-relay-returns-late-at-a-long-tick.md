@@ -6,6 +6,7 @@
 
 | tick | the relay's items a second | ready after |
 | --- | --- | --- |
+| 3 s | 1,500 | 14.76 s |
 | 3 s | 100 or 500 | 11.76 s |
 | 3 s | 20 or 50 | under 10 s |
 | 1.5 or 2 s | 500 or 1,500 | under 10 s |
