@@ -31,9 +31,26 @@ func (s *saga) vote(date item.Time, segments ...*set.Segment) error {
 // The chain halts. At any later date, a hostile proposer leaves out one segment that is alive.
 func TestNoBlockMayOvertakeAPendingSegment(t *testing.T) {
 	t.Parallel()
+	wantNoOvertaking(t, false)
+}
+
+// Order is not promised from one of a relay's lives to the next, but it is within each.
+func TestNoBlockMayOvertakeAPendingSegmentOfTheSameLife(t *testing.T) {
+	t.Parallel()
+	wantNoOvertaking(t, true)
+}
+
+func wantNoOvertaking(t *testing.T, restarts bool) {
 	s, random := newSaga(t), rand.New(rand.NewPCG(1, 2))
 	var column []*set.Segment
-	for range 24 {
+	var restarted set.Tick
+	for i := range 24 {
+		if restarts && i == 12 {
+			s.Ticks(14) // for a checkpoint
+			restarted = s.Genesis.Tick().At(s.Time())
+			restart(s.Stage, 0)
+			s.Ticks(12)
+		}
 		body := lasting(s.Stage, 4*time.Second+time.Duration(random.IntN(100_000))*time.Millisecond)
 		confirm(t, s.Stage, 0, body)
 		column = append(column, s.segmentOf(body))
@@ -45,6 +62,9 @@ func TestNoBlockMayOvertakeAPendingSegment(t *testing.T) {
 		}
 		for i := range len(column) - 1 {
 			for _, later := range column[i+1:] {
+				if column[i].Name().Tick < restarted && restarted <= later.Name().Tick {
+					break
+				}
 				if err := s.vote(date, append(slices.Clone(column[:i]), later)...); !errors.Is(err, chain.ErrUnfit) {
 					t.Fatalf("%v may overtake %v", later.Name(), column[i].Name())
 				}

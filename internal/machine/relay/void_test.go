@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -305,6 +306,18 @@ func TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost(t *testing.T) {
 	s.blocks(6)
 	if story, _, _ := s.Relay(0).Tell(s.Body(1).ID()); story.State != core.StateIncluded || story.Height != height {
 		t.Errorf("it is in batch %d, which is witnessed, and its story is %+v", height, story)
+	}
+}
+
+// The relay's links have missed offers, so no repeat of the item reaches a builder. The story must end 25 s after its expiry.
+func TestAnItemThatATwinsSegmentHasIncludedEndsSoWithoutARepeat(t *testing.T) {
+	s := newSaga(t)
+	body := s.Body(1)
+	s.outrival(body, 1)
+	height := s.ledger.Tip().Height
+	said, last := s.hear(body, int(body.Expiry().Sub(s.Time())/time.Second)+25)
+	if slices.Contains(said, core.StateLost) || slices.Contains(said, core.StateExpired) || !last.Final || last.Height != height {
+		t.Errorf("it is in batch %d. The relay said %q, and in the end %+v", height, said, last)
 	}
 }
 
