@@ -25,6 +25,8 @@ var (
 	size   = flag.Int("bundle", 1, "items in each submission")
 	warmUp = flag.Duration("warm-up", 5*time.Second, "load that is not counted")
 	length = flag.Duration("for", 10*time.Second, "load that is")
+	// On a full line, asking first cut the late or missing answers from 48% to 12%. It is off since it costs each upload a round trip.
+	// Give it to measure a relay that can't read all uploads. See journal/bugs/bug-432-a-starved-gateway-does-not-answer.md.
 	polite = flag.Bool("ask-first", false, "hold each upload back until the relay wants it")
 )
 
