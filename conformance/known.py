@@ -27,7 +27,7 @@ KNOWN_BUGS = {
 ANY = float("inf")
 GOING_OVER = {"20: a late answer": ANY, "23: `not_ready`": ANY, "38: wait=included": ANY}  # a node restarts to leave a replaced branch
 
-# These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
+# These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576 and 577 has a certain test elsewhere.
 # A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
 # Beside it is the most misses that it excuses. docs/results/outside-10.txt says how many were seen.
 BY_CHANCE = {
