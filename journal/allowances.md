@@ -67,6 +67,7 @@ and hostile clients who send the twin further bundles, which a hostile builder b
 In virtual time, a leaping twin had 14 segments vouched for, of which 5 were in none of 7 blocks. It now has 3, all in the next block. The bundles delay nothing.
 Healthy `bundles` and `gateway` have the same figures as before. With a claim of half a bundle, the p99 in `bundles` was 1,558 ms in place of 840, so each process now has a whole one.
 At 100,000 items a second on 640 simulated relays, 49 segments were excess in the first 10 s of load, nearly all at gateways, and 2 in the next 5 s.
+There, with two seeds, 1.12% and 0.56% ended `unconfirmed`, against 0.32% and 0.47% without the rule. The p99 wait was 3.64 and 2.64 ticks, against 2.85 and 2.78. The first seed's gap is not traced.
 
 ## What no design can mend
 

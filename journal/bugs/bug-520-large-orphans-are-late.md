@@ -1,6 +1,6 @@
 # Bug 520: large orphans take over six ticks to reach every builder (open)
 
-This is what [allowances](../allowances.md) left of [bug 405](bug-405-many-orphans-are-late.md). Each case is a late delivery. An item that is delivered too late expires, like any late item, and nobody is told anything false.
+This is what [allowances](../allowances.md) left of [bug 405](bug-405-many-orphans-are-late.md). Each case is a late delivery. An item that is delivered too late expires, even if it is `replicated`, so this is a loss. Nobody is told anything false.
 
 | case | how late | source |
 | --- | --- | --- |
@@ -8,11 +8,11 @@ This is what [allowances](../allowances.md) left of [bug 405](bug-405-many-orpha
 | Hostile relays all spend their allowances at once, on segments no larger than the twin's. | Up to 3 more blocks, for 200 MB. They can do that about once in 10 minutes. | virtual time |
 | An origin has over 64 orphans, which a hostile builder can arrange by holding a twin's segments back for 32 s. | A block more for each 64. | read |
 | **More is vouched for than the allowance holds.** The one honest voucher is cut off from nearly all other honest builders, and hostile ones lie to it. Or it has restarted, and forgotten what the origin drew. Or the relay has a third process, as after a restart. | The rest goes at 1,000 items a second, shared with the origins that have drawn on their allowances. What the ration leaves comes on top. | calculated |
-| **An excess segment is at just 14 honest builders,** and hostile ones tell only one of those that they hold it too. That one vouches, and the segment has no allowance. | 6 blocks among 100 hostile relays, if hostile clients send the twin further bundles. More relays make it longer. | virtual time, by a reviewer |
+| **An excess segment is at just 14 honest builders,** and hostile ones tell only one of those that they hold it too. That one vouches, and the segment has no allowance. | 6 blocks among 100 or 400 hostile relays, if hostile clients send the twin further bundles. | virtual time, by a reviewer |
 | Down and hostile builders together are a third, and the hostile ones vote but deny holding anything. | A block has 2,048 such items of all origins. Those builders could halt the chain instead. | read |
 | `logged` items of very many relays that are removed at once. | A former key is a stranger at a builder's door, which has 8 spare turns a second. | read |
 
-Each row in bold is a backlog that [no builder can tell from a flood](bug-15-a-backlog-is-no-flood.md), and under attack it can outlast any item.
+The first row in bold is a backlog that [no builder can tell from a flood](bug-15-a-backlog-is-no-flood.md), and under attack it can outlast any item.
 
 **Test.** `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` is expected to fail. Three processes with one key have 10,000 items each, and each one's are at one builder.
 
