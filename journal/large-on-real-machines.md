@@ -81,3 +81,11 @@ So, with a longer lead: do the five promises hold at either rate, when the chain
 - **Late answers are of two kinds.** At 100,000, four gateways were late in the first 2 s, while all their clients dialled at once ([bug 432](bugs/bug-432-a-starved-gateway-does-not-answer.md)).
   Later ones were nearly all `unconfirmed`, and a little late: a relay leaves only 100 ms for that reply. We did not widen the margin, since no machines were left to measure what that costs.
 - **Order broke in both runs.** A batch left out a segment that its proposer had covered 2 s before, and took the next one of that relay. 0bf4d4f is meant to mend that, and has not been run on these machines.
+
+## The simulator again
+
+With [a larger pool for a busy shard](bugs/bug-431-the-busiest-shard-is-full.md), `large.toml` refused 0.019%, and failed only by the same fault of order.
+With [the warm-up](bugs/bug-430-a-restarted-gateway-lacks-credit.md), `large-faults.toml` refused 0.092%, and [failed](../docs/results/simulated-large-faults-2.json) by one segment, which reached one builder after 6.3 ticks.
+
+That builder exported two of the four busiest gateways, at 200 MB/s. The others saw a queue on the way to it, and sent it only every third proof. Of the two exports that it had missed, only the later was joined to that proof.
+The earlier one waited for a patch, and after a mass restart no builder has time for those. Both are now joined. That builder is still the weak spot: nothing keeps two gateways from sharing one.
