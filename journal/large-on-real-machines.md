@@ -88,4 +88,4 @@ With [a larger pool for a busy shard](bugs/bug-431-the-busiest-shard-is-full.md)
 With [the warm-up](bugs/bug-430-a-restarted-gateway-lacks-credit.md), `large-faults.toml` refused 0.092%, and [failed](../docs/results/simulated-large-faults-2.json) by one segment, which reached one builder after 6.3 ticks.
 
 That builder exported two of the four busiest gateways, at 200 MB/s. The others saw a queue on the way to it, and sent it only every third proof. Of the two exports that it had missed, only the later was joined to that proof.
-The earlier one waited for a patch, and after a mass restart no builder has time for those. Both are now joined. That builder is still the weak spot: nothing keeps two gateways from sharing one.
+The earlier one waited for a patch, and after a mass restart no builder has time for those. That builder is still the weak spot: nothing keeps two gateways from sharing one.

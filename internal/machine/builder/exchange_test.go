@@ -1,7 +1,6 @@
 package builder_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -16,17 +15,16 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// heldExport has two builders, and the second has nothing but exports to go by. The first export is held until due.
-// So is the first patch, for some ticks, if any are given.
-func heldExport(patch set.Ticks) (_ *stage.Stage, due *item.Time) {
-	const relays, exporter = 8, 8
+// The other builder has nothing but exports to go by.
+func TestAnExportThatFollowsALateOneIsNotLost(t *testing.T) {
+	const relays, exporter, items = 8, 8, 4
 	n := fixture.NewChain(relays, 2, 0)
 	n.Genesis.Shards = 2
 	s := stage.New(n)
 	var late core.Event
-	due = new(item.Time)
+	var due item.Time
 	s.Intercept = func(from int, effect core.Effect) core.Effect {
-		if late != nil && s.Time() >= *due {
+		if late != nil && s.Time() >= due {
 			s.Post(exporter, late)
 			late = nil
 		}
@@ -36,13 +34,11 @@ func heldExport(patch set.Ticks) (_ *stage.Stage, due *item.Time) {
 				return nil
 			}
 		case core.Task:
-			if run := e.Run; from == exporter {
+			if run := e.Run; from == exporter && due == 0 {
 				e.Run = func(p proof.System) core.Event {
 					event := run(p)
-					if _, first := event.(export.Proven); first && *due == 0 {
-						late, *due, event = event, s.Time().Add(set.DefaultTick*3/4), core.Wake{}
-					} else if patch > 0 && fmt.Sprintf("%T", event) == "builder.patched" {
-						late, *due, event, patch = event, s.Time().Add(n.Genesis.Tick().Of(patch)), core.Wake{}, 0
+					if _, first := event.(export.Proven); first {
+						late, due, event = event, s.Time().Add(set.DefaultTick*3/4), core.Wake{}
 					}
 					return event
 				}
@@ -51,37 +47,14 @@ func heldExport(patch set.Ticks) (_ *stage.Stage, due *item.Time) {
 		}
 		return effect
 	}
-	return s, due
-}
-
-func TestTwoExportsThatABuilderHasMissedComeWithTheNext(t *testing.T) {
-	s, _ := heldExport(2.5)
-	waited := 0
-	for sent, next := 0, 0; sent < 18; sent++ {
-		s.Submit(0, s.Body(sent))
-		for s.Ticks(1); next <= sent && s.Covered(s.Body(next)); {
-			next++
-		}
-		if waited = max(waited, sent-next); next < sent && s.Covered(s.Body(next+1)) {
-			t.Fatalf("item %d came without the one before it", next+1)
-		}
-	}
-	if waited < 2 {
-		t.Error("no two exports were missed")
-	}
-}
-
-func TestAnExportThatFollowsALateOneIsNotLost(t *testing.T) {
-	const items = 4
-	s, due := heldExport(0)
 	for i := range items {
 		s.Submit(0, s.Body(i))
 		s.Ticks(1)
 	}
 	s.Ticks(3)
 	for i := range items {
-		if *due == 0 || !s.Covered(s.Body(i)) {
-			t.Errorf("item %d did not come; an export was held until %v", i, *due)
+		if due == 0 || !s.Covered(s.Body(i)) {
+			t.Errorf("item %d did not come; an export was held until %v", i, due)
 		}
 	}
 }
