@@ -285,6 +285,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [520](bugs/bug-520-large-orphans-are-late.md) | large orphans take over six ticks to reach every builder | open |
 | [530](bugs/bug-530-a-proposer-matched-twins-prints.md) | a proposer could match the prints of a twin's two segments | closed |
 | [531](bugs/bug-531-a-wiped-relay-has-no-lease.md) | a wiped relay needs a quorum for `replicated` at first | open |
+| [535](bugs/bug-535-a-logged-item-is-overtaken.md) | at full size a logged item can be overtaken with no fault | open |
 | [575](bugs/bug-575-a-restarted-relay-needs-a-quorum.md) | a restarted relay needs a quorum for `replicated` | open |
 | [576](bugs/bug-576-a-second-copy-of-a-lost-item.md) | a second copy of a lost batch's item stays undecided | open |
 | [577](bugs/bug-577-a-copy-of-what-is-just-decided.md) | a copy of an item that is just decided can end `unconfirmed` | open |

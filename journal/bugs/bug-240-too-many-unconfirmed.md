@@ -59,3 +59,5 @@ Row 2's zeros were luck with the turns, as the next row shows. The last two rows
 We did not answer `replicated` without the search, since [a relay catches up before it answers](bug-19-expired-of-an-included-item.md).
 
 `sharded-faults` at a tenth of its size has no `unconfirmed` in the simulator, even before these changes. Real machines nearly always have a slow builder, so this may be the rise above. That is not measured.
+
+**At a full-size launch** nearly every such request ends `unconfirmed` until the first batch, which came 16 to 26 s after the start [on real machines](../starved-machines.md#at-full-size). No small test shows a launch that long.
