@@ -28,6 +28,9 @@ The worst segments under hostile builders had a censoring builder, and deputies 
 Now any builder exports a segment that is 2.5 ticks old and has been in no export, in a quarter more room than deputies have.
 [An earlier trial](short-critical-path.md) let any builder do so at 1.2 ticks, and the copies crowded out the first hops. By 2.5 ticks few segments are left.
 
+**Its gain is not shown.** Two later heats with the rescue, and with other changes, had worst pairs of 5.11 and 5.58 ticks, against 5.27 without it.
+It did bring the traced segment that no deputy had from 2.2 s to 1.9.
+
 What remains is a hostile builder that exports to half of the others. Those that got the export see no need for a rescue.
 
 ## Paced beats
@@ -46,4 +49,6 @@ Of 14 traced proposals, 13 left out no honest segment older than 8 ticks. The ot
 
 Two builders whose hosts steal about a third of their time have two thirds of the pairs over 2 ticks. Their exports leave 350 ms after the feeds' closing time, against 220, since they fold 500 ms of inputs on about three cores.
 [Spreading a slow builder's slots](results/wider-slots.patch), so that its busy feeds land when it is ready for them, gained nothing by itself (1.97 with and without).
-With paced beats it took an 11 s heat from 1.986 to 1.970.
+With paced beats it took an 11 s heat from 1.986 to 1.970. It is only a patch, since no work on speed alone was taken while bugs that lose data were open.
+
+**Without it [the whole run](../docs/results/simulated-sharded-fast-3.json) still misses: 2.014.** The heats here paced the builders' beats too. With only the feeds' paced, most of that gain is gone.
