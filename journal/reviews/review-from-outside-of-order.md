@@ -20,3 +20,28 @@ The scripts' judges had no forgeries. Those of 65, 66, 72, 75, 78 and 79 now hav
 **Still weaker than promised.** No client asks for a fate by body or by ID alone, ten minutes after its end, or 1,000 times a second. A fate's evidence may be 503, and only its head is compared.
 No subscriber uses a filter or stalls. Nobody tries to lower the rating. No hostile relay bids in a fee market. One hostile relay can't fill a builder's room for twins, so only Go tests show that room.
 A starting builder's new wait for the other builders has no row of its own: 14 and 15 judge it.
+
+## What was played before the last change
+
+All are real processes, with 3 to 10 relays, at commits from ef64ed2b to a77c3d92. Every script was played but `ten-minutes`: 122 in all, most with the fresh seed 687600.
+The cores were 60 to 99% busy, and in many runs the checker stood still for over half of the time. So the records judge safety, and **say little of deadlines**.
+
+**None showed a loss or a wrong answer within the fault model.** They have over 100,000 fates, and as many items whose order was judged. They found three bugs that cost only time:
+[575](../bugs/bug-575-a-restarted-relay-needs-a-quorum.md) and [577](../bugs/bug-577-a-copy-of-what-is-just-decided.md), which are why `chained-with-after` missed row 23, and [576](../bugs/bug-576-a-second-copy-of-a-lost-item.md).
+The halt in `fates-in-churn` is [bug 55](../bugs/bug-55-a-builder-in-doubt-waits.md). Both scripts with a lost batch keep row 14 again.
+
+These failed too. No mark was added or widened for them, so each can fail again.
+
+| script | what broke | what else is known |
+| --- | --- | --- |
+| `paying-gets-in` | 130% of the rating was accepted, and 2 of 111 best payers were refused. | The checker had stalled for 4 s. With 0.4 s of stalls it was 111% and none, and at e9d4227 113% and none. |
+| `rating-is-raised` | 132% of a rating of 100, with 24 s of stalls. | Two quieter runs had 112% and 115%. That fits bug 84. |
+| `all-suspended` | Row 3: three owners' seals are dated 30 s early. | They were made during the launch, while the script has every clock 30 s behind, which is beyond the fault model. It fails so on idle cores, and at e9d4227. |
+| `restart-beside-vacant-seats` | It could not begin, since the rig waited for vacant seats. | With the rig mended, 14 requests end `unconfirmed` in the 5 s after the only builder returns. Bug 240's mark allows 4. |
+| `churn-disks` | Row 41: a halt of 18.5 s. | Builders in doubt were waiting, which is bug 55. |
+| `all-wake-ahead` | Row 14: 18 stories said `replicated` late. | Bug 241's mark allows 3. Not traced. |
+| `two-builders-rolled-back` | Row 20: one late answer. | Not traced. |
+| `a-slow-survivor`, `one-witness-wiped`, `wiped-witness-first`, `exit-queue-in-churn`, `power-as-votes-fly` | Row 33: stories ended late, or not by the run's end. | The checker had stalled for 70 to 234 s, for which that judge allows nothing. No control was run. |
+| `clients-clocks-behind`, `too-few-builders`, `shortest-lives-2s`, `seals-on-a-full-disk`, `twins-beside-rivals` | A deadline, on starved cores. | Each held when it was played again on quieter ones. |
+
+In the two scripts with a lost batch, 10 to 17% of the requests for `replicated` end `unconfirmed`, and about as many at e9d4227. Busy cores withheld that verdict. On idle ones it is over bug 240's 5%.
