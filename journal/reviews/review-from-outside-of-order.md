@@ -45,3 +45,18 @@ These failed too. No mark was added or widened for them, so each can fail again.
 | `clients-clocks-behind`, `too-few-builders`, `shortest-lives-2s`, `seals-on-a-full-disk`, `twins-beside-rivals` | A deadline, on starved cores. | Each held when it was played again on quieter ones. |
 
 In the two scripts with a lost batch, 10 to 17% of the requests for `replicated` end `unconfirmed`, and about as many at e9d4227. Busy cores withheld that verdict. On idle ones it is over bug 240's 5%.
+
+## After the last change
+
+At 8a60a6c6, with seed 189593, 31 parts ran at once on cores that were 100% busy. The checker stood still for 32 to 204 s in each script, so **no deadline has a verdict.**
+Fourteen held, among them the upgrades from dc2b026 and e9d4227, and dc2b026's documents. Nine got no verdict. Eight failed, and so did two timetables that followed. None was played again.
+
+| part | what broke | what the record shows |
+| --- | --- | --- |
+| `only-tags-are-left` | Row 65: one `never` of an included item. | Every copy of its batch was lost, and the client stated an expiry 70 s too late. The answer is true of that ID with that expiry, but the row says that a wrong expiry hides no item. |
+| both scripts with a lost batch | Row 66: seven `unseen` of items that were final. | The documents promise 503. Busy cores withheld the verdict, but can't explain it. Not traced. |
+| `bundles-and-power` | Row 16: a builder ended by itself. | It was started while its syncs failed, and exited with that error. |
+| `hostile`, `roster`, `builders-rebuilt`, `builders-disks` | Row 18: malformed beats. | The checker did not know a beat's new flag for a starved builder. It now does, but no run has shown that. |
+| `builders-disks` | Row 4 could not be judged for 17 items of a lost batch, since no story names it for them. | Probably relays used to name it by their tags. Not traced. |
+| `paying-gets-in`, `the-best-quarter-gets-in` | In the first, 149% of the rating was accepted, and only 24 of 122 items with the suggested fee. In the second, 5.7% of the best quarter was refused. | The checker had stalled for over 36 s. Both had held on quieter cores, at earlier commits. |
+| `two-builders-lie`, `twins-beside-rivals` | No result. | The first timed out, and in the second a twin accepted nothing. |
