@@ -1,6 +1,7 @@
 package builder_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,22 +10,24 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/mempool/export"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// The other builder has nothing but exports to go by.
-func TestAnExportThatFollowsALateOneIsNotLost(t *testing.T) {
-	const relays, exporter, items = 8, 8, 4
+// heldExport has two builders, and the second has nothing but exports to go by. The first export is held until due.
+// So is the first patch, for some ticks, if any are given.
+func heldExport(patch set.Ticks) (_ *stage.Stage, due *item.Time) {
+	const relays, exporter = 8, 8
 	n := fixture.NewChain(relays, 2, 0)
 	n.Genesis.Shards = 2
 	s := stage.New(n)
 	var late core.Event
-	var due item.Time
+	due = new(item.Time)
 	s.Intercept = func(from int, effect core.Effect) core.Effect {
-		if late != nil && s.Time() >= due {
+		if late != nil && s.Time() >= *due {
 			s.Post(exporter, late)
 			late = nil
 		}
@@ -34,11 +37,13 @@ func TestAnExportThatFollowsALateOneIsNotLost(t *testing.T) {
 				return nil
 			}
 		case core.Task:
-			if run := e.Run; from == exporter && due == 0 {
+			if run := e.Run; from == exporter {
 				e.Run = func(p proof.System) core.Event {
 					event := run(p)
-					if _, first := event.(export.Proven); first {
-						late, due, event = event, s.Time().Add(set.DefaultTick*3/4), core.Wake{}
+					if _, first := event.(export.Proven); first && *due == 0 {
+						late, *due, event = event, s.Time().Add(set.DefaultTick*3/4), core.Wake{}
+					} else if patch > 0 && fmt.Sprintf("%T", event) == "builder.patched" {
+						late, *due, event, patch = event, s.Time().Add(n.Genesis.Tick().Of(patch)), core.Wake{}, 0
 					}
 					return event
 				}
@@ -47,14 +52,36 @@ func TestAnExportThatFollowsALateOneIsNotLost(t *testing.T) {
 		}
 		return effect
 	}
+	return s, due
+}
+
+func TestTwoExportsThatABuilderHasMissedComeWithTheNext(t *testing.T) {
+	s, _ := heldExport(2.5)
+	waited, gap := 0, false
+	for sent, next := 0, 0; sent < 18; sent++ {
+		s.Submit(0, s.Body(sent))
+		for s.Ticks(1); next <= sent && s.Covered(s.Body(next)); {
+			next++
+		}
+		waited, gap = max(waited, sent-next), gap || next < sent && s.Covered(s.Body(next+1))
+	}
+	knownbug.Expect(t, 546, gap, "an item came without the one before it")
+	if waited < 2 {
+		t.Error("no two exports were missed")
+	}
+}
+
+func TestAnExportThatFollowsALateOneIsNotLost(t *testing.T) {
+	const items = 4
+	s, due := heldExport(0)
 	for i := range items {
 		s.Submit(0, s.Body(i))
 		s.Ticks(1)
 	}
 	s.Ticks(3)
 	for i := range items {
-		if due == 0 || !s.Covered(s.Body(i)) {
-			t.Errorf("item %d did not come; an export was held until %v", i, due)
+		if *due == 0 || !s.Covered(s.Body(i)) {
+			t.Errorf("item %d did not come; an export was held until %v", i, *due)
 		}
 	}
 }
