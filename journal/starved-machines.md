@@ -89,6 +89,7 @@ A launch waits for every relay's pledge. On the second set all but 21 had come a
 | a relay's cores without its prover | 0.047 | 0.045 | 0.036 |
 
 The control lost less to its hosts, but that is no excuse: it did so beside 54d6f77 and at half size too, so a machine that asks for more probably loses more.
+[A later pair of whole runs](full-size-fourth-time.md) lost alike, and had 195,683 late pairs against 34,691.
 In the second run four builders had 95% of the late pairs. Each was left about 1.35 cores, and fell seconds behind even at its last step of shedding.
 
 In the first run, relays kept their priority on half of the builders' machines; the two worst builders were among those. In the second, a relay left its crowded state sooner, and sought the chain's height less often. Neither showed a clear gain, and neither stays.
@@ -97,7 +98,7 @@ Three changes came of these runs, and one stays.
 
 | change | gain at a builder | verdict |
 | --- | --- | --- |
-| A patch for a shedding builder no longer lifts the bound on the aggregate's inputs. Patches had lifted it in 60% of all builders' ticks. | not measured | **Kept.** It has not run on real machines. |
+| A patch for a shedding builder no longer lifts the bound on the aggregate's inputs. Patches had lifted it in 60% of all builders' ticks. | not measured | **Kept.** |
 | A builder that doesn't align folds a row into its aggregate at 6 ticks, not 4. | Every other builder did so in both runs. Their aggregates took 0.18 and 0.14 core, and the others' 0.23. | Withdrawn: two late pairs of `seed-3000350-idle-and-surrounded` were then never covered. |
 | A builder syncs no replicas while it is far behind. | about 0.15 core there, by the profile | Withdrawn: 9 pairs passed 20 ticks in `builders-fall-behind-under-attack`. |
 
