@@ -10,7 +10,7 @@ import (
 )
 
 // The versions of the protocol between peers that this build speaks. Two nodes
-// use the newest that both do. docs/protocol.md says when each must rise.
+// use the newest that both do. docs/protocol/links.md says when each must rise.
 const (
 	OldestProtocol = 7 // version 6 has other messages for searches, so the two can't share a network
 	Protocol       = 7
