@@ -265,7 +265,7 @@ made every later one overdue. *Fix.* Any proof that has the overdue segment will
 ## Replaced tests that had grown weaker
 
 *Found by* a review by somebody who wrote none of them. Of five corrections to the outside check, two stand, two are undone, and one
-now fails a run that it could not judge: [conformance/README.md](../conformance/README.md#reviews-of-corrected-checks).
+now fails a run that it could not judge: [outside-check.md](outside-check.md#reviews-of-corrected-checks).
 
 `TestFloodersAreRationedAtOnceAndUntilTheyStop` was weaker than the test that it replaced. All its flooders leap, so nothing tested
 the score, nor that one burst is spared. `TestOriginsThatStayAboveTheLevelAreShedThoughTheyNeverLeap` and `TestOneBurstIsNotShed` do

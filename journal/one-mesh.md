@@ -1,6 +1,6 @@
 # Builders in one mesh
 
-**Problem.** [Exports](exports.md) were designed and raced in shards. When we went back to the brief's own shape, two of its scenarios failed in the simulator.
+**Problem.** [Exports](exports.md) were designed and raced in shards. When we went back to the first target's shape, two of its scenarios failed in the simulator.
 There a builder has over a hundred feeds that all offer the same rows, where a shard has eight.
 
 ## Under attack: every answer woke every feed

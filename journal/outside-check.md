@@ -23,7 +23,7 @@ The new one was ready, and its status showed it voting, after 4 s. But it voted 
 The guide told operators to go on once it was ready. Its status now says `not voting` until it has them. **The fetching is no faster, so the scenario is unchanged, can still fail, and is not in CI.** Asking for many heights in one call would cure it.
 
 No answer was wrong, and no item was late or lost beyond what the promises excuse. Four harsher mixtures were played once each, with the same result: nine power cuts in 45 s, cuts while syncs hang, damage at all four builders, and wrong clocks and a power cut beside hostile members.
-Two formats were [unclear in the documents](../conformance/README.md#gaps-in-the-documents), and the decoder got one of them wrong.
+Two formats were [unclear in the documents](#gaps-in-the-documents), and the decoder got one of them wrong.
 
 Every other failure was the new checks' own, and each was corrected to what the documents say, on the same record:
 
@@ -36,3 +36,41 @@ Every other failure was the new checks' own, and each was corrected to what the 
 
 With three builders of four on old disks and the fourth away for 6 s, the chain stood for 16 s. With all four wiped it stood for 13 s, and then named its loss.
 `builders-disks` is not in CI: if its faults fall while a block is being agreed, the documents allow a halt that only operators can end.
+
+## The saved verdicts
+
+The scripts' verdicts at 2efa78f are in [outside-1.txt](../docs/results/outside-1.txt), and those at f6e32bd, after most of the corrections, in [outside-2.txt](../docs/results/outside-2.txt).
+Those at 24b9e9e are in [outside-3.txt](../docs/results/outside-3.txt), and with a fresh seed in [outside-4.txt](../docs/results/outside-4.txt). Those at 78d4fcf are in [outside-5.txt](../docs/results/outside-5.txt) and [outside-6.txt](../docs/results/outside-6.txt). Two scripts were called `power` and `floods` then. Those at 4400c9d7 are in [outside-7.txt](../docs/results/outside-7.txt). Those at 79e6110b and two later commits, with fresh seeds and a second checker, are in [outside-8.txt](../docs/results/outside-8.txt). Those after the fixes of bugs 121 to 150 are in [outside-9.txt](../docs/results/outside-9.txt). Those at 569f1ecd with two seeds, and at a later commit with a third, are in [outside-10.txt](../docs/results/outside-10.txt). Those at f5820f50, which found bugs 197 and 217, are in [outside-11.txt](../docs/results/outside-11.txt). Those of every scenario at 9e12d21a, and of 36 scripts at a40f361e, are in [outside-12.txt](../docs/results/outside-12.txt). Those of every script, and of the timetables that CI does not play, at 8628e78f are in [outside-13.txt](../docs/results/outside-13.txt).
+
+## Reviews of corrected checks
+
+Each was reviewed by somebody who did not write it, and tried on seven saved records.
+
+| correction | verdict |
+| --- | --- |
+| `owed_lookups` skips a segment that nobody announces after all relays died | **Stands.** The promise is about items, which `six_ticks` still follows into every life of every builder. It excused 3 lookups of 103 in one record, and none in the others |
+| `clients.py` ends an overload at its last real send | **Stands.** Promise 5 is about the load that a network gets |
+| `_unbroken_overloads` starts again after a second within the rating | **Right, but it passed what it had not seen:** one such second left 7 windows of 101 to judge. The relays are still not blamed, but `enough_was_seen` now fails that run |
+| `few_refusals` left out sends that were a tick late | **Weaker, and undone.** It had no bound, and did not ask whether those sends exceeded the rating |
+| `p99_wait` counted from the real send | **Weaker, and undone.** The target counts from the intended one. Stalls of the checker are still taken off |
+
+The last two changed no verdict on those records. Each now has a forgery that only the strict form catches.
+
+Later corrections are reviewed in [the journal](audit.md#a-third-reader). In one, `bad_input_is_rejected` takes `expires_too_soon` for a bad proof if the item really had under 3 s left, since the expiry is
+checked first. A stalled client had sent one with 2.897 s left. A forgery with a millisecond more than the clocks allow is still caught.
+
+`batches_are_kept` once failed for a batch that was not lost. With no chain, a wiped builder counts from 1 again; it was asked for its old batch 17 a moment before it sealed a new one.
+A 404 now counts only if it was answered after the listing. Somebody else [reviewed that](reviews/changed-tests.md#the-fifth-version).
+
+## Gaps in the documents
+
+The formats needed no correction: the first decoder matched every vector, and the tap joined real nodes at the first try.
+
+| gap | now |
+| --- | --- |
+| The stream opens with an `id` that has no event | in api.md |
+| What a node answers before it is ready | it now answers `not_ready`, and api.md says so |
+| A builder also tells stories, though only of what it holds; the OpenAPI document said so, and api.md did not | in api.md |
+| A restarted relay may carry an item again in a new segment, even one that was included meanwhile, and builders announce it again | in api.md |
+| A segment's digest leaves out the term, as well as the key, if that is 0 | in protocol.md |
+| A change that vacates a seat has no `dial_key` at all, and a decoder must tell that from the `member_key` | in protocol.md |

@@ -17,7 +17,7 @@ A proof between ticks would break promise 4, and so would the item's own.
 2,098 first answers of 11,111 items in `an-overload-with-a-long-tick`, and two thirds with a tick of 3 s. Those items are carried, and the same bytes succeed when they are sent again, as the wallet does. The lab's clients don't.
 `TestAtALongTickTheFirstAnswerIsSuccess` shows it. It was 4,156 while a relay looked at its waiting clients only four times a tick, and so gave up early.
 
-**Why no fix is possible with one fold a tick.** The brief has each node make one proof a tick for its peers, and send no item's own. A node that has an item without a proof can't carry it, so its receipt would be empty.
+**Why no fix is possible with one fold a tick.** The requirements have each node make one proof a tick for its peers, and send no item's own. A node that has an item without a proof can't carry it, so its receipt would be empty.
 So no receipt can come before the relay's next proof, which is up to a tick away, and then a fold, a round trip and a sync. Clients don't know a relay's phase. So a hundredth of them wait over 0.99 tick and those three, which is over a tick unless they take under 5 ms.
 Likewise, with a tick of T and an answer due in 2 s, at least 1 − (2 s − those three) / T of first submissions can't have success. Keeping either bound means answering before any other disk has the item, which is bug 25.
 
@@ -29,4 +29,4 @@ The scenarios have 18% and about 50% there. The published prover has 68% at 2 s,
 **Attacked.** Someone who did not write it found the arithmetic right, and its premise no promise: promise 4 bounds the proofs on each link, and not a node's folds. That reader also found that the audit passed any number of `unconfirmed`
 in an overload at a long tick, in silence, while counting them towards the 90%. `TestAnOverloadAtALongTickExplainsNoMoreUnconfirmedItems` failed before.
 
-**Left to try.** Several folds a tick, each with a segment of its own and sent on other links, would shrink the wait in proportion, and keep promise 4. That departs from the brief's one proof a tick for each node, and costs prover time, which is what a network with a long tick lacks. It is not built.
+**Left to try.** Several folds a tick, each with a segment of its own and sent on other links, would shrink the wait in proportion, and keep promise 4. That departs from the required one proof a tick for each node, and costs prover time, which is what a network with a long tick lacks. It is not built.

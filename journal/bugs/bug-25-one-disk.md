@@ -44,7 +44,7 @@ The rule that drops expired copies was only read, and held.
 **What closing it would take.** Any tenth of the relays may be hostile, with under a third of the builders. A relay that a cut leaves with such a set can't tell honest nodes from liars, since no message shows what a node will keep.
 So no count of a relay's links is enough, and a fix must have every side with a third of the builders or fewer say `unconfirmed`.
 
-We took that to show that no fix is possible, since each side of a cut owes 90% of its rating. **Someone who did not write the argument refuted it.** The brief does not ask a cut-off side to accept. It says that a cut may cost time,
+We took that to show that no fix is possible, since each side of a cut owes 90% of its rating. **Someone who did not write the argument refuted it.** The requirements do not ask a cut-off side to accept. They say that a cut may cost time,
 and that confirmed data is never lost. A side of one or two nodes says `unconfirmed` already, and its items are carried all the same. So a fix exists, and its price is availability.
 Until it is built, a client that must be safe from liars keeps the bytes until the story is `included` and final.
 

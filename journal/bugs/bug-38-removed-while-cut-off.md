@@ -58,7 +58,7 @@ What remains is to offer them as a stranger does, which the wallet and a bequest
 | A relay that has just left a replaced branch takes no amendment on its commit alone ([bug 94](bug-94-unwitnessed-branch.md)), but did by this service. One peer could have it believe in a removal on that branch. | It asks nobody for those 130 s. | `TestARelayThatWasRemovedWhileAwayIsToldSo` |
 
 By reading only: former builders can do no more by this service than on a link ([bug 53](bug-53-former-builders.md)), and a relay that has a block of the chain's branch takes no amendment of the other.
-That reader also **refuted the argument that no fix is possible,** which took it that a cut-off side must answer success. [The brief doesn't ask that](bug-25-one-disk.md).
+That reader also **refuted the argument that no fix is possible,** which took it that a cut-off side must answer success. [The requirements don't ask that](bug-25-one-disk.md).
 
 **A lease was tried,** in the simulator: success only for a segment within some ticks of the date of the relay's last batch.
 
