@@ -13,6 +13,7 @@ No item was late or lost.
 
 **Cause,** by reading only. A relay that has restarted has forgotten its load, so it signs most of its segments as excess. Builders vouch for those only after asking each other, and hostile builders need not help.
 
-**Test.** `scenarios/open/a-gateway-returns-among-hostile-builders.toml` is the first row.
+**Test.** `scenarios/open/a-gateway-returns-among-hostile-builders.toml` is the first row, on another seed. Its first seed, 56016, passes at 8a60a6c6 with no fix aimed at it, and is now a regression test.
+Of seeds 1 to 6 there, two show the bug: 1.1% with seed 1, and 1.4% with seed 3, which the file has.
 
 **Left to try.** Counting the load of the segments in the relay's checkpoint, as its warm-up of credit does.
