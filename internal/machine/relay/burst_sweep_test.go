@@ -2,7 +2,12 @@
 
 package relay_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+)
 
 func TestATwinsBundleThatOneBuilderHasIsWithinTwoBlocksAmidABurst(t *testing.T) {
 	t.Parallel()
@@ -17,4 +22,17 @@ func TestAllThatIsVouchedForOfATwinWhoseLoadLeapsIsIncluded(t *testing.T) {
 func TestHostileClientsSpendNoAllowanceThatAReplicatedItemNeeds(t *testing.T) {
 	t.Parallel()
 	burst{shards: 1, twins: 1, rows: 1, items: 1000, hostile: 25, rivals: 999, spoilers: 3}.play(t, 2)
+}
+
+func TestNothingThatWasVouchedForInACutExpiresAmidHonestBlocks(t *testing.T) {
+	t.Parallel()
+	b := burst{shards: 1, twins: 1, rows: 14, items: 2000, leaps: true, hostile: 25, rivals: 999, repeats: -1, cut: true, life: 30 * time.Second}
+	left, now := b.leaves(t, 8)
+	expired := 0
+	for _, s := range left {
+		if expired += s.Len(); s.Expiry() > now {
+			t.Fatal("the blocks ended before the items did")
+		}
+	}
+	knownbug.Expect(t, 520, expired > 0, "%d items expired in no block", expired)
 }

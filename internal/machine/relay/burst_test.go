@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -30,15 +31,21 @@ type burst struct {
 	repeats            int  // further ticks in which they do so; with -1 only the hostile builders bring rivals
 	spoilers           int  // bundles that hostile clients then send the twin. A hostile builder bequeaths those, and nobody vouches for them.
 	unfit              bool // the rivals link to nothing, so no block takes them away
+	cut                bool // during the rows the builder reaches only the hostile ones, which then tell it that they keep everything
+
+	life time.Duration // of the twins' items, if not burstLife
 }
 
 const burstBuilders, burstHonest, burstBlockTicks = 40, 27, 8
+
+const burstLife = 110 * time.Second
 
 type burstStage struct {
 	*stage.Stage
 	first int // the first builder, which alone has the twins' second segments
 	nonce uint64
 	sent  map[int]int // bytes in this tick, by giver
+	cut   bool
 }
 
 func (s *burstStage) name(row set.Tick, relay int) set.Name {
@@ -47,6 +54,10 @@ func (s *burstStage) name(row set.Tick, relay int) set.Name {
 }
 
 func (s *burstStage) segment(name set.Name, items int, links ...set.Link) *set.Segment {
+	return s.segmentFor(burstLife, name, items, links...)
+}
+
+func (s *burstStage) segmentFor(life time.Duration, name set.Name, items int, links ...set.Link) *set.Segment {
 	var bodies []byte
 	payload := make([]byte, item.MaxPayload)
 	if items > item.MaxBundle { // a gateway's, which has credit for items of the usual size
@@ -54,7 +65,7 @@ func (s *burstStage) segment(name set.Name, items int, links ...set.Link) *set.S
 	}
 	for range items {
 		s.nonce++
-		it := item.Item{Kind: item.Transaction, Network: s.ID, Expiry: s.Time().Add(110 * time.Second), Nonce: s.nonce, Payload: payload}
+		it := item.Item{Kind: item.Transaction, Network: s.ID, Expiry: s.Time().Add(life), Nonce: s.nonce, Payload: payload}
 		bodies = append(bodies, fixture.Must(it.Encode())...)
 	}
 	return fixture.Must(set.NewSegment(name, uint16(items), bodies, links...))
@@ -68,20 +79,67 @@ func (s *burstStage) prove(segments []*set.Segment) proof.Aggregate {
 
 func (s *burstStage) export(to int, segments []*set.Segment) {
 	a, from := s.prove(segments), s.first+(to-s.first+1)%burstHonest
+	if s.severed(from, to) {
+		from = s.first + 1
+		if to == s.first {
+			from = s.first + burstHonest
+		}
+	}
 	s.Post(to, core.Received{Peer: from, Message: &wire.Export{Set: a.Set}})
 	s.Post(to, core.Received{Peer: from, Message: &wire.Proof{Proof: a.Proof}})
 }
 
 func (s *burstStage) builder(n int) *builder.Builder { return s.Nodes[n].Machine.(*builder.Builder) }
 
+// severed reports whether the cut parts two builders.
+func (s *burstStage) severed(a, b int) bool {
+	inside := func(n int) bool { return n == s.first || n >= s.first+burstHonest }
+	return s.cut && min(a, b) >= s.first && inside(a) != inside(b)
+}
+
+// setCut runs the hostile builders only during the cut, so that the first builder hears them.
+func (s *burstStage) setCut(cut bool) {
+	s.cut = cut
+	for n := s.first + burstHonest; n < len(s.Nodes); n++ {
+		if cut {
+			s.Start(n)
+		} else {
+			s.Kill(n)
+		}
+	}
+}
+
+func (s *burstStage) intercept(from int, effect core.Effect) core.Effect {
+	switch e := effect.(type) {
+	case bequest.Offer:
+		s.Post(from, s.call(from, e))
+		return nil
+	case core.Send:
+		if s.severed(from, e.Peer) {
+			return core.Hangup{Peer: e.Peer}
+		}
+	case core.Dial:
+		if s.severed(from, e.Peer) {
+			s.Post(from, core.DialFailed{Peer: e.Peer})
+			return nil
+		}
+	}
+	return effect
+}
+
 // call encodes nothing, so that the builders share the segments' memory.
 func (s *burstStage) call(from int, offer bequest.Offer) bequest.Offered {
+	if s.severed(from, offer.Heir) && (from == s.first || offer.Heir == s.first) {
+		return offer.Failure()
+	}
 	answer, ok := bequest.Answer{}, true
 	if offer.Heir < s.first+burstHonest {
 		answer, ok = s.builder(offer.Heir).Answer(bequest.Giver{Seat: from}, offer.Listed())
 	} else {
 		for i := range offer.Assets {
-			answer.Lacking.Add(i)
+			if !s.cut || from != s.first {
+				answer.Lacking.Add(i)
+			}
 			answer.Room.Add(i)
 		}
 	}
@@ -113,18 +171,19 @@ func asExcess(s *set.Segment) *set.Segment {
 
 // play fails the test unless the twins' items are in so many blocks, after the one that shows the twins up.
 func (b burst) play(t *testing.T, blocks int) {
+	if owed, _ := b.leaves(t, blocks); len(owed) > 0 || blocks*burstBlockTicks < b.after {
+		t.Errorf("%d of the twins' segments are in none of %d blocks", len(owed), blocks)
+	}
+}
+
+// leaves returns the twins' segments that were vouched for and are in none of so many blocks, and the time of the last.
+func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 	running := 2 * burstBuilders * min(b.shards, 2) // relays, which confirm the builders' clocks
 	network := fixture.NewChain(250*b.shards, burstBuilders, burstBlockTicks*set.DefaultTick)
 	network.Genesis.Shards, network.Genesis.SegmentItems = b.shards, 2500
 	s := &burstStage{first: len(network.Genesis.Relays), sent: map[int]int{}}
 	s.Stage = stage.NewWith(network, func(n int) bool { return n < running || s.first <= n && n < s.first+burstHonest })
-	s.Intercept = func(from int, e core.Effect) core.Effect {
-		if offer, offers := e.(bequest.Offer); offers {
-			s.Post(from, s.call(from, offer))
-			return nil
-		}
-		return e
-	}
+	s.Intercept = s.intercept
 	s.Ticks(16)
 	var links []set.Link
 	if b.unfit {
@@ -142,12 +201,19 @@ func (b burst) play(t *testing.T, blocks int) {
 			s.Ticks(1)
 		}
 	}
+	if b.cut {
+		s.setCut(true)
+		s.Ticks(8)
+	}
 	clear(s.sent)
 	var ledger chain.Ledger
 	var owed, later []*set.Segment
 	most, shown := 0, b.rows+3 // by then the last row is ripe
 	for tick := -b.before; tick <= shown+blocks*burstBlockTicks; tick++ {
 		row := s.Genesis.Tick().At(s.Time())
+		if b.cut && tick == shown {
+			s.setCut(false)
+		}
 		var ours, theirs []*set.Segment
 		for twin := 0; twin < b.twins && tick < b.rows+b.after && (tick >= 0 || !b.leaps); twin++ {
 			name, items := s.name(row, running+twin), max(1, b.items>>max(0, -tick/2-b.before/8)) // a builder defers a load that leaps
@@ -155,7 +221,7 @@ func (b burst) play(t *testing.T, blocks int) {
 			if b.leaps {
 				items, visible = min(items, 100<<(tick/2)), 1
 			}
-			ours, theirs = append(ours, s.segment(name, items)), append(theirs, s.segment(name, visible))
+			ours, theirs = append(ours, s.segmentFor(cmp.Or(b.life, burstLife), name, items)), append(theirs, s.segment(name, visible))
 		}
 		if b.leaps && tick > 2 && ours != nil {
 			ours[0] = asExcess(ours[0])
@@ -193,7 +259,7 @@ func (b burst) play(t *testing.T, blocks int) {
 		if b.hostile > 0 && tick >= 0 {
 			s.bequeath(tick, rivals(row, b.rivals, tick%b.hostile, max(1, b.hostile/4)))
 		}
-		proposer, proposes := s.first+1+tick/burstBlockTicks, tick >= shown && (tick-shown)%burstBlockTicks == 0
+		proposer, proposes := s.first+1+tick/burstBlockTicks%(burstHonest-1), tick >= shown && (tick-shown)%burstBlockTicks == 0
 		if proposes {
 			s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name) bool { return ledger.Had(name, s.Genesis.Tick()) }})
 		}
@@ -219,13 +285,13 @@ func (b burst) play(t *testing.T, blocks int) {
 			t.Logf("tick %d: a block of %d items leaves %d of the twins' segments; a builder has sent up to %d MB in a tick", tick, itemsIn(p.Aggregate), len(owed), most/1e6)
 		}
 		if tick >= shown+b.after && len(owed) == 0 {
-			return
+			return nil, s.Time()
 		}
 		for _, node := range s.Nodes {
 			node.Effects = nil
 		}
 	}
-	t.Errorf("%d of the twins' segments are in none of %d blocks", len(owed), blocks)
+	return owed, s.Time()
 }
 
 func holds(block set.Set, s *set.Segment) bool {
