@@ -29,7 +29,7 @@ A hostile builder bequeaths those before any block shows the twin up, and no hei
 Six bundles from hostile clients first put the twin last among the origins. The bundle then took 6 more blocks, or 24 s, with 100 hostile relays and with 400. Without those six it took 1 and 3.
 
 **What is left of bug 520 is a loss within the fault model,** in the sense that bug 405 was one. A twin, a cut or a restart, and the hostile nodes are all allowed, and a `replicated` item can expire while honest blocks go by.
-The row on time excuses that only because the item was never delivered. We did not reproduce the cases with a cut or a restart.
+The row on time excuses that only because the item was never delivered. We did not reproduce the cases with a cut or a restart. The cut [was reproduced later](../bugs/bug-520-large-orphans-are-late.md).
 
 ## Tried, and held
 
