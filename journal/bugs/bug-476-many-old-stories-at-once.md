@@ -6,6 +6,15 @@
 
 **It costs only time.** Of 65 items in 65 batches, 31 were a 503 at the first try, 4 at the second, and none at the third. It is not new: with one load, on the same busy cores, 99d8466 left 19 untold and this version 7, or 27 while it was also asked for fates and evidence.
 
+**It also fails the simulated `soak-shards.toml`:** "a relay that could ask the builders told no story for 10 s". With `--until 240s` that is so of 48 answers at 8a60a6c6, and of 59 at e9d4227.
+In the trace relay 4 is wiped and then cut off. When the cut heals at 218 s, clients wait for 41 old stories. The last comes at 230.7 s, for three reasons:
+
+- A full answer tells about seven of them.
+- Searches for the relay's new items take every other turn, so one search a second is for old ones.
+- Five of the twelve got an empty answer at once, all from one builder, which had just given three full ones. Why it declined was not traced. Both kinds of search share `searchTurn`, so ten of the twelve went to that builder.
+
+Of the 42 stories that any relay withheld around then, 19 were read. Each was told as included and final by 232 s, at the height that it had had before, if any. The first 400 s pass with `--safety`.
+
 **What to do.** `POST /v1/fates` takes the builders' word and needs no commits, so use that for many items. Stories could be told in the same way.
 
-**Expected failure:** `conformance/run old-stories-at-once`.
+**Expected failures:** `conformance/run old-stories-at-once`, and [a scenario](../../scenarios/open/a-wiped-relay-is-asked-for-many-old-stories.toml) with one wipe and no hostile node.
