@@ -69,4 +69,21 @@ The expected failures of bugs 476, 477 and 575 are scripts that neither tier pla
 Healthy runs at full size on real machines have had 10 to 108 items overtake `logged` ones, against the promise. At that commit this had no row and no test.
 
 Each setting of a node or a genesis that is off by default says what it gains, why it is off, when to turn it on, and its journal entry. Only `-ask-first` of `experiments/gateway` lacked that.
-The reviewer added it and wrote the two new tests, and nobody else has checked those.
+The reviewer added it and wrote the two new tests.
+
+## A second reader
+
+Another model, which wrote none of these, read what only its author had, up to 5593a8d1. It ran none of them.
+
+| what | verdict |
+| --- | --- |
+| e46bb7f2: no link to a segment that waits for one which the relay lacks | No fault found. Inherited segments are taken oldest first, so a gap keeps out all that wait behind it. It only drops links to an earlier life's segments, where no order is promised. |
+| 3d176af0: joined searches share notices | No fault found. The cache lasts for one task, and holds 16 at most. A search that reads more notices than that shares only the first 16. |
+| `TestNoBlockMayOvertakeAPendingSegmentOfTheSameLife` | Sound. It leaves out only pairs that span the restart, and the test with no restart is as it was. |
+| `TestAnItemThatATwinsSegmentHasIncludedEndsSoWithoutARepeat` | Sound. It forbids `lost` and `expired`, and demands a final story with the right height. |
+| The outside check takes a beat's flags up to 255, where it took 127 | As strict. The judge was wrong: the protocol's page and the decoder both have 128, `starved`. |
+| `TestAnExportThatFollowsALateOneIsNotLost` | As strict. Its set-up has only moved. |
+| Bug 546's expected failure | Sound. It finds an event by the name of its type, but fails if no two exports were missed. |
+| Bug 535's expected failure | Weak. It shows that `leftOut` lets an owed segment pass, and not that this is what happened on real machines. It would not notice a fix elsewhere. |
+
+This reader added the cut to the burst's harness, its test, and bug 476's scenario. Nobody else has checked those.
