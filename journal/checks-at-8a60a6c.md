@@ -20,6 +20,14 @@ We think that the starved machine explains these, but did not trace any of them.
 
 Memory and disks were level. Relays' goroutines and open files grew by 25 and 35% in the last quarter, which had the starvation. So this run does not rule out a leak. **It needs repeating on a quiet machine.**
 
+## The long tier
+
+**It did not finish, and two steps failed** ([summary](../docs/results/long-2ecd57c5a81c.txt)). We began it late, and stopped it during `gateway` to leave time for the gate. Neither failure is traced, or has a mark.
+Both steps ran beside `conformance`, which they had not done before.
+
+- In `restored`, 3 of 166 requests ended `unconfirmed`, where 1% may. That is as many as before the fix of bug 406, after which it had passed four times by itself. So that bug was not the only cause.
+- `customers-of-one-proxy` broke promise 74, on quotas and `RateLimit`, once.
+
 ## Rows that newer runs replaced
 
 The commit 7a4da06 was rebased afterwards, and is not in the history.
