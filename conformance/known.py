@@ -1,4 +1,4 @@
-"""The timetables and scripts that are expected to fail, until a bug in docs/known-issues.md is mended.
+"""The timetables and scripts that are expected to fail, until a bug in the README's known issues is mended.
 
 Each has the bug's number, and exactly the promises that it breaks there, as in  "rating-10": {84: {21}}.
 A timetable's mark names checks in place of promises, which is narrower. A marked scenario fails if one of those holds, or if any other breaks.

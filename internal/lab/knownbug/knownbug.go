@@ -1,6 +1,6 @@
 // Package knownbug marks the tests of bugs that are still open. Such a test is run like any
 // other, and must fail in the way that its mark says: if it passes, or fails in another way,
-// so does CI. Each number is that of a line in docs/known-issues.md.
+// so does CI. Each number is that of a line in the README's known issues.
 package knownbug
 
 import (
