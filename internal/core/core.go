@@ -6,6 +6,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -244,8 +245,23 @@ type (
 // Recovered is what a relay's disk held when it started.
 type Recovered struct {
 	Checkpoint       // with every story that is retained, oldest first
-	Items      []Log // with Seq > Through, in order
+	Items      []Log // that the checkpoint may lack, in order
 	Damage     int   // places where something that had been synced is missing or unreadable
+	// Used is a Seq that new records must be above, since a file that is missing or unreadable may come back with any up to it.
+	Used uint64
+	// Remnants, if any, are checkpoints' columns that damage has left, with stubs for the segments that are lost.
+	// Column then has their whole segments, and no proof.
+	Remnants []proof.Aggregate
+}
+
+// WholeOf returns the segments of some remnants that are not stubs. Of two with one name, it takes the first.
+func WholeOf(remnants ...proof.Aggregate) set.Set {
+	var segments []*set.Segment
+	for _, a := range remnants {
+		segments = slices.AppendSeq(segments, a.Set.Segments())
+	}
+	whole, _ := set.Of(slices.DeleteFunc(segments, (*set.Segment).IsStub)...) // they come from sets, so their origins are in range
+	return whole
 }
 
 // A builder's output.

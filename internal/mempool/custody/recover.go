@@ -64,12 +64,22 @@ func (c *Custody) shareChecked(e recovered) {
 // verified counts as damage what has an invalid proof, and leaves it out. It fails only if the prover does.
 func verified(disk core.Recovered, system proof.System) (core.Recovered, error) {
 	valid := disk
-	valid.Items = nil
-	if c := disk.Column; c.Proof != nil {
-		if err := system.Verify(c.Statement(), c.Proof); proof.Failed(err) {
+	valid.Items, valid.Remnants, valid.Column = nil, nil, proof.Aggregate{}
+	for _, a := range append([]proof.Aggregate{disk.Column}, disk.Remnants...) {
+		if a.Proof == nil {
+			continue
+		}
+		err := system.Verify(a.Statement(), a.Proof)
+		if err == nil && disk.Remnants != nil {
+			a, err = joined(valid.Column, a, system)
+		}
+		switch {
+		case proof.Failed(err):
 			return valid, err
-		} else if err != nil {
-			valid.Column, valid.Damage = proof.Aggregate{}, valid.Damage+1
+		case err != nil:
+			valid.Damage++
+		default:
+			valid.Column = a
 		}
 	}
 	for _, logged := range disk.Items {
@@ -83,6 +93,20 @@ func verified(disk core.Recovered, system proof.System) (core.Recovered, error) 
 		}
 	}
 	return valid, nil
+}
+
+// joined proves a column, which may be empty, together with the whole segments of a remnant.
+func joined(column, remnant proof.Aggregate, system proof.System) (_ proof.Aggregate, err error) {
+	both := proof.Aggregate{Set: core.WholeOf(column, remnant)} // with a cutoff of 0, it covers all whatever the time
+	if len(both.Set.Rows()) == 0 {
+		return column, nil
+	}
+	witness := proof.Fold{Inputs: []proof.Input{remnant.Input()}, Output: both.Set}
+	if column.Proof != nil {
+		witness.Inputs = append(witness.Inputs, column.Input())
+	}
+	both.Proof, err = system.Fold(witness)
+	return both, err
 }
 
 func (c *Custody) recovered(e core.Recovered) {

@@ -48,7 +48,7 @@ type lineup struct {
 }
 
 func newLineup(recovered core.Recovered) lineup {
-	l := lineup{nextSeq: recovered.Through + 1}
+	l := lineup{nextSeq: max(recovered.Through, recovered.Used) + 1}
 	for _, logged := range recovered.Items {
 		l.unfolded.add(logged.Seq, len(logged.Bodies))
 		l.nextSeq = max(l.nextSeq, logged.Seq+1)

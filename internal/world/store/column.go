@@ -3,10 +3,9 @@ package store
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
@@ -60,47 +59,58 @@ func (c *column) file(whole set.Set) (set.Set, error) {
 }
 
 // prune deletes the files that a checkpoint which has succeeded does not need. One that can't be deleted now is tried again.
-func (c *column) prune(kept set.Set) error {
+func (c *column) prune(kept set.Set, reprieved func(name string) bool) error {
 	needed := make(map[string]bool)
 	for s := range kept.Segments() {
 		needed[c.files[s.Digest()]] = true
 	}
-	present, err := c.dir.list(segmentsSuffix)
+	present, err := c.dir.list("")
 	for _, name := range present {
-		if !needed[name] {
+		if (strings.HasSuffix(name, segmentsSuffix) || strings.HasSuffix(name, asideSuffix)) && !needed[name] && !reprieved(name) {
 			err = errors.Join(err, c.dir.remove(name))
 		}
 	}
 	return err
 }
 
-// fill is the reverse of file. A segment that is in no intact file is damage.
-func (c *column) fill(stubbed set.Set) (set.Set, error) {
-	present, err := c.dir.list(segmentsSuffix)
-	if err != nil {
-		return set.Set{}, err
+// filed is what the files of segments have.
+type filed struct {
+	names, unread []string
+	segments      map[item.Hash]*set.Segment
+}
+
+// load passes over damage, which matters only if a checkpoint needs the file.
+func (c *column) load() (f filed, err error) {
+	if f.names, err = c.dir.list(segmentsSuffix); err != nil {
+		return filed{}, err
 	}
-	found := make(map[item.Hash]*set.Segment)
-	for _, name := range present {
-		payload, err := c.dir.load(name)
-		if isDamage(err) { // which matters only if the checkpoint needs the file
-			continue
-		} else if err != nil {
-			return set.Set{}, err
-		}
-		r := codec.NewReader(payload)
-		for _, s := range r.Segments(anySegmentsIn(payload)) {
-			found[s.Digest()], c.files[s.Digest()] = s, name
+	f.segments = make(map[item.Hash]*set.Segment)
+	for _, name := range f.names {
+		switch payload, err := c.dir.load(name); {
+		case err == nil:
+			r := codec.NewReader(payload)
+			for _, s := range r.Segments(anySegmentsIn(payload)) {
+				f.segments[s.Digest()], c.files[s.Digest()] = s, name
+			}
+		case isUnread(err):
+			f.unread = append(f.unread, name)
+		case !isDamage(err):
+			return filed{}, err
 		}
 	}
+	return f, nil
+}
+
+// fill is the reverse of column.file. A segment that is in no intact file stays a stub.
+func (f filed) fill(stubbed set.Set) (filled set.Set, missing int) {
 	segments := slices.Collect(stubbed.Segments())
 	for i, s := range segments {
-		if !s.IsStub() {
-			continue
-		}
-		if segments[i] = found[s.Digest()]; segments[i] == nil {
-			return set.Set{}, fmt.Errorf("the checkpoint's segment %v is in no intact %s: %w", s.Name(), c.dir.join("*"+segmentsSuffix), fs.ErrNotExist)
+		if whole := f.segments[s.Digest()]; s.IsStub() && whole != nil {
+			segments[i] = whole
+		} else if s.IsStub() {
+			missing++
 		}
 	}
-	return set.Of(segments...)
+	filled, _ = set.Of(segments...) // they come from a set, so their origins are in range
+	return filled, missing
 }

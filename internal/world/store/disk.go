@@ -162,7 +162,7 @@ func salvage(file vfs.File, path string, data []byte) error {
 		switch n, err := file.ReadAt(page, int64(at)); {
 		case errors.Is(err, syscall.EIO):
 			clear(page)
-			bad = cmp.Or(bad, &CorruptError{File: path, Offset: int64(at)})
+			bad = cmp.Or(bad, &CorruptError{File: path, Offset: int64(at), Unread: true})
 			bad.Bytes = int64(at+len(page)) - bad.Offset
 		case n < len(page):
 			return err
@@ -224,6 +224,14 @@ func isCorrupt(err error) bool {
 	_, corrupt := errors.AsType[*CorruptError](err)
 	return corrupt
 }
+
+func isUnread(err error) bool {
+	corrupt, ok := errors.AsType[*CorruptError](err)
+	return ok && corrupt.Unread
+}
+
+// IsGarbled reports whether a file was read, and has other bytes than were written. No second try will mend that.
+func IsGarbled(err error) bool { return isCorrupt(err) && !isUnread(err) }
 
 // remove deletes a file. The deletion is not synced: whatever this package
 // deletes is harmless if it comes back.
@@ -301,6 +309,8 @@ func writeAll(file vfs.File, parts ...[]byte) error {
 type CorruptError struct {
 	File          string
 	Offset, Bytes int64
+	// Unread says that the disk gave an error, and not other bytes. That may pass, so it is no reason to delete the file.
+	Unread bool
 }
 
 func (e *CorruptError) Error() string {

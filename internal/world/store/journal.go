@@ -4,7 +4,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -36,6 +38,8 @@ type journalFile struct {
 	id   fileID
 	name string
 	rank uint64 // the highest of the records that were confirmed
+
+	unread bool // at the start, in part
 }
 
 type openFile struct {
@@ -51,28 +55,52 @@ type record struct {
 	parts [][]byte
 }
 
-func (j *journal) owns(name string) bool { return strings.HasSuffix(name, j.suffix) }
+// stem is how startFile names a file, but for the suffix.
+var stem = regexp.MustCompile(`^(\d{12,20})-[A-Z2-7]{13}$`)
+
+// parse reports false for a name that is not this journal's, such as those that some systems leave beside a file that they copy.
+func (j *journal) parse(name string) (journalFile, bool) {
+	start, ours := strings.CutSuffix(name, j.suffix)
+	parts := stem.FindStringSubmatch(start)
+	if !ours || parts == nil {
+		return journalFile{}, false
+	}
+	number, err := strconv.ParseUint(parts[1], 10, 64)
+	return journalFile{id: fileID{j.index, number}, name: name}, err == nil
+}
+
+func (j *journal) owns(name string) bool {
+	_, ours := j.parse(name)
+	return ours
+}
+
+// list returns the files that are in the folder, oldest first.
+func (j *journal) list() (files []journalFile, _ error) {
+	names, err := j.dir.list(j.suffix)
+	for _, name := range names {
+		if file, ours := j.parse(name); ours {
+			files = append(files, file)
+		}
+	}
+	return files, err
+}
 
 // replay passes every intact record to take, oldest first, and returns the
 // damage that it found. Take returns the record's rank; if it fails, the
 // record counts as corrupt. Afterwards the manifest lists what is really there.
 func (j *journal) replay(take func(payload []byte) (uint64, error)) (damage []error, _ error) {
-	names, err := j.dir.list(j.suffix)
+	files, err := j.list()
 	if err != nil {
 		return nil, err
 	}
 	missing := j.manifest.listed(j.index)
-	for _, name := range names {
-		file := journalFile{id: fileID{journal: j.index}, name: name}
-		if _, err := fmt.Sscanf(name, "%d-", &file.id.number); err != nil {
-			return nil, fmt.Errorf("%s is not a file of this log", j.dir.join(name))
-		}
+	for _, file := range files {
 		corrupt, err := j.replayFile(&file, take)
 		if err != nil {
 			return nil, err
 		}
 		for _, s := range corrupt {
-			damage = append(damage, &CorruptError{File: j.dir.join(name), Offset: s.start, Bytes: s.end - s.start})
+			damage = append(damage, &CorruptError{File: j.dir.join(file.name), Offset: s.start, Bytes: s.end - s.start})
 		}
 		missing = slices.DeleteFunc(missing, func(number uint64) bool { return number == file.id.number })
 		j.number, j.closed = max(j.number, file.id.number), append(j.closed, file)
@@ -92,6 +120,7 @@ func (j *journal) replayFile(file *journalFile, take func(payload []byte) (uint6
 	if err != nil && !partly {
 		return nil, err
 	}
+	file.unread = partly
 	f, size := newFramer(file.name), int64(len(data))
 	f.synced = j.manifest.lengths[file.id]
 	// A process that was killed may have left records that it never synced.

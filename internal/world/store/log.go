@@ -12,6 +12,8 @@
 //	X.segments    those segments' items, if they are many
 //	N-X.stories   a journal of what became of items
 //	manifest      how long each of those should be
+//	N.era         after damage, an empty file that says where the items' numbers go on
+//	X.checkpoint  for a while, a checkpoint that a start could not read
 //
 // Each record stands alone, so whatever is done to the files, the log opens with
 // the records that are left. It reports any loss but that of the whole folder.
@@ -82,6 +84,7 @@ type Log struct {
 
 	manifest       *manifest
 	items, stories *journal
+	era            era // the item goroutine's own
 
 	mu          sync.RWMutex // held to send, so that Close can close the channels
 	closed      bool
@@ -93,6 +96,7 @@ type Log struct {
 
 	// These are the checkpoint goroutine's own.
 	column    column
+	reprieve  reprieve
 	stuck     stall
 	forfeited []journalFile
 	// storyRank is the latest expiry of any story so far, and each new record's rank.
@@ -120,6 +124,7 @@ func OpenLog(disk vfs.FS, path string, network item.Network, logger *slog.Logger
 		items:       &journal{dir: dir, manifest: m, index: itemJournal, suffix: ".items", fileBytes: itemFileBytes, fileGroups: itemFileGroups},
 		stories:     &journal{dir: dir, manifest: m, index: storyJournal, suffix: ".stories", fileBytes: storyFileBytes},
 		column:      column{dir, inlineBytes, make(map[item.Hash]string)},
+		era:         era{dir: dir},
 		appends:     make(chan appendRequest, maxWaiting),
 		checkpoints: make(chan func(), 1),
 		probes:      make(chan func()),
@@ -191,7 +196,12 @@ func (l *Log) commit(first appendRequest) {
 	for i, request := range group {
 		records[i] = itemRecord(request.entry)
 	}
-	err := l.trouble.watch(first.came, func() error { return l.items.append(records) })
+	err := l.trouble.watch(first.came, func() error {
+		if err := l.era.ensure(); err != nil {
+			return err
+		}
+		return l.items.append(records)
+	})
 	for _, request := range group {
 		request.done(err)
 	}
@@ -203,6 +213,7 @@ func (l *Log) checkpoint(c core.Checkpoint, steady time.Duration) error {
 	if c.StoriesOnly {
 		return l.writeStories(c.Stories)
 	}
+	l.reprieve.tick(steady)
 	err := l.writeCheckpoint(c)
 	if err == nil {
 		err = l.prune(c.Through, c.Now)
@@ -239,7 +250,11 @@ func (l *Log) forfeit(through uint64, now item.Time) {
 }
 
 func (l *Log) spent(through uint64, now item.Time) (items, stories []journalFile) {
-	return l.items.spent(through), l.stories.spent(uint64(max(now.Add(-storyLife), 0)))
+	items = slices.DeleteFunc(l.items.spent(through), func(f journalFile) bool { return l.reprieve.keeps(f.name) })
+	if len(l.reprieve.names) > 0 { // whatever comes back must find its ending
+		return items, nil
+	}
+	return items, l.stories.spent(uint64(max(now.Add(-storyLife), 0)))
 }
 
 func (l *Log) remove(items, stories []journalFile) {
@@ -278,11 +293,14 @@ func (l *Log) writeCheckpoint(c core.Checkpoint) error {
 	if c.Column.Set, err = l.column.file(c.Column.Set); err != nil {
 		return fmt.Errorf("write the checkpoint's segments: %w", err)
 	}
+	if err := l.reprieve.makeWay(l.dir); err != nil {
+		return fmt.Errorf("set the last checkpoint aside: %w", err)
+	}
 	if err := l.dir.replace(checkpointFile, encodeCheckpoint(l.network, c)); err != nil {
 		return fmt.Errorf("write the checkpoint: %w", err)
 	}
 	_ = l.manifest.update(func() { l.manifest.checkpointed, l.manifest.damaged = true, false }) // prune commits it
-	if err := l.column.prune(c.Column.Set); err != nil {
+	if err := l.column.prune(c.Column.Set, l.reprieve.keeps); err != nil {
 		l.logger.Warn("old segments will be deleted at a later checkpoint", "error", err)
 	}
 	return nil

@@ -37,6 +37,8 @@ type manifest struct {
 	// checkpointed says that there is a checkpoint. damaged says that some start has found
 	// damage since it was written, so the stories don't show that yet.
 	checkpointed, damaged bool
+	// last is the highest Seq that a replica has been given, unless the power was cut. It is 0 in a relay's, and if the padding stands for it.
+	last uint64
 }
 
 // fileID is a journal's index, and a file's number in it.
@@ -58,6 +60,9 @@ func (m *manifest) load() error {
 		id := fileID{uint8(r.Index("journal", journals)), r.Uint()}
 		m.lengths[id] = int64(r.Uint())
 	}
+	if r.More() {
+		m.last = r.Uint()
+	}
 	r.Rest() // padding
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("its manifest is in a format that this version can't read: %w", err)
@@ -75,6 +80,7 @@ func (m *manifest) encode() []byte {
 		w.Uint(id.number)
 		w.Uint(uint64(length))
 	}
+	w.Uint(m.last)
 	m.bytes = max(m.bytes, sectorBytes-headerBytes, len(w.Buffer()))
 	return append(w.Buffer(), make([]byte, m.bytes-len(w.Buffer()))...)
 }
@@ -95,6 +101,13 @@ func (m *manifest) length(id fileID) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.lengths[id]
+}
+
+// setLast takes effect with the next write.
+func (m *manifest) setLast(seq uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.last = seq
 }
 
 // ensure makes the manifest exist durably. It comes before any other file is

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 var errEarlierDamage = errors.New("the last run found damage, and ended before its first checkpoint")
@@ -17,13 +18,14 @@ var errEarlierDamage = errors.New("the last run found damage, and ended before i
 type recovery struct {
 	*Log
 	found  core.Recovered
+	filed  filed
 	damage []error
 }
 
 // recover reads all that is intact, and reports the rest. It needs no room, so a relay can start on a full disk.
 func (l *Log) recover() (core.Recovered, error) {
 	r := recovery{Log: l}
-	for _, read := range []func() error{r.readManifest, r.readCheckpoint, r.readItems, r.readStories} {
+	for _, read := range []func() error{l.era.load, r.readManifest, r.readSegments, r.readCheckpoint, r.readAsides, r.readItems, r.readStories} {
 		if err := read(); err != nil {
 			return core.Recovered{}, err
 		}
@@ -35,8 +37,19 @@ func (l *Log) recover() (core.Recovered, error) {
 		l.logger.Error("the disk lost data that it had synced; items that no peer holds may be gone", "error", err)
 	}
 	r.found.Damage, l.manifest.damaged = len(r.damage), len(r.damage) > 0
+	if len(r.damage) > 0 {
+		l.era.number++
+	}
+	r.found.Used = l.era.number << eraBits
+	for _, file := range slices.Concat(l.items.closed, l.stories.closed) {
+		if file.unread {
+			r.keep(file.name)
+		}
+	}
 	return r.found, nil
 }
+
+func (r *recovery) keep(names ...string) { r.reprieve.names = append(r.reprieve.names, names...) }
 
 func (r *recovery) readManifest() error {
 	err := r.manifest.load()
@@ -53,29 +66,85 @@ func (r *recovery) readManifest() error {
 	return listErr
 }
 
+func (r *recovery) readSegments() (err error) {
+	r.filed, err = r.column.load()
+	return err
+}
+
+// loadCheckpoint also counts the segments that are left as stubs. It keeps every file that a later start would need to do better.
+func (r *recovery) loadCheckpoint(name string) (c core.Checkpoint, missing int, _ error) {
+	payload, err := r.dir.loadPrepared(name, checkpointFile)
+	if isUnread(err) {
+		r.keep(name)
+		r.keep(r.filed.names...)
+	}
+	if err != nil {
+		return c, 0, err
+	}
+	network, c, err := decodeCheckpoint(payload)
+	if err != nil {
+		return c, 0, fmt.Errorf("its checkpoint is in a format that this version can't read: %w", err)
+	}
+	if c.Column.Set, missing = r.filed.fill(c.Column.Set); missing > 0 && len(r.filed.unread) > 0 {
+		r.keep(name)
+		r.keep(r.filed.unread...)
+	}
+	return c, missing, r.checkNetwork(network)
+}
+
 func (r *recovery) readCheckpoint() error {
-	payload, err := r.dir.load(checkpointFile)
+	c, missing, err := r.loadCheckpoint(checkpointFile)
+	r.reprieve.checkpoint = r.reprieve.keeps(checkpointFile)
 	if isDamage(err) {
 		if r.manifest.checkpointed || !errors.Is(err, fs.ErrNotExist) {
 			r.damage = append(r.damage, err)
 		}
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	var network item.Network
-	if network, r.found.Checkpoint, err = decodeCheckpoint(payload); err != nil {
-		return fmt.Errorf("its checkpoint is in a format that this version can't read: %w", err)
-	}
-	if err := r.checkNetwork(network); err != nil {
-		return err
-	}
-	if r.found.Column.Set, err = r.column.fill(r.found.Column.Set); isDamage(err) { // its one proof is of all the segments
-		r.found.Checkpoint, r.damage = core.Checkpoint{}, append(r.damage, err)
-		return nil
+	r.found.Checkpoint, r.era.number = c, max(r.era.number, eraOf(c.Through))
+	if missing > 0 {
+		r.lackSegments(missing)
+		r.found.Column = proof.Aggregate{}
+		r.addRemnant(c.Column)
 	}
 	return err
+}
+
+func (r *recovery) lackSegments(missing int) {
+	r.damage = append(r.damage, fmt.Errorf("%d of a checkpoint's segments are in no intact %s", missing, r.dir.join("*"+segmentsSuffix)))
+}
+
+// readAsides takes up the checkpoints that earlier starts could not read whole.
+func (r *recovery) readAsides() error {
+	names, err := r.dir.list(asideSuffix)
+	for _, name := range names {
+		switch c, missing, err := r.loadCheckpoint(name); {
+		case err == nil:
+			if r.reprieve.keeps(name) {
+				r.lackSegments(missing)
+			}
+			r.found.Names = append(r.found.Names, c.Names...)
+			r.addRemnant(c.Column)
+		case isDamage(err):
+			r.damage = append(r.damage, err)
+		default:
+			return err
+		}
+	}
+	return err
+}
+
+// addRemnant adds an aggregate's whole segments to the column, which then has no proof of its own.
+func (r *recovery) addRemnant(a proof.Aggregate) {
+	f := &r.found
+	if a.Proof == nil {
+		return
+	}
+	if f.Column.Proof != nil {
+		f.Remnants = append(f.Remnants, f.Column)
+	}
+	f.Remnants, f.Lapsed = append(f.Remnants, a), nil
+	f.Column = proof.Aggregate{Set: core.WholeOf(f.Remnants...)}
 }
 
 func (r *recovery) checkNetwork(network item.Network) error {
@@ -89,7 +158,9 @@ func (r *recovery) readItems() error {
 	var foreign error
 	damage, err := r.items.replay(func(payload []byte) (uint64, error) {
 		entry, err := decodeItem(payload)
-		if err == nil && entry.Seq > r.found.Through {
+		// A checkpoint of a later era may have been made without this record.
+		if err == nil && (entry.Seq > r.found.Through || eraOf(entry.Seq) < eraOf(r.found.Through)) {
+			r.era.number = max(r.era.number, eraOf(entry.Seq))
 			r.found.Items = append(r.found.Items, entry)
 			foreign = cmp.Or(foreign, r.checkNetwork(entry.Bodies[0].Network()))
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -25,6 +27,7 @@ const (
 // Replicas is a journal of what a builder has covered, in a folder of its own. It is a core.ReplicaLog, and safe for concurrent use.
 //
 // It may have gigabytes, so a start reads only the last file. Each file is numbered by the Seq of its first replica, which says what the file before may hold.
+// If the last can't be read, the manifest says how far its numbers went.
 type Replicas struct {
 	journal *journal
 	logger  *slog.Logger
@@ -35,6 +38,7 @@ type Replicas struct {
 
 	mu      sync.Mutex
 	waiting []replicaRequest // the machine bounds them
+	unread  uint64           // the number of the first file that could not be read, or 0
 	writing bool
 	closed  bool
 	running sync.WaitGroup
@@ -70,14 +74,14 @@ func (r *Replicas) open() error {
 			delete(j.manifest.lengths, fileID{j.index, number})
 		}
 	}
-	if j.closed = files; len(files) == 0 {
+	if j.closed, r.last = files, j.manifest.last; len(files) == 0 {
 		return nil
 	}
 	newest := &files[len(files)-1]
 	replicas, err := r.readFile(*newest)
-	r.last = newest.id.number
+	r.last = max(r.last, newest.id.number)
 	for _, one := range replicas {
-		r.last = one.Seq
+		r.last = max(r.last, one.Seq)
 		r.through.Store(one.Through)
 	}
 	newest.rank = r.last
@@ -86,17 +90,12 @@ func (r *Replicas) open() error {
 
 // files lists the files in order. Each but the last has the highest rank that it may hold.
 func (r *Replicas) files() ([]journalFile, error) {
-	names, err := r.journal.dir.list(replicaSuffix)
+	files, err := r.journal.list()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	files := make([]journalFile, len(names))
-	for i, name := range names {
-		files[i].name, files[i].rank = name, math.MaxUint64
-		if _, err := fmt.Sscanf(name, "%d-", &files[i].id.number); err != nil {
-			return nil, fmt.Errorf("%s is not a file of this log", r.journal.dir.join(name))
-		}
-		if i > 0 {
+	for i := range files {
+		if files[i].rank = math.MaxUint64; i > 0 {
 			files[i-1].rank = files[i].id.number - 1
 		}
 	}
@@ -114,8 +113,9 @@ func (r *Replicas) Read(after uint64) ([]core.Replica, error) {
 		if file.rank <= after {
 			continue
 		}
+		// If the manifest failed together with this file, its last numbers were given out again. They must not hide the next file's.
 		replicas, err := r.readFile(file)
-		if replicas = slices.DeleteFunc(replicas, func(one core.Replica) bool { return one.Seq <= after }); err != nil || len(replicas) > 0 {
+		if replicas = slices.DeleteFunc(replicas, func(one core.Replica) bool { return one.Seq <= after || one.Seq > file.rank }); err != nil || len(replicas) > 0 {
 			return replicas, err
 		}
 	}
@@ -129,7 +129,8 @@ func (r *Replicas) readFile(file journalFile) (replicas []core.Replica, _ error)
 	f.synced = j.manifest.length(file.id) // before the read, since the file may be growing
 	data, err := j.dir.read(file.name)
 	switch {
-	case isCorrupt(err):
+	case isUnread(err):
+		r.spare(file)
 		r.logDamage(err)
 	case errors.Is(err, fs.ErrNotExist): // it has just been pruned
 		return nil, nil
@@ -153,6 +154,13 @@ func (r *Replicas) readFile(file journalFile) (replicas []core.Replica, _ error)
 	return replicas, nil
 }
 
+// spare keeps a file that could not be read from being forgotten, since the next start may be able to.
+func (r *Replicas) spare(file journalFile) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unread = min(cmp.Or(r.unread, file.id.number), file.id.number)
+}
+
 func (r *Replicas) logDamage(err error) {
 	r.logger.Error("the disk lost replicas of pending items", "error", err)
 }
@@ -164,6 +172,9 @@ func (r *Replicas) Append(one core.Replica, done func(error)) {
 	if r.closed {
 		go done(ErrClosed)
 		return
+	}
+	if r.unread > 0 && one.Seq-r.last <= uint64(item.MaxLifetime.Milliseconds()) { // a Seq counts the builder's milliseconds
+		one.Through = min(one.Through, r.unread-1)
 	}
 	if r.waiting = append(r.waiting, replicaRequest{one, done}); !r.writing {
 		r.writing = true
@@ -193,6 +204,7 @@ func (r *Replicas) commit(group []replicaRequest) {
 		err = r.journal.dir.make()
 	}
 	if err == nil {
+		r.journal.manifest.setLast(group[len(group)-1].Seq)
 		r.journal.number = group[0].Seq - 1 // in case this begins a file
 		err = r.journal.append(records)
 	}
