@@ -74,7 +74,7 @@ var marks = map[string]string{
 	"full-segments": "own items",
 	"full-rivals":   "rivals",
 
-	"repeated-pulls": "guilty: pull: sent more often",
+	"repeated-pulls": "pull: sent more often",
 	"malformed":      "malformed",
 	"oversized":      "malformed",
 	"too-often":      "more often than",

@@ -71,11 +71,9 @@ func (m *Mesh) receive(e core.Received) {
 		return
 	}
 	m.graceEnds = m.now.Steady + m.cadence.Of(peers.DeadAfter)
-	offence := p.Hear(e.Message)
-	if offence == nil {
-		offence = m.dispatch(p, e.Message)
-	}
-	if offence != nil {
+	if err := p.Hear(e.Message); err != nil {
+		m.peers.HangUp(p, fmt.Sprintf("%v: %v", e.Message.Kind(), err))
+	} else if offence := m.dispatch(p, e.Message); offence != nil {
 		m.peers.Convict(p.Node, fmt.Errorf("%v: %w", e.Message.Kind(), offence))
 	}
 }

@@ -184,27 +184,28 @@ func (p *Peer) Room() int { return wire.SetBudget(p.table.g) - p.setBytes }
 // Renew begins a tick's budget of set encoding. On a link, that runs from one tick's beat to the next.
 func (p *Peer) Renew() { p.setBytes = 0 }
 
-// ErrTooOften is the offence of a peer that empties one of its buckets.
+// ErrTooOften ends the link of a peer that empties one of its buckets. It is no offence: a slow line's
+// queue may drain at once, and two honest processes with one key share the buckets.
 var ErrTooOften = errors.New("sent more often than the protocol allows")
 
-// Hear notes a message from a linked peer, and fails if it is one too many.
+// Hear notes a message from a linked peer, and fails if it is one too many. Such a message must not be acted on.
 // Bursts are generous, because messages bunch up whenever either end or the path stalls.
 func (p *Peer) Hear(m wire.Message) error {
 	tick, now, within := p.table.cadence, p.table.now, true
 	p.heardAt = now
 	switch m.(type) {
 	case *wire.Beat, *wire.Want:
-		within = p.beats.Spend(tick, now, 1, beatsPerTick, beatBurst)
+		within = p.beats.Take(tick, now, beatsPerTick, beatBurst)
 	case *wire.Offer:
-		within = p.offers.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
+		within = p.offers.Take(tick, now, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Export:
-		within = p.exports.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
+		within = p.exports.Take(tick, now, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Have:
-		within = p.haves.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
+		within = p.haves.Take(tick, now, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Pull:
-		within = p.pulls.Spend(tick, now, 1, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
+		within = p.pulls.Take(tick, now, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
 	case *wire.Ask, *wire.Loan:
-		within = p.asks.Spend(tick, now, 1, 1.1*wire.AsksPerTick, 512)
+		within = p.asks.Take(tick, now, 1.1*wire.AsksPerTick, 512)
 	case *wire.Proof:
 		p.ProofsIn++
 	}
@@ -252,4 +253,9 @@ func (b *Bucket) Spend(tick set.Cadence, now time.Duration, n int, perTick, dept
 	b.spent = max(0, b.spent-perTick*float64(now-b.at)/float64(tick)) + float64(n)
 	b.at = now
 	return b.spent <= depth
+}
+
+// Take spends one token if it is there. A refusal leaves no debt, so no excess is held against what comes later.
+func (b *Bucket) Take(tick set.Cadence, now time.Duration, perTick, depth float64) bool {
+	return b.Spend(tick, now, 0, perTick, depth-1) && b.Spend(tick, now, 1, perTick, depth)
 }
