@@ -135,7 +135,6 @@ func (r *relayRole) tend() {
 	r.lead.Store(int64(r.relay.Mesh().Clock().At(0)))
 	place := r.host.Place()
 	r.relay.Displace(place == p2p.Displaced, place == p2p.Unsure)
-	r.host.Yield(place == p2p.Displaced && r.relay.HandedOn())
 	select {
 	case <-r.opts.HandOn:
 		r.log.Info("taking no more items until it is restarted")

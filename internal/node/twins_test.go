@@ -60,6 +60,33 @@ func TestATwinWithNothingToHandOnSeldomTakesTheOthersLinks(t *testing.T) {
 	}
 }
 
+// Each twin dials again as soon as it loses a link, and only one of them has the item.
+func TestATwinHandsOnItsItemsWhileTheOtherWantsItsLinks(t *testing.T) {
+	for name, address := range map[string]string{"displaced": "", "neither is at the address": "here:1"} {
+		t.Run(name, func(t *testing.T) {
+			w := newNetwork(t)
+			disk := vfs.NewCrashableMem()
+			relay, stop := w.start(0, disk)
+			_, stopPeer := w.start(1, vfs.NewMem())
+			id := w.submit(relay.WithAck(client.AckLogged))
+			synced := disk.CrashClone(vfs.CrashCloneCfg{})
+			stopPeer()
+			stop()
+
+			w.start(1, vfs.NewMem())
+			builder, _ := w.start(theBuilder, vfs.NewMem())
+			other, _ := w.start(0, vfs.NewMem(), func(o *Options) { o.Address = address })
+			w.eventually("readiness", other.Ready)
+			began := fixture.Must(builder.Status(t.Context())).Ticks
+			w.start(0, synced, unlisted)
+			w.awaitSealed(builder, id)
+			if s := fixture.Must(builder.Status(t.Context())); s.Ticks-began > 30 || len(s.Bans) > 0 {
+				t.Errorf("it took %d ticks, and the builder has the bans %v", s.Ticks-began, s.Bans)
+			}
+		})
+	}
+}
+
 // routed lets a node dial only some addresses, each of which leads to the listener that it names.
 func (w *network) routed(routes map[string]string) func(*Options) {
 	return func(o *Options) {

@@ -92,7 +92,7 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 		r.handle(event)
 	}
 	r.ingress.EndStep()
-	return r.outbox.ShowColumn(r.mesh.Effects())
+	return r.outbox.ShowColumn(r.mesh.Effects(), r.displaced)
 }
 
 func (r *Relay) handle(event core.Event) {

@@ -113,15 +113,24 @@ func (o *Outbox) Pursue() {
 	}
 }
 
-// ShowColumn has each dial of a builder name the segments that wait for vouchers, if those are overdue. That is the relay's claim to a place.
-func (o *Outbox) ShowColumn(effects []core.Effect) []core.Effect {
+// ShowColumn has each dial name the segments that wait for vouchers, if those are overdue. That is the relay's claim to a place at a builder,
+// and to a turn at a link that its twin wants too. A displaced relay seldom dials, so it does not wait until they are overdue.
+// Items that are stuck in the log stand in the current row: they get no segment until a link has lasted long enough to confirm the clock.
+func (o *Outbox) ShowColumn(effects []core.Effect, displaced bool) []core.Effect {
 	for i, effect := range effects {
-		if dial, ok := effect.(core.Dial); ok && !o.cfg.Genesis.IsRelay(dial.Peer) && o.overdue() {
+		dial, ok := effect.(core.Dial)
+		if !ok {
+			continue
+		}
+		if o.overdue() || displaced {
 			for _, u := range o.unvouched {
 				dial.Column.Add(u.name.Tick)
 			}
-			effects[i] = dial
 		}
+		if len(o.waiting) > 0 && (displaced || !o.mesh.Clock().Confirmed() && set.Ticks(o.mesh.Ticks()) > voucherWait) {
+			dial.Column.Add(o.mesh.Row())
+		}
+		effects[i] = dial
 	}
 	return effects
 }

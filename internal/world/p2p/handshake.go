@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/version"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -67,6 +68,7 @@ type handshaker struct {
 	tls      *tls.Config
 	traffic  *Traffic
 	banned   func(genesis.Node) Ban // or nil
+	turnLeft func(*conn) time.Duration
 	former   func(item.Hash) (genesis.Node, bool)
 	giver    func(item.Hash) (genesis.Node, bool)
 	curious  bool // it hears introductions
@@ -158,6 +160,9 @@ func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func(knock
 		}
 		if err != nil {
 			return errors.Join(err, writeHello(c.stream, hello{preamble: s.preamble, note: err.Error()}))
+		}
+		if left := s.turnLeft(c); left > 0 && !wait.For(ctx, left) {
+			return ctx.Err()
 		}
 		var ban Ban
 		if s.banned != nil && c.service == linkService {

@@ -16,14 +16,12 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/dial"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -118,7 +116,6 @@ type Host struct {
 	bequests, buildersBequests *edge.Pool
 	decoder                    *wire.Decoder
 	traffic                    Traffic
-	yielding                   atomic.Bool
 	// events is unbuffered: a link has one message in memory at most, and
 	// links take turns, however fast one of them sends.
 	events chan Event
@@ -168,6 +165,7 @@ func Start(cfg Config) (*Host, error) {
 	if h.handshaker, err = newHandshaker(cfg, &h.traffic); err != nil {
 		return nil, errors.Join(err, cfg.closeListeners())
 	}
+	h.handshaker.turnLeft = h.turnLeft
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for _, listener := range cfg.listeners() {
 		h.tasks.Go(func() { h.accept(listener) })
@@ -221,9 +219,7 @@ func (h *Host) DialShowing(peer genesis.Node, column wire.Column) {
 	}
 	h.dials[peer] = true
 	h.tasks.Go(func() {
-		if h.yielding.Load() {
-			wait.For(h.ctx, yieldFor)
-		}
+		h.yield(column)
 		c, err := h.connect(h.ctx, peer, linkService, column)
 		h.mu.Lock()
 		delete(h.dials, peer)

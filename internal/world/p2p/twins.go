@@ -103,12 +103,6 @@ func (t *twins) note(peer genesis.Node, r run, began time.Time, dialled bool) {
 	}
 }
 
-// yieldFor leaves a link with the other twin for most of the time. This one still gets to hear that the address has moved.
-const yieldFor = seekEvery / 2
-
-// Yield is for a twin that is displaced, and has nothing to hand on. Each link that it makes ends one of the other's, so its dials wait.
-func (h *Host) Yield(yielding bool) { h.yielding.Store(yielding) }
-
 // SeekTwin dials this node's own address in the roster, now or as soon as it may.
 // Of two twins, at most one listens there, and the handshake shows each to the other.
 func (h *Host) SeekTwin() { h.seekTwin(true) }
