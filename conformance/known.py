@@ -20,7 +20,6 @@ KNOWN_BUGS = {
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
     "old-stories-at-once": {476: {33}},
-    "only-a-new-builder-in-reach": {477: {11, 14}},
     "restarted-beside-half-the-builders": {575: {23}},
 }
 
@@ -46,6 +45,7 @@ BY_CHANCE = {
     "bundles-over-the-rating": {360: {"22: under": 1}},
     "exit-queue-in-churn": {476: {"33: still 503": 40}},
     "chained-with-after": {575: {"23: too many `unconfirmed` in all, at a restarted relay with no quorum": 30}, 577: {"23: too many `unconfirmed` outside repair, for a copy": 2}},
+    "only-a-new-builder-in-reach": {711: {"23: too many `unconfirmed`": 20}},
     "fates-in-churn": {55: {"41: the chain stands still": 2}},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,17 +10,20 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
 	// askPause is from the end of one question to a peer until the next.
 	askPause = 30 * time.Second
-	// introducePause spaces out a builder's calls to relays that have not refused it.
+	// In each introducePause, a builder calls up to introductions relays that have not refused it.
 	introducePause = time.Second
+	introductions  = 16
 )
 
 // farewell is how a relay hears that its key left the roster while it was cut off. No link will tell it, and its clients must learn that their items are lost.
+// It hears in the same way that the peer's key did, from whoever has that address now.
 // A builder that a relay refuses goes the other way, and introduces its key.
 //
 // Invariant: each peer is asked one question at a time, and none waits for another's. A hostile one can draw its own out, amendment by amendment.
@@ -28,9 +32,7 @@ type farewell struct {
 	asked   map[genesis.Node]time.Time // when the last question ended, or zero while it lasts
 	askers  sync.WaitGroup
 
-	// These belong to the loop: see introduceAround.
-	surveyed     bool
-	introducedAt time.Time
+	introducedAt time.Time // belongs to the loop
 }
 
 // askIfDue makes no pause after a question that reports that nobody was there.
@@ -53,25 +55,29 @@ func (f *farewell) askIfDue(peer genesis.Node, question func() (reached bool)) {
 
 func (n *node) removed() bool { return n.currentRoster().Latest(n.self).Follows(n.term) }
 
-// askIfRemoved is for when a peer has refused a link. It believes nothing but amendments that end the key's term,
+// askIfRemoved is for when a peer has refused a link. It believes nothing but amendments that end this key's term or that peer's,
 // and none while those could be of a branch that the relay has just left. It runs on the loop.
 func (n *node) askIfRemoved(peer genesis.Node) {
 	if n.roster == nil || !n.opts.Genesis.IsRelay(n.self) || n.removed() || n.protocol.Follower().Wary() {
 		return
 	}
-	n.askIfDue(peer, func() bool {
+	dialled := n.currentRoster().Latest(peer).Term
+	n.askIfDue(peer, func() (reached bool) {
 		t, err := n.catchUpBy(func(after uint32) ([]byte, error) {
 			if n.removed() { // another peer was quicker
 				return nil, nil
 			}
-			return n.host.Farewell(peer, after)
+			certificate, err := n.host.Farewell(peer, after)
+			_, refused := errors.AsType[p2p.Refusal](err)
+			reached = err == nil || refused
+			return certificate, err
 		})
-		if t.Roster.Latest(n.self).Follows(n.term) {
+		if t.Roster.Latest(n.self).Follows(n.term) || t.Roster.Latest(peer).Follows(dialled) {
 			n.roster.Believe(t)
 		} else {
-			n.log.Debug("a peer that refuses the key has not shown that it left the roster", "peer", n.opts.Genesis.Describe(peer), "err", err)
+			n.log.Debug("a peer that refuses a link has not shown that either key left the roster", "peer", n.opts.Genesis.Describe(peer), "err", err)
 		}
-		return true
+		return reached
 	})
 }
 
@@ -86,36 +92,43 @@ func (n *node) catchUpBy(ask func(after uint32) ([]byte, error)) (chain.Trust, e
 	})
 }
 
+// isNew reports whether this node's seat has had a new key or address since genesis.
+func (n *node) isNew() bool {
+	return n.roster != nil && n.currentRoster().Latest(n.self).Since > 0
+}
+
 // introduce is for when a peer has refused a link. If that is a relay, it may never have heard of this builder's key.
 func (n *node) introduce(peer genesis.Node) {
-	if g := n.opts.Genesis; n.term > 0 && !g.IsRelay(n.self) && g.IsRelay(peer) {
+	if g := n.opts.Genesis; n.isNew() && !g.IsRelay(n.self) && g.IsRelay(peer) {
 		n.askIfDue(peer, func() bool { return n.host.Introduce(peer) == nil })
 	}
 }
 
-// introduceAround is for a builder that has yet to hear from enough relays. It dials no more once one takes its link, and that one may tell nobody.
+// introduceAround has a builder call the relays that it has not heard from since it started, by any way.
+// It dials no more once one takes its link, and a relay that was cut off may be looking for it at an old address.
 func (n *node) introduceAround() {
-	if n.surveyed = n.surveyed || n.term == 0; n.surveyed || time.Since(n.introducedAt) < introducePause {
+	if time.Since(n.introducedAt) < introducePause || !n.isNew() || n.removed() {
 		return
 	}
 	n.introducedAt = time.Now()
-	if n.surveyed = n.protocol.Tally().Unsurveyed() == ""; n.surveyed {
-		return
-	}
-	r, relays := n.currentRoster(), rand.Perm(len(n.opts.Genesis.Relays))
-	if i := slices.IndexFunc(relays, func(relay genesis.Node) bool {
+	r, tally := n.currentRoster(), n.protocol.Tally()
+	unheard := slices.DeleteFunc(rand.Perm(len(n.opts.Genesis.Relays)), func(relay genesis.Node) bool {
 		holder := r.Latest(relay)
-		return !holder.Vacant() && n.links[relay] == nil
-	}); i >= 0 {
-		n.introduce(relays[i])
+		return holder.Vacant() || n.links[relay] != nil || tally.Answered(relay)
+	})
+	for _, relay := range unheard[:min(len(unheard), introductions)] {
+		n.introduce(relay)
 	}
 }
 
 // introduced is a relay's side of that. It believes nothing but amendments that give the caller a
 // builder's seat, so a stranger can tell it nothing; and none while those could be of a branch that it has just left.
 func (n *node) introduced(ctx context.Context, key item.Hash, ask func(after uint32) ([]byte, error)) {
-	wary := true
-	if _, _, known := n.currentRoster().Find(key); known || n.call(ctx, func() { wary = n.protocol.Follower().Wary() }) != nil || wary {
+	r, wary := n.currentRoster(), true
+	if seat, term, known := r.Find(key); known && (n.opts.Genesis.IsRelay(seat) || r.Latest(seat).Follows(term)) {
+		return
+	}
+	if n.call(ctx, func() { wary = n.protocol.Follower().Wary() }) != nil || wary {
 		return
 	}
 	t, err := n.catchUpBy(ask)

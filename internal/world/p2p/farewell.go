@@ -13,18 +13,25 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// farewellService is what any node offers a relay's key once it has left the roster: one amendment, which is public.
-// A relay that was removed while cut off has no other way to hear of that. Its knock is a stranger's, so the door bounds these calls.
+// farewellService is what any node offers a relay whose own key has left the roster, or the key that it dials: one amendment, which is public.
+// A relay that was cut off meanwhile may have no other way to hear of that. Its knock is a stranger's, so the door bounds these calls.
 const farewellService = "farewell"
 
 // formerSeat returns the seat of a relay's key whose term is over.
-func (cfg Config) formerSeat(key item.Hash) (genesis.Node, bool) {
+func (cfg Config) formerSeat(key item.Hash) (genesis.Node, bool) { return cfg.outdatedSeat(key, key) }
+
+// outdatedSeat returns the seat of a relay's key, if its term is over or that of the key that it calls is.
+func (cfg Config) outdatedSeat(caller, called item.Hash) (genesis.Node, bool) {
 	if cfg.Roster == nil {
 		return 0, false
 	}
 	r := cfg.Roster()
-	seat, term, found := r.Find(key)
-	return seat, found && cfg.Genesis.IsRelay(seat) && r.Latest(seat).Follows(term)
+	left := func(key item.Hash) bool {
+		seat, term, found := r.Find(key)
+		return found && r.Latest(seat).Follows(term)
+	}
+	seat, _, found := r.Find(caller)
+	return seat, found && cfg.Genesis.IsRelay(seat) && (left(caller) || left(called))
 }
 
 // bidFarewell reads how many amendments the caller has, and writes the certificate of the next, or an empty one.

@@ -69,7 +69,7 @@ type handshaker struct {
 	traffic  *Traffic
 	banned   func(genesis.Node) Ban // or nil
 	turnLeft func(*conn) time.Duration
-	former   func(item.Hash) (genesis.Node, bool)
+	outdated func(caller, called item.Hash) (genesis.Node, bool)
 	giver    func(item.Hash) (genesis.Node, bool)
 	curious  bool // it hears introductions
 	heir     bool // it takes bequests
@@ -89,7 +89,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 		twins:    &twins{self: cfg.Self, peers: make(map[genesis.Node]*runs)},
 		traffic:  traffic,
 		banned:   cfg.Banned,
-		former:   cfg.formerSeat,
+		outdated: cfg.outdatedSeat,
 		giver:    cfg.giverSeat,
 		curious:  cfg.Introduced != nil,
 		heir:     cfg.Heir != nil,
@@ -111,12 +111,12 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 	return s, nil
 }
 
-func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node, service string, column wire.Column) (*conn, error) {
+func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node, key item.Hash, service string, column wire.Column) (*conn, error) {
 	c := &conn{dialled: true, service: service, socket: newSocket(raw, &s.traffic.Links)}
 	knocking := s.tls.Clone()
 	knocking.ServerName = s.knocks.make(to, s.members.Load())
 	return c.shake(ctx, tls.Client(c.socket, knocking), func(exported []byte) error {
-		if err := writeHello(c.stream, s.sign(genesis.ContextDial, exported, s.members.Load().seats[to].MemberKey, service, column)); err != nil || service == introductionService {
+		if err := writeHello(c.stream, s.sign(genesis.ContextDial, exported, key, service, column)); err != nil || service == introductionService {
 			return err
 		}
 		answer, err := readHello(c.stream)
@@ -125,6 +125,9 @@ func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node
 		}
 		if len(answer.credentials) == 0 {
 			return Refusal(fmt.Sprintf("it refuses: %q", answer.note))
+		}
+		if service == farewellService { // amendments prove themselves, and the key that answers may be in one of them
+			return nil
 		}
 		if err := s.identify(c, genesis.ContextAnswer, exported, answer); err != nil {
 			return err
@@ -229,17 +232,19 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 	if n, err := binary.Decode(h.credentials, binary.BigEndian, theirs); err != nil || n < len(h.credentials) {
 		return fmt.Errorf("credentials of %d bytes, want %d", len(h.credentials), binary.Size(theirs))
 	}
-	if theirs.To != s.signer.Public().Hash() {
-		return Refusal("another node is at this address than the dialler's roster says")
-	}
 	members := s.members.Load()
 	peer, listed := members.find(theirs.Key.Hash())
+	farewell := !c.dialled && h.note == farewellService
+	if theirs.To != s.signer.Public().Hash() && !farewell {
+		return Refusal("another node is at this address than the dialler's roster says")
+	}
 	if !c.dialled && s.forFormer(h.note) {
-		find := s.former
-		if h.note == bequestService {
-			find = s.giver
+		if farewell {
+			peer, listed = s.outdated(theirs.Key.Hash(), theirs.To)
+		} else {
+			peer, listed = s.giver(theirs.Key.Hash())
 		}
-		if peer, listed = find(theirs.Key.Hash()); !listed {
+		if !listed {
 			return Refusal(fmt.Sprintf("the key %v has not left the roster", theirs.Key.Hash()))
 		}
 	}

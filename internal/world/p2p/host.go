@@ -220,7 +220,7 @@ func (h *Host) DialShowing(peer genesis.Node, column wire.Column) {
 	h.dials[peer] = true
 	h.tasks.Go(func() {
 		h.yield(column)
-		c, err := h.connect(h.ctx, peer, linkService, column)
+		c, err := h.connectForLink(peer, column)
 		h.mu.Lock()
 		delete(h.dials, peer)
 		if err == nil && !h.adopt(c) {
@@ -233,10 +233,31 @@ func (h *Host) DialShowing(peer genesis.Node, column wire.Column) {
 	})
 }
 
+// connectForLink has a relay also try a builder's entry that is not yet in force for it. That builder may be the only node that can tell it of the next block.
+func (h *Host) connectForLink(peer genesis.Node, column wire.Column) (*conn, error) {
+	g, holder := h.cfg.Genesis, &h.handshaker.members.Load().seats[peer]
+	c, err := h.connectTo(h.ctx, peer, holder, linkService, column)
+	if err == nil || h.cfg.Roster == nil || !g.IsRelay(h.cfg.Self) || g.IsRelay(peer) {
+		return c, err
+	}
+	next := h.cfg.Roster().Latest(peer).Member
+	if next.MemberKey == holder.MemberKey && next.Address == holder.Address {
+		return nil, err
+	}
+	c, again := h.connectTo(h.ctx, peer, &next, linkService, column)
+	if again != nil {
+		return nil, errors.Join(err, again)
+	}
+	return c, nil
+}
+
 func (h *Host) connect(ctx context.Context, peer genesis.Node, service string, column wire.Column) (*conn, error) {
+	return h.connectTo(ctx, peer, &h.handshaker.members.Load().seats[peer], service, column)
+}
+
+func (h *Host) connectTo(ctx context.Context, peer genesis.Node, member *genesis.Member, service string, column wire.Column) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	member := &h.handshaker.members.Load().seats[peer]
 	if member.Vacant() {
 		return nil, errVacant
 	}
@@ -247,7 +268,7 @@ func (h *Host) connect(ctx context.Context, peer genesis.Node, service string, c
 	if err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
-	c, err := h.handshaker.outbound(ctx, raw, peer, service, column)
+	c, err := h.handshaker.outbound(ctx, raw, peer, member.MemberKey, service, column)
 	// A builder that is starting refuses its services for a moment. What lasts shows on the link too.
 	if refusal, refused := errors.AsType[Refusal](err); refused && service == linkService {
 		h.logRefusal(peer, refusal)
