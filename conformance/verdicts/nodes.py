@@ -2,6 +2,8 @@
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from math import ceil
+from typing import Any
 
 from checks.facts import REFUSALS
 from checks.traffic import BUILDER_IN, BUILDER_LINKS, ONE_MESH, RELAY_LINKS_TROUBLED
@@ -12,7 +14,15 @@ RELAY_MEMORY, BUILDER_MEMORY = 250e6, 2e9
 # From docs/operations.md: a few seconds of uploads, and a story for each item; and 7 MB for each second of batches, for at least 130 s.
 UPLOAD_BYTES, STORY_BYTES, BUILDER_DISK_PER_S = 132e3, 1e3, 7e6
 RELAY_DISK_FIXED = 20e6  # its log is deleted by whole files of 8 MiB
-PIECES_BYTES = 64 << 20  # of recent batches
+PIECES_BYTES = 64 << 20  # of old batches
+PIECES_MS = 600_000  # of blocks, whose pieces stay beyond that
+
+
+def recent_pieces(j: Any) -> float:
+    """The most that a relay is dealt in PIECES_MS of the run's blocks, if each builder deals to it. A third of a group rebuild a batch."""
+    blocks = min(len(j.heard), 3 * PIECES_MS // (2 * max(1, j.interval)))  # a block may be a third early
+    largest: int = max(map(len, j.r.files.values()), default=0)
+    return float(blocks * largest * len(j.builders) / ceil(min(16, len(j.relays)) / 3))
 
 
 def nodes(j):
@@ -105,7 +115,7 @@ def bounds(j):
     uploads = group(j.taken.values(), lambda s: s.node)
     for node, samples in group(getattr(j.r, "disks", ()), lambda sample: sample[0]).items():
         _, at, peak, *_ = max(samples, key=lambda sample: sample[2])
-        if (pieces := max(sum(sample[3:]) for sample in samples)) > PIECES_BYTES:
+        if (pieces := max(sum(sample[3:]) for sample in samples)) > PIECES_BYTES + recent_pieces(j):
             yield Miss(19, "pieces", f"{j.name(node)} had {pieces / 1e6:.0f} MB of them")
         times = sorted(s.sent for s in uploads[node])
         busiest = max((bisect_left(times, time + 10_000) - i for i, time in enumerate(times)), default=0)

@@ -18,6 +18,8 @@ const (
 	signatureBytes = 3400
 	// settledBytes is the most that a segment adds to a settlement: its print, its check, and a row of its own.
 	settledBytes = 17
+	// segmentBytes is what one adds to a batch's file, beside its items.
+	segmentBytes = 80
 )
 
 // Limits bounds a network's blocks.
@@ -51,7 +53,14 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 }
 
 // frameBytes holds all of a batch's file but its items.
-func frameBytes(segments int) int { return 80*segments + 1<<20 }
+func frameBytes(segments int) int { return segmentBytes*segments + 1<<20 }
+
+// RatedBytes holds the file and the notice of a batch that has the rated load of some time, in the largest items.
+func RatedBytes(g *genesis.Genesis, span time.Duration) int {
+	items := 1 + int(span.Seconds()*float64(g.RatedItemsPerS))
+	segments := min(items, len(g.Relays)*int(1+span/g.Tick().Length()))
+	return (item.MaxSize+1+tagBytes)*items + (segmentBytes+settledBytes)*segments + g.ProofSizes().Most + LimitsOf(g).CertificateBytes()
+}
 
 // ForRating scales up a budget that suits 20,000 items a second. A lower rating keeps it, since proofs and commits are no smaller there.
 func ForRating(g *genesis.Genesis, budget int) int {

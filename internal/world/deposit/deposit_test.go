@@ -296,6 +296,7 @@ func TestOneRelayIsEnoughToBringBackHeadsWhateverTheRestSend(t *testing.T) {
 func TestAHostileDealerCostsARelayABoundedDiskAndLine(t *testing.T) {
 	inBank(t, func(b *bank) {
 		const pieces = 2 * vaultBytes / maxPiece
+		b.shelf(0).room = vaultBytes
 		began, piece := time.Now(), make([]byte, maxPiece)
 		for height := uint64(1); height <= pieces; height++ {
 			c := fixture.Must(plug{b, dealerNode}.Open(b.t.Context(), 0, Service))
@@ -336,6 +337,7 @@ func TestWhatAFormerDealerLeftCannotCrowdOutNewPieces(t *testing.T) {
 			b.shelf(0).answer(frame{height: 1<<60 + i, piece: piece})
 		}
 		b.start(0, b.disks[0])
+		b.shelf(0).room = vaultBytes
 		d := b.dealer(dealerNode)
 		b.deal(d, 1, 10)
 		b.deal(d, 2, 10)
@@ -350,6 +352,7 @@ func TestOneDealerCannotSpoilOrCrowdOutAnothersPieces(t *testing.T) {
 	v := fixture.Must(OpenVault(few, 0, plug{new(bank), 0}, seated, noHeads, vfs.NewMem(), "/"))
 	defer v.Close()
 	honest, hostile := v.shelves[2], v.shelves[3]
+	hostile.room = vaultBytes / 2
 	honest.answer(frame{height: 1, piece: []byte{1}})
 	for height := range uint64(10) {
 		hostile.answer(frame{height: height + 1, piece: make([]byte, maxPiece)})

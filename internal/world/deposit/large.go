@@ -14,7 +14,7 @@ import (
 // Where relays are few, a piece may be too large for a relay's memory. It then goes in numbered parts,
 // and after them its seal alone takes the piece's place. So whoever has the seal has had all.
 //
-// Invariant: a relay has room for the parts of two of the largest batches that the chain allows, and takes them faster than the chain can fill blocks.
+// Invariant: a relay has room for the parts of two of the largest batches that the chain allows, beside those of keptFor at the rating, and takes them faster than the chain can fill blocks.
 
 const partBytes = maxPiece / 2
 
@@ -70,7 +70,8 @@ func (s *shelf) answerPart(request frame) frame {
 		if int(request.part) > most || len(request.piece) > partBytes {
 			return frame{}
 		}
-		s.parts.room = 2 * most * (partBytes + leastBytes)
+		s.parts.spare = 2 * most * (partBytes + leastBytes)
+		s.parts.room = s.parts.spare + s.room
 		s.partsAllowed.SetLimit(s.partsRate(s.dealer))
 	}
 	name := request.height<<16 | uint64(request.part)

@@ -42,6 +42,7 @@ func TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt(t *testing.T) {
 func TestAHostileDealersPartsTakeABoundedDisk(t *testing.T) {
 	inBank(t, func(b *bank) {
 		s, part := b.shelf(0), make([]byte, partBytes)
+		s.room = 0 // which leaves that for two of the largest batches
 		most := s.mostParts(dealerNode)
 		if s.answerPart(frame{height: 1, part: uint16(most + 1), piece: part}).height != 0 {
 			b.t.Error("it takes a part that no batch could need")

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -20,13 +21,17 @@ import (
 
 // The room and the rate grow with a higher rating: see chain.ForRating.
 const (
-	// vaultBytes bounds a relay's pieces on its disk. At the rating they are those of eight minutes.
+	// vaultBytes of pieces stay however old they are.
 	vaultBytes = 64 << 20
 	// leastBytes is what a file, or an answer, is taken to cost however small it is.
 	leastBytes = 16 << 10
 	// vaultBytesPerS is the most that a builder can cost a relay, once it has had a vault's worth.
 	vaultBytesPerS = 2 << 20
 )
+
+// keptFor is the eight minutes that are promised, and a quarter more. That is for a load of 125%, and for builders
+// whose first tries at rebuilding a batch fail while they deal new ones.
+const keptFor = 10 * time.Minute
 
 // Vault is a relay's side. It has an equal shelf for each of its dealers, and a smaller one for each guest. It serves nobody else.
 type Vault struct {
@@ -49,7 +54,8 @@ type shelf struct {
 	dealer                genesis.Node
 	heads                 chain.Heads
 	rated                 *atomic.Pointer[genesis.Genesis]
-	among                 int // it has one of so many equal parts of the room
+	among                 int // it has one of so many equal parts of vaultBytes
+	sizedFor              int // relays in the dealer's group
 	allowed, partsAllowed *rate.Limiter
 	life                  context.Context
 
@@ -62,17 +68,32 @@ type shelf struct {
 }
 
 // A rack drops first what came first. So no heights that a former holder of the dealer's seat made up can keep out its successor's.
+//
+// Invariant: it never has more than its room. Within that, it keeps each piece until its clock has run for keptFor, and older ones while they fit in spare.
 type rack struct {
-	files *store.Batches
-	room  int
-	held  []stored // oldest first; a start goes by their heights
-	bytes int      // of those
+	files       *store.Batches
+	room, spare int
+	clock       clock
+	held        []stored // oldest first; a start goes by their heights
+	bytes       int      // of those
 }
 
 type stored struct {
 	height uint64
 	bytes  int
-	seal   []byte // nil until it has been asked for
+	came   time.Duration // by the rack's clock
+	seal   []byte        // empty until it has been read
+	look   store.Look    // of the file then
+}
+
+// A clock runs only while pieces come, and begins again in each life. So neither a halt nor a restart makes a piece old.
+type clock struct {
+	step, now time.Duration // a piece moves it on by a step at most
+	last      time.Time
+}
+
+func (c *clock) advance() {
+	c.now, c.last = c.now+min(c.step, time.Since(c.last)), time.Now()
 }
 
 // OpenVault serves a folder, for the relay that is node self, until it is closed.
@@ -98,10 +119,24 @@ func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(gen
 // Rate sizes the vault for a rating.
 func (v *Vault) Rate(g *genesis.Genesis) { v.rated.Store(g) }
 
+// resize follows the rating and the group. The room never shrinks, since the pieces in it were cut for the group of their time.
 func (s *shelf) resize() {
-	s.g = s.rated.Load()
-	s.room = chain.ForRating(s.g, vaultBytes) / s.among
+	count := max(1, len(s.group(s.dealer)))
+	if s.g == s.rated.Load() && s.sizedFor == count {
+		return
+	}
+	s.g, s.sizedFor = s.rated.Load(), count
+	s.spare = chain.ForRating(s.g, vaultBytes) / s.among
+	s.room = max(s.room, s.spare, ratedRoom(s.g, count))
+	s.clock.step, s.parts.clock.step = s.g.BlockInterval(), s.g.BlockInterval()
 	s.allowed.SetLimit(rate.Limit(chain.ForRating(s.g, vaultBytesPerS)))
+}
+
+// ratedRoom holds a dealer's pieces of keptFor, at the rating and in a group of some size, if every block is as early as it may be.
+func ratedRoom(g *genesis.Genesis, count int) int {
+	gap := g.BlockInterval() - chain.Leeway(g)
+	piece := pieceBytes(ShareBytes(chain.RatedBytes(g, gap), count, overlay.GroupsOverlap(g)), count)
+	return (piece + leastBytes) * int(1+keptFor/gap)
 }
 
 // shelfOf returns nil for a stranger, and for a guest whose shelf can't be opened yet.
@@ -174,9 +209,7 @@ func (s *shelf) serve(stream net.Conn) {
 	}
 	for ctx.Err() == nil {
 		request, err := readFrame(stream, maxPiece)
-		if s.g != s.rated.Load() {
-			s.resize()
-		}
+		s.resize()
 		answer, allowed := frame{}, s.allowed
 		switch {
 		case err != nil:
@@ -217,12 +250,12 @@ func (r *rack) answer(request frame) frame {
 	return frame{}
 }
 
-// seal reads a piece once, so that asking costs the disk no more than dealing did. It is empty if the piece is damaged.
+// seal reads a piece only if its file has changed, so that asking costs the disk no more than dealing did. It is empty if the piece is damaged.
 func (r *rack) seal(height uint64) []byte {
 	h := &r.held[r.place(height)]
-	if h.seal == nil {
+	if look, _ := r.files.Look(height); len(h.seal) == 0 || look != h.look {
 		piece, _ := r.files.Get(height)
-		h.seal = append([]byte{}, sealOf(piece)...)
+		h.seal, h.look = sealOf(piece), look
 	}
 	return h.seal
 }
@@ -239,11 +272,14 @@ func (r *rack) put(f frame) error {
 		r.bytes -= r.held[i].bytes
 		r.held = slices.Delete(r.held, i, i+1)
 	}
+	if !f.wanted {
+		r.clock.advance()
+	}
 	r.hold(f.height)
 	for i := len(r.held) - 1; f.wanted && i > 0 && r.held[i-1].height > f.height; i-- { // as if it had come in its turn
 		r.held[i-1], r.held[i] = r.held[i], r.held[i-1]
 	}
-	for ; r.bytes > r.room && len(r.held) > 1; r.held = r.held[1:] {
+	for ; len(r.held) > 1 && (r.bytes > r.room || r.bytes > r.spare && r.clock.now-r.held[0].came > keptFor); r.held = r.held[1:] {
 		r.bytes -= r.held[0].bytes
 		r.files.Discard(r.held[0].height)
 	}
@@ -251,6 +287,6 @@ func (r *rack) put(f frame) error {
 }
 
 func (r *rack) hold(height uint64) {
-	h := stored{height: height, bytes: max(leastBytes, r.files.Size(height))}
+	h := stored{height: height, came: r.clock.now, bytes: max(leastBytes, r.files.Size(height))}
 	r.held, r.bytes = append(r.held, h), r.bytes+h.bytes
 }
