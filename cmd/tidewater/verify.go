@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/dial"
 	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -110,6 +111,9 @@ func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
 	words := k.Stdout
 	if c.List {
 		words = k.Stderr
+	}
+	if store.IsStored(file) {
+		return exitError{fmt.Errorf("%s is from a node's folder, where a batch is kept without its commit, so it may be true or false: get the batch from a builder's /v1/batches/HEIGHT", c.File.Name()), unknownStatus}
 	}
 	found, err := c.check(verifier, file, c.ProofOnly || g.BlockInterval() == 0)
 	if errors.Is(err, verify.ErrUnknown) {

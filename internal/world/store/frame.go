@@ -28,6 +28,9 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// IsStored reports whether a file begins as those in a node's folder do.
+func IsStored(file []byte) bool { return bytes.HasPrefix(file, magic) }
+
 // framer writes and reads the frames of one file.
 type framer struct {
 	seed            uint32
