@@ -77,7 +77,10 @@ func openDatabase(disk vfs.FS, dir string, afresh bool, log *slog.Logger) (*data
 	db := &database{disk: &patientFS{FS: disk}, marks: make(map[uint64]*mark)}
 	var err error
 	if !db.disk.unlessStuck(func() { db.DB, err = pebble.Open(dir, db.options(log)) }) {
-		return nil, errors.New("the disk refuses the index")
+		if err == nil { // the writes that were abandoned seemed to succeed, so it has its lock
+			_ = db.Close()
+		}
+		return nil, db.disk.refusal()
 	}
 	if err == nil {
 		if err = db.readMarks(); err != nil {

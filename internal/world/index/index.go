@@ -30,6 +30,8 @@ import (
 const (
 	// pause is between the passes that look for new batches. A query doesn't wait for one.
 	pause = time.Second
+	// retryEvery is for a batch that could not be indexed. A query that needs it tries at once.
+	retryEvery = 5 * time.Second
 	// saveEvery bounds the batches that are indexed again after a crash.
 	saveEvery = 30 * time.Second
 )
@@ -57,6 +59,14 @@ type Index struct {
 	db      *database           // nil until it is needed, and while the disk refuses it
 	view    atomic.Pointer[view]
 	closed  bool
+
+	failed  map[uint64]failure // the batches that Run could not index; under writing
+	trouble atomic.Pointer[error]
+}
+
+type failure struct {
+	err error
+	at  time.Time
 }
 
 // A view is the stored batches at one moment, as the database has them. It is immutable.
@@ -71,29 +81,29 @@ type view struct {
 // A gap is a stored batch that is not indexed. It matters to a query unless a later batch is dated before what that asks for.
 type gap struct {
 	height   uint64
-	earliest item.Time // of the later ones
+	earliest item.Time // of the later ones, or noLater
 }
+
+const noLater = item.Time(1<<63 - 1)
 
 // New returns the index of batches, which keeps its files in a folder. It reads a whole
 // batch only with load, so that whoever repairs batches gets to hear of a damaged one.
 func New(batches *store.Batches, disk vfs.FS, dir string, load func(height uint64) ([]byte, error), log *slog.Logger) *Index {
-	return &Index{batches: batches, disk: disk, dir: dir, load: load, log: log, writing: semaphore.NewWeighted(1)}
+	return &Index{batches: batches, disk: disk, dir: dir, load: load, log: log, writing: semaphore.NewWeighted(1), failed: map[uint64]failure{}}
 }
 
 // Run indexes batches as they come, and forgets them as they go, until ctx ends.
 func (x *Index) Run(ctx context.Context) {
-	failed := make(map[uint64]bool) // these are left to the queries that need them
 	for rest, savedAt := pause, time.Now(); wait.For(ctx, rest); {
 		rest = pause
-		_ = x.write(ctx, func(v *view) error { // a query will report why there is no database
-			i := slices.IndexFunc(v.missing, func(g gap) bool { return !failed[g.height] })
+		_ = x.write(ctx, func(v *view) error { // Trouble says why there is no database
+			i := slices.IndexFunc(v.missing, func(g gap) bool { return time.Since(x.failed[g.height].at) >= retryEvery })
 			if i < 0 || !v.db.hasRoom() {
 				return nil
 			}
 			began, height := time.Now(), v.missing[i].height
-			if err := x.add(v.db, height); err != nil {
-				x.log.Warn("cannot index a batch", "height", height, "err", err)
-				failed[height] = true
+			if err := x.add(v.db, height); err != nil && !errors.Is(err, errBehind) {
+				x.failed[height] = failure{fmt.Errorf("batch %d: %w", height, err), time.Now()}
 			}
 			rest = 4 * time.Since(began) // a backlog takes a fifth of a core
 			return nil
@@ -146,6 +156,7 @@ func (x *Index) write(ctx context.Context, change func(*view) error) error {
 		x.replace(nil)
 		db, err := openDatabase(x.disk, x.dir, damaged, x.log)
 		if err != nil {
+			x.noteTrouble(err)
 			return fmt.Errorf("%w: %w", errBehind, err)
 		}
 		x.replace(db)
@@ -153,7 +164,49 @@ func (x *Index) write(ctx context.Context, change func(*view) error) error {
 	if x.current() == nil {
 		x.view.Store(x.survey())
 	}
-	return change(x.view.Load())
+	v := x.view.Load()
+	if v.stalled() { // some errors never pass for a file that is open, or a folder that is gone
+		x.noteTrouble(v.db.disk.refusal())
+		x.replace(nil)
+		return errBehind
+	}
+	x.noteTrouble(x.stillFailed(v))
+	return change(v)
+}
+
+// stalled reports whether no query can be answered until some write succeeds.
+func (v *view) stalled() bool {
+	return len(v.missing) > 0 && v.missing[0].earliest == noLater && !v.db.hasRoom()
+}
+
+// stillFailed forgets the failures of batches that have since been indexed or have gone, and returns one of the others.
+func (x *Index) stillFailed(v *view) (err error) {
+	for height, f := range x.failed {
+		if slices.ContainsFunc(v.missing, func(g gap) bool { return g.height == height }) {
+			err = f.err
+		} else {
+			delete(x.failed, height)
+		}
+	}
+	return err
+}
+
+// Trouble returns why queries fail, unless they only have to wait. The index keeps trying to mend that.
+func (x *Index) Trouble() error {
+	if err := x.trouble.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (x *Index) noteTrouble(err error) {
+	switch was := x.Trouble(); {
+	case err != nil && was == nil:
+		x.log.Error("cannot index the batches, so lookups and fates fail", "err", err)
+	case err == nil && was != nil:
+		x.log.Info("the index works again")
+	}
+	x.trouble.Store(&err)
 }
 
 // current returns nil if the view is out of date.
@@ -167,7 +220,7 @@ func (x *Index) current() *view {
 // survey compares the marks with the store. It reads a file's start once in each life, and again whenever the file is replaced.
 func (x *Index) survey() *view {
 	v := &view{db: x.db, least: x.db.next, changes: x.batches.Changes(), heights: make(map[serial]uint64, len(x.db.marks))}
-	earliest := item.Time(1<<63 - 1)
+	earliest := noLater
 	for _, height := range slices.Backward(x.batches.Heights()) {
 		m, placedAt := x.db.marks[height], x.batches.PlacedAt(height)
 		if m != nil && (!m.checked || m.placedAt != placedAt) {

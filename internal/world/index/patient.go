@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +22,15 @@ type patientFS struct {
 	vfs.FS
 	waiting   atomic.Int32
 	abandoned atomic.Bool
+	failure   atomic.Pointer[error] // of the last write that had to wait
 }
 
 func (fs *patientFS) stuck() bool { return fs.waiting.Load() > 0 }
+
+// refusal is for a disk that is stuck, or has been.
+func (fs *patientFS) refusal() error {
+	return fmt.Errorf("the disk refuses the index: %w", *fs.failure.Load())
+}
 
 // unlessStuck calls work, and reports false if it had to abandon the database to let that return.
 func (fs *patientFS) unlessStuck(work func()) bool {
@@ -45,9 +52,14 @@ func (fs *patientFS) unlessStuck(work func()) bool {
 }
 
 func (fs *patientFS) insist(write func() error) {
-	if fs.abandoned.Load() || write() == nil {
+	if fs.abandoned.Load() {
 		return
 	}
+	err := write()
+	if err == nil {
+		return
+	}
+	fs.failure.Store(&err)
 	fs.waiting.Add(1)
 	defer fs.waiting.Add(-1)
 	for time.Sleep(retryPause); !fs.abandoned.Load() && write() != nil; {
