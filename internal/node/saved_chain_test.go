@@ -134,3 +134,11 @@ func TestANetworkOfFormatFourKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 func TestANetworkOfFormatFourGoesOnFromBackupsAfterALongStop(t *testing.T) {
 	openSaved(t, "format-4", 5*time.Minute, vfs.Default).wantHistory()
 }
+
+func TestANetworkOfFormatFiveKeepsItsHistoryAndItsPendingItems(t *testing.T) {
+	openSaved(t, "format-5", 10*time.Second, vfs.NewMem()).wantHistoryAndPending()
+}
+
+func TestANetworkOfFormatFiveGoesOnFromBackupsAfterALongStop(t *testing.T) {
+	openSaved(t, "format-5", 5*time.Minute, vfs.Default).wantHistory()
+}
