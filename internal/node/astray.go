@@ -34,6 +34,9 @@ func (n *node) openFirm() (err error) {
 	}
 	var c chain.Checkpoint
 	text, err := n.firm.cell.Load()
+	if store.Failed(err) {
+		return err
+	}
 	if text != nil {
 		err = c.UnmarshalText(text)
 	}
@@ -112,6 +115,9 @@ func (n *node) endOfOwnBranch() (last chain.Checkpoint, found bool, _ error) {
 	defer notices.Close()
 	for last = *n.firm.saved.Load(); ; {
 		encoded, err := notices.Get(last.Height + 1)
+		if store.Failed(err) {
+			return last, false, err
+		}
 		r := codec.NewReader(encoded)
 		head := chain.ReadHead(&r)
 		if err != nil || !r.OK() {

@@ -64,7 +64,10 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := checkNetwork(batches, cfg.Network); err != nil {
+	if err = checkNetwork(batches, cfg.Network); err == nil {
+		err = n.takeFolder()
+	}
+	if err != nil {
 		return nil, nil, errors.Join(err, batches.Close())
 	}
 	b := &builderRole{
@@ -85,12 +88,16 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 			return nil, nil, errors.Join(err, batches.Close())
 		}
 		b.own = shelf{Batches: owners, keep: 1} // nobody is served them
-		if b.chain, err = openChain(b, cfg.Network); err != nil {
+		if err = b.own.recall(n.log, n.now().Wall, b.builder.Recall); err == nil {
+			b.chain, err = openChain(b, cfg.Network)
+		}
+		if err != nil {
 			return nil, nil, errors.Join(err, owners.Close(), batches.Close())
 		}
 		b.lookups = openLookups(b)
+	} else if err := b.own.recall(n.log, n.now().Wall, b.builder.Recall); err != nil {
+		return nil, nil, errors.Join(err, batches.Close())
 	}
-	b.own.recall(n.log, b.builder.Recall)
 	b.writer.Go(func() {
 		for u := range b.unwritten {
 			b.report(u, b.write(u.batch))
@@ -179,12 +186,20 @@ func (b *builderRole) tend() {
 	b.feed.Revive(b.builder.Time(b.now()), func() []*set.Segment { return b.builder.Pool(set.Name{}, math.MaxInt) })
 }
 
-func (b *builderRole) amend(*core.Status) {}
+// amend says that a builder which can look no item up is not ready.
+func (b *builderRole) amend(s *core.Status) {
+	if b.lookups == nil || !s.Ready {
+		return
+	}
+	if err := b.lookups.Trouble(); err != nil {
+		s.Ready, s.NotReady, s.Code = false, "it cannot index its batches: "+withoutPath(err).Error(), core.CodeDisk
+	}
+}
 
 func (b *builderRole) expose(cfg *api.Config) {
 	cfg.Builder, cfg.Feed, cfg.Final = b, b.feed, b.opts.Genesis.BlockInterval() > 0
 	if b.lookups != nil {
-		cfg.Index = b.lookups.Index
+		cfg.Index, cfg.Review = b.lookups.Index, b.review
 	}
 }
 

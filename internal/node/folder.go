@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -23,9 +24,18 @@ func (n *node) checkFolder() error {
 	}
 	err := n.owner.Check(n.opts.FS, n.opts.Dir)
 	if err == nil {
-		err = store.CheckFormat(n.opts.FS, n.opts.Dir, n.log)
+		err = store.CheckFormat(n.opts.FS, n.opts.Dir)
 	}
 	return n.inFolder(err)
+}
+
+// takeFolder shuts older releases out. So it comes only when the role has the folder's lock, and the settings have passed.
+func (n *node) takeFolder() error {
+	if err := store.MarkFormat(n.opts.FS, n.opts.Dir, n.log); err != nil {
+		return err
+	}
+	_ = n.opts.FS.RemoveAll(filepath.Join(n.opts.Dir, "copies")) // earlier versions kept peers' segments there
+	return nil
 }
 
 func (n *node) checkOwner() error {

@@ -29,7 +29,10 @@ func (n *node) openFork() (err error) {
 		return err
 	}
 	text, err := f.cell.Load()
-	if f.found = string(text); err != nil {
+	if store.Failed(err) {
+		return err
+	}
+	if f.found = string(text); err != nil { // so there is a file, and only a fork makes one
 		n.noteDamage("the evidence of a fork", err)
 		f.found = chain.ErrForked.Error() + ", and the evidence on this node's disk is damaged"
 	}

@@ -16,7 +16,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"path/filepath"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -268,7 +267,6 @@ func (n *node) openRole() (err error) {
 	}
 	rand.Read(cfg.Random[:])
 	cfg.Commits = n.commits
-	_ = n.opts.FS.RemoveAll(filepath.Join(n.opts.Dir, "copies")) // earlier versions kept peers' segments there
 	open := openBuilder
 	if cfg.Genesis.IsRelay(n.self) {
 		open = openRelay

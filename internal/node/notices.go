@@ -21,11 +21,12 @@ type noticeFiles struct {
 	*node
 	files   *store.Batches
 	heads   *store.Heads
+	unread  map[uint64]bool // at the start
 	writer  sync.WaitGroup
 	writing atomic.Bool
 }
 
-// openNotices gives the follower those that an earlier life saved. One that can't be read is written again if it comes again.
+// openNotices gives the follower those that an earlier life saved. One that can't be read stays for the next life, and is written again if it comes again.
 func openNotices(n *node, f *follower.Follower) (*noticeFiles, error) {
 	files, err := store.OpenBatches(n.opts.FS, filepath.Join(n.opts.Dir, "tip", "recent"))
 	if err != nil {
@@ -35,6 +36,7 @@ func openNotices(n *node, f *follower.Follower) (*noticeFiles, error) {
 	if err != nil {
 		return nil, errors.Join(err, files.Close())
 	}
+	unread := map[uint64]bool{}
 	for _, height := range files.Heights() {
 		if encoded, err := files.Get(height); err == nil {
 			f.Inherit(encoded)
@@ -42,10 +44,10 @@ func openNotices(n *node, f *follower.Follower) (*noticeFiles, error) {
 			heads.Put(chain.ReadHead(&r))
 		} else {
 			n.log.Warn("cannot read a recent notice", "height", height, "err", err)
-			files.Discard(height)
+			unread[height] = true
 		}
 	}
-	return &noticeFiles{node: n, files: files, heads: heads}, nil
+	return &noticeFiles{node: n, files: files, heads: heads, unread: unread}, nil
 }
 
 func (n *node) openHeads(folder string) (*store.Heads, error) {
@@ -61,7 +63,9 @@ func (s *noticeFiles) save(f *follower.Follower) {
 		s.heads.Put(head)
 	}
 	kept, oldest := f.Recent()
-	kept = slices.DeleteFunc(kept, func(n *chain.Notice) bool { return s.files.Has(n.Height()) })
+	kept = slices.DeleteFunc(kept, func(n *chain.Notice) bool {
+		return s.files.Has(n.Height()) && (!s.unread[n.Height()] || s.files.PlacedAt(n.Height()) > 0)
+	})
 	if len(kept) == 0 {
 		return
 	}

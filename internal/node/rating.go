@@ -1,10 +1,14 @@
 package node
 
 import (
+	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -35,4 +39,18 @@ func (r *rating) hear(heard *roster.Roster) {
 func (n *node) proverFollowsRaises() bool {
 	_, builtIn := n.prover.(*proof.StandIn)
 	return builtIn || n.opts.ProverFollowsRaises
+}
+
+// withinFirstCeiling is for a relay whose prover follows no raise. An earlier life may have logged a bundle that no segment of this one
+// can have, and that would hold up all the rest for good. It is left out once it has expired, and until then the relay doesn't start.
+func withinFirstCeiling(g *genesis.Genesis, logged []core.Log, now item.Time) (fitting []core.Log, _ error) {
+	for _, l := range logged {
+		if len(l.Bodies) <= g.SegmentCeiling() {
+			fitting = append(fitting, l)
+		} else if slices.ContainsFunc(l.Bodies, func(body item.Body) bool { return body.Expiry() > now }) {
+			return nil, fmt.Errorf("it has accepted a bundle of %d items, and without --prover-follows-raises a segment has at most %d: give that option again, or wait up to %v for the bundle to expire",
+				len(l.Bodies), g.SegmentCeiling(), item.MaxLifetime)
+		}
+	}
+	return fitting, nil
 }

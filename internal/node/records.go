@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -66,4 +67,23 @@ func (r records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place
 		places[id] = chain.Place{Height: hit.Height, Expiry: hit.Body.Expiry()}
 	}
 	return places, err
+}
+
+// reviewWait keeps a probe from hanging. Only the first review of a large folder takes longer.
+const reviewWait = 2 * time.Second
+
+// review is api.Config's Review.
+func (b *builderRole) review(ctx context.Context) error {
+	if b.draining.Load() {
+		return nil // and the status says so
+	}
+	ctx, cancel := context.WithTimeout(ctx, reviewWait)
+	defer cancel()
+	switch err := b.chain.app.Review(ctx); {
+	case ctx.Err() != nil:
+		return core.Refuse(core.CodeNotReady, "it is looking through its batches' files; try again")
+	case err != nil:
+		return core.Refuse(core.CodeDisk, "it cannot read a final batch: %v", withoutPath(err))
+	}
+	return nil
 }

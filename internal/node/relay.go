@@ -64,8 +64,14 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err = n.checkColumn(recovered.Column.Set); err == nil {
+	if err = n.checkColumn(recovered.Column.Set); err == nil && cfg.FirstCeiling {
+		recovered.Items, err = withinFirstCeiling(cfg.Genesis, recovered.Items, n.now().Wall)
+	}
+	if err == nil {
 		err = disk.Resume(n.opts.Key.Signer().Public().Hash())
+	}
+	if err == nil {
+		err = n.takeFolder()
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, disk.Close())

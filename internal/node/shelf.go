@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -24,11 +25,14 @@ type stamp struct {
 	time   item.Time
 }
 
-// recall reads the batches whose items may be alive, newest first.
-func (s *shelf) recall(log *slog.Logger, each func(*batch.Batch)) {
+// recall reads the batches whose items may be alive, newest first. It fails if a later start might read one that this can't.
+func (s *shelf) recall(log *slog.Logger, now item.Time, each func(*batch.Batch)) error {
 	for _, number := range slices.Backward(s.Heights()) {
 		b := new(batch.Batch)
 		file, err := s.Get(number)
+		if store.Failed(err) || store.IsUnread(err) && s.isFresh(number, now) {
+			return fmt.Errorf("without batch %d, whose items may be alive until %v after it was written, it would seal them again: %w", number, chain.Horizon, err)
+		}
 		if err == nil {
 			err = b.UnmarshalBinary(file)
 		}
@@ -43,6 +47,12 @@ func (s *shelf) recall(log *slog.Logger, each func(*batch.Batch)) {
 		each(b)
 	}
 	slices.Reverse(s.recent)
+	return nil
+}
+
+func (s *shelf) isFresh(number uint64, now item.Time) bool {
+	look, err := s.Look(number)
+	return err != nil || item.TimeOf(look.Modified()).Add(chain.Horizon) > now
 }
 
 func (s *shelf) next() uint64 {

@@ -21,7 +21,7 @@ func TestAShelfKeepsAndRecallsWhatMayStillBeAlive(t *testing.T) {
 		for minute := range time.Duration(5) {
 			s := shelf{Batches: batches, keep: keep} // as after a restart
 			recalled = 0
-			s.recall(slog.Default(), func(*batch.Batch) { recalled++ })
+			fixture.Must(0, s.recall(slog.Default(), fixture.Now, func(*batch.Batch) { recalled++ }))
 			if err := s.add(&batch.Batch{Time: fixture.Now.Add(minute * time.Minute), Proof: make(proof.Proof, proof.Size)}); err != nil {
 				t.Fatal(err)
 			}

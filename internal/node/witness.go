@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math"
 	"path/filepath"
 	"sync"
@@ -73,6 +74,9 @@ func openTip(n *node) (*tipFile, *chain.Notice, error) {
 	}
 	var tip *chain.Notice
 	encoded, err := cell.Load()
+	if store.Failed(err) {
+		return nil, nil, errors.Join(err, cell.Close())
+	}
 	encoded, blank := bytes.CutPrefix(encoded, []byte(blankPrefix))
 	disputedAt, encoded := cutNumber(encoded, disputedPrefix)
 	sureAt, encoded := cutNumber(encoded, unsurePrefix)

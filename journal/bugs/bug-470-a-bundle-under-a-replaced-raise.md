@@ -7,6 +7,7 @@ Its items expired, and it stayed at the head of the log. The relay was still not
 
 **Fix.** A relay refuses such a bundle, as `not_ready`, until it knows the raise to be witnessed.
 
-**What is left.** An operator who takes `--prover-follows-raises` away, while the log has such a bundle, should get the same stop until the option is back. That was not run.
-
 **Test.** `TestNoBundleAboveTheFirstCeilingIsTakenBeforeTheRaiseIsWitnessed` failed without the fix.
+
+**A second way,** found by reading. An operator takes `--prover-follows-raises` away while the log has such a bundle. The relay now refuses to start, and names the option, until the bundle has expired. Then it starts without the bundle.
+`TestALoggedBundleThatNoSegmentCanHaveStopsTheStartUntilItExpires` has that rule. It was not run on real processes. It costs a relay whose prover can't follow the raise up to 120 s.

@@ -94,6 +94,11 @@ func (s *Server) getReady(w http.ResponseWriter, r *http.Request) error {
 
 // getSynced is for rollouts. A builder is ready long before it has the older batches, of which the next to be stopped may have the last copies.
 func (s *Server) getSynced(w http.ResponseWriter, r *http.Request) error {
+	if s.Review != nil {
+		if err := s.Review(r.Context()); err != nil {
+			return err
+		}
+	}
 	behind := s.vouch(0)
 	status, err := s.status(r)
 	switch chain := status.Chain; {

@@ -92,7 +92,7 @@ func (c *column) load() (f filed, err error) {
 			for _, s := range r.Segments(anySegmentsIn(payload)) {
 				f.segments[s.Digest()], c.files[s.Digest()] = s, name
 			}
-		case isUnread(err):
+		case IsUnread(err):
 			f.unread = append(f.unread, name)
 		case !isDamage(err):
 			return filed{}, err

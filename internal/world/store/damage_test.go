@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -92,7 +93,7 @@ func formatLine(version int) string { return markLine(fmt.Sprintf(formatText, ve
 
 func TestAFolderOfAnotherFormatIsRefusedAndADamagedMarkIsNot(t *testing.T) {
 	mark := []byte(formatLine(Format + 1))
-	if err := CheckFormat(diskOf(map[string][]byte{formatFile: mark}), dir, quiet); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", Format+1)) {
+	if err := CheckFormat(diskOf(map[string][]byte{formatFile: mark}), dir); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", Format+1)) {
 		t.Errorf("got %v", err)
 	}
 	marks := [][]byte{nil, {}}
@@ -103,7 +104,7 @@ func TestAFolderOfAnotherFormatIsRefusedAndADamagedMarkIsNot(t *testing.T) {
 	}
 	for _, mark := range marks {
 		disk := diskOf(map[string][]byte{formatFile: mark})
-		err := CheckFormat(disk, dir, quiet)
+		err := errors.Join(CheckFormat(disk, dir), MarkFormat(disk, dir, quiet))
 		if now, _ := (folder{disk, dir}).read(formatFile); err != nil || string(now) != formatLine(Format) {
 			t.Errorf("%q became %q: %v", mark, now, err)
 		}
@@ -112,7 +113,7 @@ func TestAFolderOfAnotherFormatIsRefusedAndADamagedMarkIsNot(t *testing.T) {
 
 func TestAFolderOfFormatOneIsMarkedSoThatItsOwnReleaseRefusesIt(t *testing.T) {
 	disk := diskOf(map[string][]byte{formatFile: []byte(formatLine(1))})
-	err := CheckFormat(disk, dir, quiet)
+	err := errors.Join(CheckFormat(disk, dir), MarkFormat(disk, dir, quiet))
 	if now, _ := (folder{disk, dir}).read(formatFile); err != nil || string(now) != formatLine(Format) || Format == 1 {
 		t.Errorf("the mark became %q: %v", now, err)
 	}

@@ -225,13 +225,14 @@ func isCorrupt(err error) bool {
 	return corrupt
 }
 
-func isUnread(err error) bool {
+// IsUnread reports whether a file gave a read error on a disk that otherwise works.
+func IsUnread(err error) bool {
 	corrupt, ok := errors.AsType[*CorruptError](err)
 	return ok && corrupt.Unread
 }
 
-// IsGarbled reports whether a file was read, and has other bytes than were written. No second try will mend that.
-func IsGarbled(err error) bool { return isCorrupt(err) && !isUnread(err) }
+// Failed reports whether an error says nothing of the file that was to be read, as when the disk is away. No start goes on after that.
+func Failed(err error) bool { return err != nil && !isDamage(err) && !errors.Is(err, ErrNoBatch) }
 
 // remove deletes a file. The deletion is not synced: whatever this package
 // deletes is harmless if it comes back.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"log/slog"
 	"strings"
 
@@ -34,10 +35,19 @@ func markLine(text string) string {
 	return fmt.Sprintf("%s, checksum %08x\n", text, crc32.ChecksumIEEE([]byte(text)))
 }
 
-// mark returns a mark's text, or "" if it is missing or damaged.
+// label is mark for the format and the seat, which a node can do without. A bad sector there is damage like any other.
+func (d folder) label(name string) (string, error) {
+	text, err := d.mark(name)
+	if IsUnread(err) {
+		return "", nil
+	}
+	return text, err
+}
+
+// mark returns a mark's text, or "" if it is missing or garbled. It fails if the mark can't be read.
 func (d folder) mark(name string) (string, error) {
 	data, err := d.read(name)
-	if isDamage(err) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}
 	if text, _, _ := strings.Cut(string(data), ", checksum "); markLine(text) == string(data) {
@@ -60,22 +70,26 @@ func (d folder) setMark(name, text string) error {
 
 const formatText = "tidewater data format %d"
 
-// CheckFormat marks a node's folder as of this version, which keeps older programs from misreading what is written next.
-// If this program can't read the folder, it fails and has written nothing.
-func CheckFormat(disk vfs.FS, path string, logger *slog.Logger) error {
-	dir, ours := folder{disk, path}, fmt.Sprintf(formatText, Format)
-	text, err := dir.mark(formatFile)
-	if err != nil || text == ours {
+// CheckFormat fails if this program can't read a node's folder. It writes nothing.
+func CheckFormat(disk vfs.FS, path string) error {
+	dir := folder{disk, path}
+	text, err := dir.label(formatFile)
+	if err != nil || text == fmt.Sprintf(formatText, Format) {
 		return err
 	}
 	var format int
 	if _, err := fmt.Sscanf(text, formatText, &format); text != "" && (err != nil || format < oldestFormat || format > Format) {
 		return fmt.Errorf("it has %s, and this program reads formats %d to %d: run the release that wrote it, or %w", text, oldestFormat, Format, ErrWrongFolder)
 	}
-	if err := dir.refuseEarly(); err != nil {
-		return err
-	}
-	if err := dir.make(); err != nil {
+	return dir.refuseEarly()
+}
+
+// MarkFormat marks a folder that has passed CheckFormat as of this version, which keeps older programs from misreading what is written next.
+// The caller has the folder's lock, and has found no reason not to start.
+func MarkFormat(disk vfs.FS, path string, logger *slog.Logger) error {
+	dir, ours := folder{disk, path}, fmt.Sprintf(formatText, Format)
+	text, err := dir.label(formatFile)
+	if err != nil || text == ours {
 		return err
 	}
 	switch err := dir.setMark(formatFile, ours); {
@@ -98,7 +112,7 @@ func (o Owner) String() string { return fmt.Sprintf("%s of network %v", o.Seat, 
 
 // Check fails if a folder is marked as another's. It writes nothing.
 func (o Owner) Check(disk vfs.FS, path string) error {
-	text, err := folder{disk, path}.mark(seatFile)
+	text, err := folder{disk, path}.label(seatFile)
 	seat, network, _ := strings.Cut(text, " of network ")
 	role, _, _ := strings.Cut(seat, " ")
 	switch {
@@ -115,7 +129,7 @@ func (o Owner) Check(disk vfs.FS, path string) error {
 // Claim marks a folder that has passed Check, unless it is marked.
 func (o Owner) Claim(disk vfs.FS, path string) error {
 	dir := folder{disk, path}
-	if text, err := dir.mark(seatFile); text != "" || err != nil {
+	if text, err := dir.label(seatFile); text != "" || err != nil {
 		return err
 	}
 	return dir.setMark(seatFile, o.String())

@@ -30,6 +30,7 @@ type Heads struct {
 
 	reading sync.Mutex
 	recent  map[uint64]page // by number: those lately read or written
+	unread  []uint64        // the pages that have been reported so
 }
 
 // A page is some heads, by their heights.
@@ -74,11 +75,18 @@ func (h *Heads) load(number uint64) (page, error) {
 		return p, nil
 	}
 	encoded, err := h.pages.Get(number)
-	if isCorrupt(err) || errors.Is(err, ErrNoBatch) {
+	switch {
+	case IsUnread(err): // it stays until its heads have come again, since it may have the last copy
+		if !slices.Contains(h.unread, number) {
+			h.unread = append(h.unread, number)
+			h.damaged(err)
+		}
+		return nil, nil
+	case isCorrupt(err) || errors.Is(err, ErrNoBatch):
 		h.damaged(err)
 		h.pages.Discard(number)
 		return nil, nil
-	} else if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	p := page{}

@@ -74,7 +74,7 @@ func (r *recovery) readSegments() (err error) {
 // loadCheckpoint also counts the segments that are left as stubs. It keeps every file that a later start would need to do better.
 func (r *recovery) loadCheckpoint(name string) (c core.Checkpoint, missing int, _ error) {
 	payload, err := r.dir.loadPrepared(name, checkpointFile)
-	if isUnread(err) {
+	if IsUnread(err) {
 		r.keep(name)
 		r.keep(r.filed.names...)
 	}

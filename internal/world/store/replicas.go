@@ -129,7 +129,7 @@ func (r *Replicas) readFile(file journalFile) (replicas []core.Replica, _ error)
 	f.synced = j.manifest.length(file.id) // before the read, since the file may be growing
 	data, err := j.dir.read(file.name)
 	switch {
-	case isUnread(err):
+	case IsUnread(err):
 		r.spare(file)
 		r.logDamage(err)
 	case errors.Is(err, fs.ErrNotExist): // it has just been pruned

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"sync"
@@ -40,7 +41,9 @@ func OpenRoster(disk vfs.FS, path string, from *roster.Roster, v chain.Verifier,
 	}
 	s := &Roster{files: files, damaged: damaged}
 	t, err := s.load(from, v)
-	if err != nil {
+	if errors.Is(err, errRosterUnread) {
+		return nil, errors.Join(err, files.Close())
+	} else if err != nil {
 		damaged(err)
 	}
 	s.current.Store(&t)
@@ -48,12 +51,21 @@ func OpenRoster(disk vfs.FS, path string, from *roster.Roster, v chain.Verifier,
 	return s, nil
 }
 
+var errRosterUnread = errors.New("cannot read the roster")
+
+func ofReading(err error) error {
+	if Failed(err) {
+		return fmt.Errorf("%w: %w", errRosterUnread, err)
+	}
+	return err
+}
+
 // load returns as much as is intact, even with an error.
 func (s *Roster) load(r *roster.Roster, v chain.Verifier) (chain.Trust, error) {
 	for s.files.Has(uint64(r.Number() + 1)) {
 		certificate, err := s.files.Get(uint64(r.Number() + 1))
 		if err != nil {
-			return chain.TrustIn(r), err
+			return chain.TrustIn(r), ofReading(err)
 		}
 		next, err := chain.OpenAmendment(r, certificate, v)
 		if err != nil {
@@ -64,7 +76,7 @@ func (s *Roster) load(r *roster.Roster, v chain.Verifier) (chain.Trust, error) {
 	}
 	var c chain.Checkpoint
 	text, err := s.files.dir.load(checkpointName)
-	if err == nil {
+	if err = ofReading(err); err == nil {
 		err = c.UnmarshalText(text)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -118,6 +118,7 @@ func (b *Batches) SetAside(height uint64, tag item.Hash) error {
 		return fmt.Errorf("set batch %d aside: %w", height, err)
 	}
 	b.retain(slices.DeleteFunc(b.Heights(), func(h uint64) bool { return h == height }), 0)
+	b.discards.Add(1)
 	return b.dir.sync()
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // replicate plays a builder's life, which adds some replicas. If it finds none, it needs none of the earlier lives'.
@@ -90,5 +93,27 @@ func TestFilesThatStayUnreadableGoOnceTheirStoriesWouldHave(t *testing.T) {
 		if kept := after <= storyLife; kept != (len(files(disk, ".items")) > 0) || kept != (len(files(disk, asideSuffix)) > 0) {
 			t.Errorf("after %v the folder has %v", after, files(disk, ""))
 		}
+	}
+}
+
+func TestAMarkThatCannotBeReadLetsNoKeyResume(t *testing.T) {
+	l, _ := open(t, fixture.Unreadable(vfs.NewMem(), stoppedFile))
+	fixture.Must(0, l.dir.setMark(stoppedFile, retired(item.Hash{1})))
+	if l.Resume(item.Hash{1}) == nil {
+		t.Error("a key that has signed its own end may accept items")
+	}
+}
+
+func TestAReadErrorThatPassesLosesNoHead(t *testing.T) {
+	disk := vfs.NewMem()
+	h := fixture.Must(OpenHeads(disk, dir, nil))
+	h.Put(chain.Head{Height: 1})
+	fixture.Must(0, errors.Join(h.SyncBelow(2), h.Close()))
+	for life, disk := range []vfs.FS{fixture.Unreadable(disk, batchSuffix), disk} {
+		h = fixture.Must(OpenHeads(disk, dir, func(error) {}))
+		if _, found := h.Get(1); found != (life == 1) {
+			t.Errorf("in life %d the head is found: %v", life, found)
+		}
+		fixture.Must(0, h.Close())
 	}
 }

@@ -59,6 +59,7 @@ func (v *Validator) History() History {
 	}
 	h.Unplaced, h.Unanswered = v.holes.unplaced, v.holes.unanswered || v.holes.unheard.Load()
 	unfilled, owedKnown, owedAtMost := v.holes.unfilled, v.retention.owedKnown, max(v.retention.servedLong+1, v.retention.pruned)
+	unmissed := v.unmissed()
 	v.mu.Unlock()
 	if h.Unplaced > 0 && v.Notices.Has(h.Unplaced) {
 		h.Unplaced = 0
@@ -68,6 +69,8 @@ func (v *Validator) History() History {
 	h.Heights = runAround(stored[first:], max(h.Applied, 1))
 	if hole := h.Hole(); hole != unfilled {
 		h.Filling = max(h.Filling, hole)
+	} else if hole != 0 && hole < unmissed && h.Filling == 0 && !h.Unanswered {
+		h.Wanted = hole + 1
 	}
 	h.Unsure = !owedKnown && (h.Filling != 0 || h.Unanswered) && len(h.Heights) > 0 && owedAtMost < h.Heights[0]
 	return h

@@ -40,6 +40,7 @@ type keeper struct {
 // It skips a batch that a quorum lack: see loss.go.
 func (v *Validator) Run(ctx context.Context) {
 	v.loadServings()
+	defer v.savePruned()
 	v.tendServings() // a disk that is full takes no batch until it is pruned
 	step := servingStep
 	if v.Keep > 0 && v.keeper.resumed > uint64(v.Keep) {
@@ -51,6 +52,7 @@ func (v *Validator) Run(ctx context.Context) {
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	filling.Go(func() { v.repair(ctx) })
+	filling.Go(func() { v.review(ctx) })
 	filling.Go(func() { v.keepHeads(ctx) })
 	if v.Deposits != nil {
 		filling.Go(func() { v.deal(ctx) })

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -25,6 +26,8 @@ type holes struct {
 	unheard   atomic.Bool    // the last pass lacked something, and some builder has that, or did not say what it has
 	tried     uint64         // see fill
 	lingering sync.WaitGroup // the calls that outlast a pass
+
+	reviews chan chan error // see Review
 
 	discarding sync.Mutex
 	going      atomic.Uint64 // the height whose file is being discarded, or 0
@@ -46,7 +49,7 @@ func (v *Validator) read(files *store.Batches, height uint64) ([]byte, error) {
 	listed := files.Has(height) // before the read, during which the file may come
 	file, err := files.Get(height)
 	_, corrupt := errors.AsType[*store.CorruptError](err)
-	if listed && (corrupt || errors.Is(err, store.ErrNoBatch) && !v.wasPruned(height)) {
+	if listed && (corrupt || errors.Is(err, store.ErrNoBatch) && !v.wasPruned(height) && files.Gone(height)) {
 		v.discard(files, height, err)
 		return nil, fmt.Errorf("height %d: %w", height, store.ErrNoBatch)
 	}
@@ -59,23 +62,29 @@ func (v *Validator) wasPruned(height uint64) bool {
 	return height < v.retention.pruned
 }
 
-// discard is drop for a file that is damaged.
+// discard is drop for a file that is damaged. One that only gave a read error may be the last copy. It is set aside, where each fetch tries it again.
 func (v *Validator) discard(files *store.Batches, height uint64, why error) {
 	what := "batch"
 	if files == v.Notices {
 		what = "notice"
 	}
 	v.Damaged(fmt.Sprint(what, " ", height), why)
-	v.drop(files, height)
+	if store.IsUnread(why) {
+		v.unlist(files, height, func(uint64) { _ = files.SetAside(height, unnamed) }) // or else the next read does
+	} else {
+		v.drop(files, height)
+	}
 }
 
-// drop leaves what is above the applied height to the keeper, which is on its way there.
-func (v *Validator) drop(files *store.Batches, height uint64) {
+func (v *Validator) drop(files *store.Batches, height uint64) { v.unlist(files, height, files.Discard) }
+
+// unlist leaves what is above the applied height to the keeper, which is on its way there.
+func (v *Validator) unlist(files *store.Batches, height uint64, remove func(height uint64)) {
 	v.holes.discarding.Lock()
 	defer v.holes.discarding.Unlock()
 	v.holes.going.Store(height)
 	defer v.holes.going.Store(0)
-	files.Discard(height)
+	remove(height)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if files == v.Batches {
@@ -96,9 +105,18 @@ type anyProof struct{ proof.System }
 
 func (anyProof) Verify(set.Statement, proof.Proof) error { return nil }
 
-// restored brings back a notice that an earlier life set aside, if the heads above it name it. Otherwise it returns nil.
+// restored brings back a notice that was set aside, if the heads above it name it. Otherwise it returns nil.
 func (v *Validator) restored(height uint64) *chain.Notice {
-	if hash, known := v.hashAt(height); !known || v.Notices.Publish(height, hash) != nil {
+	hash, known := v.hashAt(height)
+	if !known {
+		return nil
+	}
+	if encoded, err := v.Notices.Staged(height, unnamed); err == nil {
+		if r := codec.NewReader(encoded); chain.ReadHead(&r).Hash() == hash {
+			hash = unnamed
+		}
+	}
+	if v.Notices.Publish(height, hash) != nil {
 		return nil
 	}
 	return v.ownNotice(height)
@@ -260,6 +278,9 @@ func (v *Validator) Missing(heard uint64) int {
 	from, to, oldest := v.retention.oldestWanted(v.Keep, tip), v.applied, v.holes.lost
 	if filling || v.Keep > 0 || v.tip != nil && v.tip.Head.Lost.Height > 0 { // whatever went with that batch was not pruned either
 		oldest = 1
+	}
+	if !filling {
+		from = max(from, v.unmissed())
 	}
 	if far, _ := behind(v.applied, tip); far || v.keeper.stuck != nil { // the newest is always on its way for a moment
 		to = tip

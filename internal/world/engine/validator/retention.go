@@ -1,6 +1,8 @@
 package validator
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -14,11 +16,12 @@ type retention struct {
 	served servings // the keeper's
 
 	// These are under Validator.mu.
-	servedLong uint64 // is served.long, for other goroutines
-	storied    uint64 // no story depends on a batch below this; 0 until a head has shown that of some
-	owed       uint64 // the other builders keep batches from here for clients, whatever their dates; or 0
-	owedKnown  bool   // it has asked them since the ledger began, and enough have answered
-	pruned     uint64 // what is below this height was deleted on purpose
+	servedLong   uint64 // is served.long, for other goroutines
+	storied      uint64 // no story depends on a batch below this; 0 until a head has shown that of some
+	owed         uint64 // the other builders keep batches from here for clients, whatever their dates; or 0
+	owedKnown    bool   // it has asked them since the ledger began, and enough have answered
+	pruned       uint64 // what is below this height was deleted on purpose
+	prunedBefore uint64 // the same, by earlier lives
 }
 
 // prune deletes what is beyond the setting, and the batches that a relay's story may depend on, and has been served for long.
@@ -67,6 +70,11 @@ func (r *retention) oldestWanted(keep int, tip uint64) uint64 {
 		return min(r.oldestByDate(keep, tip), max(r.owed, r.pruned))
 	}
 	return r.oldestByDate(keep, tip)
+}
+
+// unmissed is the height below which a batch that nobody has was pruned, by a life that was set to keep less. The caller holds v.mu.
+func (v *Validator) unmissed() uint64 {
+	return min(v.retention.prunedBefore, cmp.Or(v.holes.lost, math.MaxUint64))
 }
 
 // oldestByDate is what the setting and the stories need, had every batch been served on time. The caller holds v.mu.

@@ -55,8 +55,9 @@ func (v *Validator) tendServings() {
 
 // answerOwed is for a builder that has lost its servings, or never had any. One that has none yet itself names all that it has,
 // unless it keeps everything. If it lacks any that it has not long served, it can't tell what else is owed, and adds a byte to say so.
+// It goes by its newest run of batches, since an old disk has others that everybody else has pruned.
 func (v *Validator) answerOwed(int, []byte) ([]byte, error) {
-	owed, stored := v.Served()+1, v.Batches.Heights()
+	owed, stored := v.Served()+1, v.History().Heights
 	if len(stored) == 0 || owed == 1 && v.Keep == 0 {
 		return nil, nil
 	}
@@ -123,7 +124,17 @@ func (v *Validator) saveServings() {
 		w.Uint(s.height)
 		w.Uint(uint64(time.Since(s.since)))
 	}
+	v.mu.Lock()
+	w.Uint(max(v.retention.pruned, v.retention.prunedBefore)) // a height with no age
+	v.mu.Unlock()
 	_ = v.Notices.PutNote(w.Buffer()) // an older one only puts pruning off
+}
+
+// savePruned is for the end of a life, since the next may be set to keep more.
+func (v *Validator) savePruned() {
+	if v.wasPruned(1) {
+		v.saveServings()
+	}
 }
 
 func (v *Validator) loadServings() {
@@ -136,6 +147,9 @@ func (v *Validator) loadServings() {
 	for {
 		height, age := r.Uint(), r.Uint()
 		if !r.OK() {
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			v.retention.prunedBefore = height
 			return
 		}
 		v.retention.served.lately = append(v.retention.served.lately, serving{height, time.Now().Add(-time.Duration(age))})

@@ -1,0 +1,80 @@
+//go:build !realtime
+
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// isSetAside reports whether a batch or a notice waits under another name to be read again.
+func isSetAside(disk vfs.FS, path string) bool {
+	_, err := disk.Stat(strings.TrimSuffix(path, ".batch") + "-" + item.Hash{}.String() + ".staged")
+	return err == nil
+}
+
+// lastOfEachKind lists the files under a folder that have contents, but of those with one extension only the last. An index is made again, so it has none.
+func lastOfEachKind(disk vfs.FS, dir string) (paths []string) {
+	seen := map[string]bool{}
+	for _, name := range slices.Backward(slices.Sorted(slices.Values(fixture.Must(disk.List(dir))))) {
+		path, kind := filepath.Join(dir, name), filepath.Ext(name)
+		if info := fixture.Must(disk.Stat(path)); info.IsDir() && name != "lookups" {
+			paths = append(paths, lastOfEachKind(disk, path)...)
+		} else if !info.IsDir() && info.Size() > 0 && (kind == "" || !seen[kind]) {
+			paths, seen[kind] = append(paths, path), true
+		}
+	}
+	return paths
+}
+
+func TestNoStartLosesAFileThatItCannotRead(t *testing.T) {
+	w := newChainOfTwo(t)
+	disks := map[genesis.Node]*vfs.MemFS{0: vfs.NewCrashableMem(), theBuilder: vfs.NewCrashableMem()}
+	relay, stopRelay := w.start(0, disks[0])
+	builder, stopBuilder := w.start(theBuilder, disks[theBuilder])
+	final := w.submit(relay)
+	w.awaitFinal(builder, final)
+	pending := w.submit(relay)
+	for n := range disks {
+		disks[n] = disks[n].CrashClone(vfs.CrashCloneCfg{})
+	}
+	stopRelay()
+	stopBuilder()
+	for n := range disks {
+		if err := w.tryDisk(n, disks[n]); err != nil { // which gives fresh files their names
+			t.Fatal(err)
+		}
+		for _, path := range lastOfEachKind(disks[n], w.folder(n)) {
+			for _, opens := range []bool{false, true} {
+				bad := unopenable(disks[n], path)
+				if opens {
+					bad = fixture.Unreadable(disks[n], path)
+				}
+				if err := w.tryDisk(n, bad); err != nil && !errors.Is(err, syscall.EIO) && !store.IsUnread(err) {
+					t.Errorf("with no way to read %s, the start gives %v", path, err)
+				}
+				if _, err := disks[n].Stat(path); errors.Is(err, fs.ErrNotExist) && !isSetAside(disks[n], path) {
+					t.Errorf("%s is gone", path)
+				}
+				disks[n] = disks[n].CrashClone(vfs.CrashCloneCfg{})
+			}
+		}
+	}
+	w.start(0, disks[0])
+	builder, _ = w.start(theBuilder, disks[theBuilder])
+	w.awaitFinal(builder, final)
+	w.awaitFinal(builder, pending)
+	w.eventually("/syncz", builder.Synced)
+}
