@@ -268,7 +268,7 @@ func (n *node) saveRoster() {
 
 func (n *node) leaveSeat() error {
 	if n.roster == nil {
-		return nil
+		return n.firm.close()
 	}
 	n.askers.Wait()
 	n.saver.Wait()
