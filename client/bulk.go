@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,15 +47,12 @@ func (w *Wallet) seek(ctx context.Context, relay *Node, b Bundle) (stories []Sto
 func (w *Wallet) ProveAll(items ...item.Item) ([]Bundle, error) {
 	var bundles []Bundle
 	for part := range slices.Chunk(items, w.genesis.MaxBundle()) {
-		proven, expiry := make([]Submission, len(part)), item.TimeOf(time.Now().Add(bulkLifetime))
+		proven := make([]Submission, len(part))
 		var proving errgroup.Group
 		proving.SetLimit(runtime.GOMAXPROCS(0))
 		for i, it := range part {
-			if it.Expiry == 0 {
-				it.Expiry = expiry
-			}
 			proving.Go(func() (err error) {
-				proven[i], err = w.Prove(it)
+				proven[i], err = w.ProveFor(bulkLifetime, it)
 				return err
 			})
 		}
@@ -62,34 +60,93 @@ func (w *Wallet) ProveAll(items ...item.Item) ([]Bundle, error) {
 			return nil, err
 		}
 		bundle, err := w.Fold(proven...)
+		if repeat, ok := errors.AsType[*RepeatError](err); ok {
+			before := len(bundles) * w.genesis.MaxBundle()
+			err = &RepeatError{before + repeat.First, before + repeat.Second}
+		}
 		if err != nil {
 			return nil, err
 		}
 		bundles = append(bundles, bundle)
 	}
+	if err := checkDistinct(bundles...); err != nil {
+		return nil, err
+	}
 	return bundles, nil
 }
+
+// ErrOutOfOrder means that every item is included, but that a bundle is in an earlier batch than the one before it.
+var ErrOutOfOrder = errors.New("every item is included, but not in order")
 
 // SendInOrder submits bundles so that none is in an earlier batch than the one before it, through any failover or
 // balancer, and waits until they are final. A batch puts one sender's items in the order of their nonces, unless its builder chooses another.
 //
-// It returns the stories of the items that were accepted, in order. If the error is nil, that is all of them, and each is included.
-// It stops at a bundle that no relay accepts, with the error of [Wallet.Submit], and sends no later one.
+// It returns the stories of the items that were or may have been accepted, in order. If the error is nil, that is all of them, and each is included.
+// It stops at a bundle that no relay accepts and that is not included, with the error of [Wallet.Submit], and sends no later one.
+// The error wraps ErrUndecided if it can't learn how one of those items ended, and then never ErrExpired. After that, or a crash, call it again with the same bundles.
 func (w *Wallet) SendInOrder(ctx context.Context, bundles ...Bundle) ([]Story, error) {
-	stories, errs := make([][]Story, len(bundles)), make([]error, len(bundles))
+	if slices.ContainsFunc(bundles, func(b Bundle) bool { return len(b.Bodies) == 0 }) {
+		return nil, errors.New("a bundle has no items")
+	}
+	if err := checkDistinct(bundles...); err != nil {
+		return nil, err
+	}
+	stories, endings := make([][]Story, len(bundles)), make([]error, len(bundles))
 	var waiting sync.WaitGroup
+	var stop error
 	for i, b := range bundles {
 		if i > 0 {
 			b.After = bundles[i-1].Bodies[len(bundles[i-1].Bodies)-1].ID()
 		}
-		receipt, err := w.SubmitBundle(ctx, b)
-		if err != nil {
-			errs[i] = fmt.Errorf("bundle %d of %d: %w", i+1, len(bundles), err)
-			break
+		if stop != nil {
+			stories[i], endings[i] = w.trace(ctx, b, false)
+			continue
 		}
-		// Waiting sends a lost bundle again, without which no other relay would take the next.
-		waiting.Go(func() { stories[i], errs[i] = w.WaitBundle(ctx, receipt) })
+		receipt, err := w.SubmitBundle(ctx, b)
+		if err == nil { // waiting sends a lost bundle again, without which no other relay would take the next
+			waiting.Go(func() { stories[i], endings[i] = w.WaitBundle(ctx, receipt) })
+		} else if stories[i], endings[i] = w.trace(ctx, b, errors.Is(err, ErrUndecided)); stories[i] == nil || endings[i] != nil {
+			if stop = fmt.Errorf("bundle %d of %d: %w", i+1, len(bundles), err); errors.Is(err, ErrUndecided) && errors.Is(endings[i], ErrExpired) {
+				stop = fmt.Errorf("bundle %d of %d: no relay confirmed it", i+1, len(bundles))
+			}
+		}
 	}
 	waiting.Wait()
-	return slices.Concat(stories...), errors.Join(slices.Compact(errs)...)
+	ending := cmp.Or(endings...)
+	if i := slices.IndexFunc(endings, func(err error) bool { return errors.Is(err, ErrUndecided) }); i >= 0 {
+		ending = endings[i]
+	}
+	if err := errors.Join(ending, stop); err != nil {
+		return slices.Concat(stories...), err
+	}
+	return slices.Concat(stories...), checkOrder(stories)
+}
+
+// trace follows a bundle that has no receipt, if it may have been sent just now or the network has it from an earlier call. Otherwise it returns nothing.
+func (w *Wallet) trace(ctx context.Context, b Bundle, sent bool) ([]Story, error) {
+	if !w.chain {
+		return nil, nil
+	}
+	if !sent {
+		fates, err := w.Fates(ctx, About(b.Bodies...))
+		if err != nil {
+			return nil, fmt.Errorf("%w: %v", ErrUndecided, err) // the caller's Problem is that of the submission
+		}
+		lives := b.lifeLeft() > w.minLife // or else the end of an unseen item is near enough to wait for
+		if !slices.ContainsFunc(fates, func(f Fate) bool { return f.State != StateNever && (f.State != StateUnseen || !lives) }) {
+			return nil, nil
+		}
+	}
+	return w.WaitBundle(ctx, BundleReceipt{Bundle: b})
+}
+
+// checkOrder takes each bundle's stories, all included.
+func checkOrder(bundles [][]Story) error {
+	byHeight := func(a, b Story) int { return cmp.Compare(a.Height, b.Height) }
+	for i := 1; i < len(bundles); i++ {
+		if earlier, later := slices.MaxFunc(bundles[i-1], byHeight), slices.MinFunc(bundles[i], byHeight); later.Height < earlier.Height {
+			return fmt.Errorf("%w: bundle %d is in batch %d, and the next in batch %d", ErrOutOfOrder, i, earlier.Height, later.Height)
+		}
+	}
+	return nil
 }

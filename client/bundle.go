@@ -47,6 +47,15 @@ func (b Bundle) lifeLeft() time.Duration {
 	return left
 }
 
+// untold returns the stories of items of which no relay has told.
+func (b Bundle) untold() []Story {
+	stories := make([]Story, len(b.Bodies))
+	for i, body := range b.Bodies {
+		stories[i] = Story{ID: body.ID(), State: StateUndecided, Expiry: body.Expiry()}
+	}
+	return stories
+}
+
 // SubmitBundle is [Node.Submit] for the items of a [Bundle]. It returns their stories, in order.
 func (n *Node) SubmitBundle(ctx context.Context, bodies []item.Body, proof []byte) ([]Story, error) {
 	query := url.Values{"items": {strconv.Itoa(len(bodies))}}
@@ -59,6 +68,7 @@ func (n *Node) SubmitBundle(ctx context.Context, bodies []item.Body, proof []byt
 
 // Fold puts proven items, of any senders, under one proof. That is the work that a relay would
 // otherwise do for them: 5 ms of a core for each item with the rated prover. It uses all the cores.
+// An item that is given twice is a *[RepeatError].
 func (w *Wallet) Fold(items ...Submission) (Bundle, error) {
 	if most := w.genesis.MaxBundle(); len(items) == 0 || len(items) > most {
 		return Bundle{}, fmt.Errorf("a bundle on this network has 1 to %d items, and not %d", most, len(items))
@@ -66,6 +76,9 @@ func (w *Wallet) Fold(items ...Submission) (Bundle, error) {
 	bodies, parts := make([]item.Body, len(items)), make([]proof.Part, len(items))
 	for i, s := range items {
 		bodies[i], parts[i] = s.Body, proof.Part{IDs: []item.ID{s.Body.ID()}, Proof: s.Proof}
+	}
+	if err := checkDistinct(Bundle{Bodies: bodies}); err != nil {
+		return Bundle{}, err
 	}
 	whole, err := proof.BundleAll(w.prover, parts)
 	return Bundle{Bodies: bodies, Proof: whole.Proof}, err

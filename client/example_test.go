@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 
@@ -27,7 +28,7 @@ func ExampleWallet() {
 		log.Fatal(err)
 	}
 	receipt, err := wallet.Submit(ctx, submission)
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrUndecided) { // waiting decides it
 		log.Fatal(err)
 	}
 	story, err := wallet.Wait(ctx, receipt, nil)
@@ -53,7 +54,7 @@ func ExampleWallet_SubmitBundle() {
 		log.Fatal(err)
 	}
 	receipt, err := wallet.SubmitBundle(ctx, bundle)
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrUndecided) {
 		log.Fatal(err)
 	}
 	stories, err := wallet.WaitBundle(ctx, receipt)
@@ -76,7 +77,12 @@ func ExampleWallet_SendInOrder() {
 		log.Fatal(err)
 	}
 	stories, err := wallet.SendInOrder(context.Background(), bundles...)
-	fmt.Println(len(stories), "were accepted:", err)
+	for _, story := range stories {
+		fmt.Println(story.ID, story.State)
+	}
+	if err != nil {
+		log.Fatal(err) // keep the bundles, and call it again with them
+	}
 }
 
 func ExampleSubscribe() {

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -21,19 +24,46 @@ const (
 	StatePruned State = "pruned"
 )
 
-// A Question names an item. Nobody can check an expiry against an ID, so take both from the item, as [About] does.
+// A Question names an item. An ID shows neither its item's expiry nor its network, so make questions with [About] if you have the items.
 type Question struct {
 	ID     item.ID   `json:"id"`
 	Expiry item.Time `json:"expiry_ms,omitempty"` // without it, an item that is not found stays unseen
+
+	body string // the item, if the question is from About
 }
 
 // About returns the questions about some items.
 func About(bodies ...item.Body) []Question {
 	questions := make([]Question, len(bodies))
 	for i, body := range bodies {
-		questions[i] = Question{body.ID(), body.Expiry()}
+		questions[i] = Question{body.ID(), body.Expiry(), string(body)}
 	}
 	return questions
+}
+
+// phrase asks about the first item of each network by its body, which a node of another network rejects. The rest take a sixth of the bytes.
+func phrase(questions []Question) []any {
+	phrased, named := make([]any, len(questions)), map[item.Network]bool{}
+	for i, q := range questions {
+		phrased[i] = q
+		if body := item.Body(q.body); len(body) > 0 && !named[body.Network()] {
+			phrased[i], named[body.Network()] = map[string]string{"body": hex.EncodeToString(body)}, true
+		}
+	}
+	return phrased
+}
+
+// credence ranks the answers that nodes may give to a question. Without the item, `never` may be another network's word, and any other answer goes before it.
+func (q Question) credence(f Fate) int {
+	if q.body == "" {
+		return slices.Index([]State{StateNever, StateUnseen, StatePruned, StatePending, StateIncluded}, f.State)
+	}
+	return slices.Index([]State{StatePruned, StateUnseen, StatePending, StateNever, StateIncluded}, f.State)
+}
+
+// answeredBy reports whether no other node need be asked.
+func (q Question) answeredBy(f Fate) bool {
+	return f.State != "" && f.State != StatePruned && (f.State != StateNever || q.body != "")
 }
 
 // A Fate is what has become of an item.
@@ -54,7 +84,7 @@ type Fates struct {
 // Fates asks any node about any items, whichever relay took them or if none did. It makes one request for each 1,000.
 func (n *Node) Fates(ctx context.Context, questions []Question) (fates []Fate, _ error) {
 	for some := range slices.Chunk(questions, item.MaxBundle) {
-		answer, err := decode[Fates](n.postJSON(ctx, "/v1/fates", map[string][]Question{"items": some}))
+		answer, err := decode[Fates](n.postJSON(ctx, "/v1/fates", map[string]any{"items": phrase(some)}))
 		if err != nil {
 			return nil, err
 		}
@@ -69,24 +99,60 @@ func (n *Node) Fates(ctx context.Context, questions []Question) (fates []Fate, _
 // Fates is [FatesAtAny] of the wallet's relays. It begins with the one that accepted last.
 func (w *Wallet) Fates(ctx context.Context, questions []Question) ([]Fate, error) {
 	first := int(w.first.Load())
-	return FatesAtAny(ctx, slices.Concat(w.relays[first:], w.relays[:first]), questions)
+	return fatesAtAny(ctx, slices.Concat(w.relays[first:], w.relays[:first]), questions, cmp.Or(w.UploadTime, uploadTime))
 }
 
 // FatesAtAny is [Node.Fates] at one node after another, until every question is answered or every node has failed.
-func FatesAtAny(ctx context.Context, nodes []*Node, questions []Question) (fates []Fate, _ error) {
-	failure := errors.New("there is no node to ask")
-	for len(fates) < len(questions) {
-		if len(nodes) == 0 {
-			return nil, failure
-		}
-		ctx, cancel := context.WithTimeout(ctx, answerWithin+uploadTime)
-		some, err := nodes[0].Fates(ctx, questions[len(fates):min(len(questions), len(fates)+item.MaxBundle)])
-		cancel()
-		if fates = append(fates, some...); err != nil {
-			failure, nodes = fmt.Errorf("node %s: %w", nodes[0].URL(), err), nodes[1:]
+// It says pruned only if no node knows more. To a question that is not from [About], it says never only if every node that answers does.
+func FatesAtAny(ctx context.Context, nodes []*Node, questions []Question) ([]Fate, error) {
+	return fatesAtAny(ctx, nodes, questions, uploadTime)
+}
+
+func fatesAtAny(ctx context.Context, nodes []*Node, questions []Question, uploadTime time.Duration) ([]Fate, error) {
+	fates := make([]Fate, len(questions))
+	var failure error // it wraps a rejection only if every failure is one
+	for _, node := range nodes {
+		switch err := node.improve(ctx, questions, fates, answerWithin+uploadTime); {
+		case err == nil:
+		case failure == nil:
+			failure = err
+		case rejects(err):
+			failure = fmt.Errorf("%w; %v", failure, err)
+		default:
+			failure = fmt.Errorf("%v; %w", failure, err)
 		}
 	}
+	if slices.Contains(fates, Fate{}) {
+		return nil, cmp.Or(failure, errors.New("there is no node to ask"))
+	}
 	return fates, nil
+}
+
+// improve asks the questions that their fates so far leave open, and keeps the better answer to each.
+func (n *Node) improve(ctx context.Context, questions []Question, fates []Fate, timeout time.Duration) error {
+	var open []int
+	for i, q := range questions {
+		if !q.answeredBy(fates[i]) {
+			open = append(open, i)
+		}
+	}
+	for positions := range slices.Chunk(open, item.MaxBundle) {
+		asked := make([]Question, len(positions))
+		for i, at := range positions {
+			asked[i] = questions[at]
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		told, err := n.Fates(ctx, asked)
+		if cancel(); err != nil {
+			return fmt.Errorf("node %s: %w", n.URL(), err)
+		}
+		for i, at := range positions {
+			if asked[i].credence(told[i]) >= asked[i].credence(fates[at]) {
+				fates[at] = told[i]
+			}
+		}
+	}
+	return nil
 }
 
 // settle ends those of a bundle's stories whose fates are final.

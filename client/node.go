@@ -46,6 +46,8 @@ type Node struct {
 	after     item.ID
 	asksFirst bool          // before each upload, whether the relay has room
 	uploads   *atomic.Int32 // counts those that have begun, unless it is nil
+
+	uploadTime time.Duration // that a wallet gives each
 }
 
 // NewNode returns a client of the node at baseURL, such as "http://127.0.0.1:7400".

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"net/http/httptrace"
 	"net/url"
 	"slices"
@@ -28,6 +27,8 @@ const (
 	answerWithin = 2 * time.Second
 	answerTicks  = 4
 	uploadTime   = 3 * time.Second
+	// slowUploadTime is what a relay allows by default: a proof at 13 KB/s.
+	slowUploadTime = 10 * time.Second
 	// overdueTicks is how long a logged item may take to reach the builders, even in a shortage.
 	overdueTicks = 20
 	// After every relay has failed, the wallet pauses for as long as the most
@@ -58,7 +59,7 @@ var (
 type Wallet struct {
 	// OnFailure, if set before first use, is told of each failure that may be retried.
 	OnFailure func(error)
-	// UploadTime, if set before first use, is how long an upload may take on a slow line. By default a silent relay is left after 3 s more than its answer may take.
+	// UploadTime, if set before first use, is how long an upload may take on a slow line. By default that is 3 s, and 10 s once a try has run out of time.
 	UploadTime time.Duration
 
 	key     *item.Key
@@ -70,6 +71,7 @@ type Wallet struct {
 	prover  proof.System
 	relays  []*Node
 	window  *window
+	dater   *dater
 	first   atomic.Int64 // index of the relay that accepted last
 }
 
@@ -81,12 +83,12 @@ func NewWallet(g *genesis.Genesis, key *item.Key, relays ...*Node) (*Wallet, err
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{key: key, genesis: g, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays, window: newWindow()}, nil
+	return &Wallet{key: key, genesis: g, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays, window: newWindow(), dater: &dater{taken: map[item.ID]item.Time{}}}, nil
 }
 
 // WithKey returns a wallet like w for another sender.
 func (w *Wallet) WithKey(key *item.Key) *Wallet {
-	return &Wallet{OnFailure: w.OnFailure, UploadTime: w.UploadTime, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays, window: w.window}
+	return &Wallet{OnFailure: w.OnFailure, UploadTime: w.UploadTime, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays, window: w.window, dater: w.dater}
 }
 
 // A Submission is an item with its proof.
@@ -99,10 +101,20 @@ func (s Submission) bundle() Bundle { return Bundle{Bodies: []item.Body{s.Body},
 
 // Prove signs and proves an item. It sets the network and the sender. An item
 // without a kind is a transaction, and one without an expiry gets DefaultLifetime.
-func (w *Wallet) Prove(it item.Item) (Submission, error) {
+// Each call without an expiry makes another item, even of an equal payment.
+func (w *Wallet) Prove(it item.Item) (Submission, error) { return w.ProveFor(DefaultLifetime, it) }
+
+// ProveFor is [Wallet.Prove] with another lifetime for an item that has no expiry.
+func (w *Wallet) ProveFor(lifetime time.Duration, it item.Item) (Submission, error) {
 	it.Network, it.Sender = w.network, w.key.Sender()
 	it.Kind = cmp.Or(it.Kind, item.Transaction)
-	it.Expiry = cmp.Or(it.Expiry, item.TimeOf(time.Now().Add(DefaultLifetime)))
+	if it.Expiry == 0 {
+		undated, err := it.Encode()
+		if err != nil {
+			return Submission{}, err
+		}
+		it.Expiry = w.dater.expiry(undated.ID(), lifetime)
+	}
 	body, err := it.Encode()
 	if err != nil {
 		return Submission{}, err
@@ -112,29 +124,30 @@ func (w *Wallet) Prove(it item.Item) (Submission, error) {
 }
 
 // A Receipt is a relay's promise to carry an item until it is included or expires.
+// One with only its Submission promises nothing, but [Wallet.Wait] takes it: after ErrUndecided, or a crash.
 type Receipt struct {
 	Submission
 	Relay *Node
 	Story Story
 }
 
-// Submit sends an item to one relay after another until one accepts it, one
-// finds it invalid, ctx ends, or the item is too close to its expiry.
+// Submit sends an item to one relay after another until one accepts it, all that
+// can be reached reject it, ctx ends, or the item is too close to its expiry.
 //
 // Unless each request that got through had a relay's [Problem.Conclusive] answer, a relay may hold
 // the item despite the error, which then wraps ErrUndecided. After any other error, none got it from this call; but
-// a copy that was submitted before may still be included.
+// a copy that was submitted before may still be included. [Wallet.Wait] finds out, with the receipt that comes with the error.
 func (w *Wallet) Submit(ctx context.Context, s Submission) (Receipt, error) {
 	r, err := w.SubmitBundle(ctx, s.bundle())
 	if err != nil {
-		return Receipt{}, err
+		return Receipt{Submission: s}, err
 	}
 	return Receipt{s, r.Relay, r.Stories[0]}, nil
 }
 
 // SubmitBundle is [Wallet.Submit] for a bundle from [Wallet.Fold]. If a relay turns it down for one of its items, [Problem.Item] says which.
 func (w *Wallet) SubmitBundle(ctx context.Context, b Bundle) (_ BundleReceipt, err error) {
-	placed, undecided := false, false
+	placed, d, began := false, w.deliver(b), time.Now()
 	leave := func() {
 		if placed {
 			w.window.leave(err == nil)
@@ -142,70 +155,30 @@ func (w *Wallet) SubmitBundle(ctx context.Context, b Bundle) (_ BundleReceipt, e
 		placed = false
 	}
 	defer leave()
-	for refused := false; ; refused = !undecided {
+	for refused := false; ; refused = !d.undecided {
 		if !placed {
 			if placed = w.window.enter(ctx, b.lifeLeft()-w.minLife); !placed {
 				err = cmp.Or(err, errNoTurn)
 				break
 			}
 		}
-		r := w.offer(ctx, b, refused)
+		r := d.offer(ctx, refused)
 		if err = r.err; err == nil {
 			return r.receipt, nil
 		}
-		if undecided = undecided || r.undecided; forItsOwnSake(AsProblem(err)) {
+		if forItsOwnSake(AsProblem(err)) {
 			leave()
 		}
 		pause := max(r.pause, minPause)
 		pause += rand.N(pause / 2) // so that refused wallets don't all come back together
-		if r.hopeless || b.lifeLeft() <= w.minLife+pause || !wait.For(ctx, pause) {
+		if r.hopeless || b.lifeLeft() <= w.minLife+pause || time.Since(began) > item.MaxLifetime || !wait.For(ctx, pause) {
 			break
 		}
 	}
-	if undecided {
+	if d.undecided {
 		err = fmt.Errorf("%w: %w", ErrUndecided, err)
 	}
-	return BundleReceipt{}, errors.Join(err, ctx.Err())
-}
-
-// itemAtFault lists the statuses that every relay would give the same item.
-var itemAtFault = []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}
-
-// A round is the result of trying each relay at most once.
-type round struct {
-	receipt   BundleReceipt
-	err       error // the last, or nil if a relay accepted
-	hopeless  bool  // no retry can help
-	undecided bool  // a relay may have taken the item without saying so
-	pause     time.Duration
-}
-
-// offer asks for room before each upload if every relay has refused, and so none has the items from this wallet.
-func (w *Wallet) offer(ctx context.Context, b Bundle, refused bool) round {
-	r := round{err: errors.New("the wallet has no relays"), hopeless: len(w.relays) == 0, pause: maxPause}
-	first := int(w.first.Load())
-	for i := 0; i < len(w.relays) && !r.hopeless; i++ {
-		at := (first + i) % len(w.relays)
-		relay := *w.relays[at]
-		relay.asksFirst, relay.after = refused, cmp.Or(b.After, relay.after)
-		stories, undecided, err := w.seek(ctx, &relay, b)
-		if err == nil {
-			w.first.Store(int64(at))
-			return round{receipt: BundleReceipt{b, w.relays[at], stories}}
-		}
-		r.err = fmt.Errorf("relay %s: %w", w.relays[at].URL(), err)
-		problem := cmp.Or(AsProblem(err), new(Problem))
-		if problem.Refused() && !forItsOwnSake(problem) {
-			w.window.narrow()
-		}
-		r.undecided = r.undecided || undecided
-		r.hopeless = ctx.Err() != nil || slices.Contains(itemAtFault, problem.Status)
-		r.pause = min(r.pause, problem.RetryAfter())
-		if w.OnFailure != nil && !r.hopeless {
-			w.OnFailure(r.err)
-		}
-	}
-	return r
+	return BundleReceipt{Bundle: b}, errors.Join(err, ctx.Err())
 }
 
 // insist is attempt, but if the relay has logged the item and has yet to hear of replicas, it asks by ID until they are overdue.
@@ -216,10 +189,7 @@ func (w *Wallet) insist(ctx context.Context, relay *Node, b Bundle) (stories []S
 	if p := AsProblem(err); p == nil || p.Code != "unconfirmed" {
 		return stories, undecided, err
 	}
-	stories = make([]Story, len(b.Bodies))
-	for i, body := range b.Bodies {
-		stories[i].ID = body.ID()
-	}
+	stories = b.untold()
 	for pause, overdue := pollInterval, false; !overdue && wait.For(ctx, min(pause, time.Until(until))); pause = min(2*pause, maxPause) {
 		overdue = !time.Now().Before(until)
 		if refresh(ctx, []*Node{relay}, stories, func(s Story) bool { return s.Replicated || s.State == StateIncluded }) {
@@ -231,7 +201,7 @@ func (w *Wallet) insist(ctx context.Context, relay *Node, b Bundle) (stories []S
 
 // attempt submits once. It is undecided if it failed, but the relay may carry the item all the same.
 func (w *Wallet) attempt(ctx context.Context, relay *Node, b Bundle) (stories []Story, undecided bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(w.UploadTime, uploadTime)+max(answerWithin, w.tick.Of(answerTicks)))
+	ctx, cancel := context.WithTimeout(ctx, relay.uploadTime+max(answerWithin, w.tick.Of(answerTicks)))
 	defer cancel()
 	var connections, uploads atomic.Int32
 	relay.uploads = &uploads // not every transport tells of its connections
@@ -264,6 +234,9 @@ func (w *Wallet) Wait(ctx context.Context, r Receipt, progress func(Story)) (Sto
 
 func (w *Wallet) follow(ctx context.Context, r BundleReceipt, progress func(Story)) ([]Story, error) {
 	holders, stories := []*Node{r.Relay}, slices.Clone(r.Stories)
+	if r.Relay == nil {
+		holders, stories = nil, r.untold()
+	}
 	if !w.chain {
 		return stories, ErrNoChain
 	}
@@ -289,9 +262,12 @@ func (w *Wallet) follow(ctx context.Context, r BundleReceipt, progress func(Stor
 
 // awaitFinal follows the story of one item of a bundle. If that is gone it submits the bundle again, and adds to the holders.
 func (w *Wallet) awaitFinal(ctx context.Context, b Bundle, position int, holders *[]*Node, stories []Story, progress func(Story)) error {
-	story := &stories[position]
+	story, d := &stories[position], w.deliver(b)
 	for heard := time.Now(); !story.Final; {
 		if lifeLeft(b.Bodies[position]) < -storyRetention {
+			if w.settle(ctx, b, stories); story.Final { // builders may keep more than they must
+				return nil
+			}
 			return fmt.Errorf("%w: no relay gave a final answer within %v of its expiry", ErrUndecided, storyRetention)
 		}
 		if !wait.For(ctx, pollInterval) {
@@ -300,7 +276,7 @@ func (w *Wallet) awaitFinal(ctx context.Context, b Bundle, position int, holders
 		news, ok := ask(ctx, *holders, story.ID)
 		gone := news.State == StateLost || !ok && time.Since(heard) > patience
 		if gone && b.lifeLeft() > w.minLife {
-			if again := w.offer(ctx, b, false); again.err == nil {
+			if again := d.offer(ctx, false); again.err == nil {
 				news, ok = again.receipt.Stories[position], true
 				if !slices.Contains(*holders, again.receipt.Relay) {
 					*holders = append(*holders, again.receipt.Relay)

@@ -77,12 +77,13 @@ func (s *script) RoundTrip(req *http.Request) (*http.Response, error) {
 }
 
 func (s *script) tellFates(req *http.Request) (*http.Response, error) {
-	var fates Fates
-	if s.fate == "" || json.NewDecoder(req.Body).Decode(&fates) != nil {
+	if s.fate == "" {
 		return nil, errDown
 	}
-	for i := range fates.Items {
-		fates.Items[i].State, fates.Items[i].Final = s.fate, s.fate != StatePruned
+	var fates Fates
+	ids, _ := questionsIn(req)
+	for _, id := range ids {
+		fates.Items = append(fates.Items, Fate{ID: id, State: s.fate, Final: s.fate != StatePruned})
 	}
 	body, err := json.Marshal(fates)
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body)), Request: req}, err
