@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,10 +23,8 @@ func (f itemFields) bundle(ctx context.Context, wallet *client.Wallet, in io.Rea
 	var bundle client.Bundle
 	done := make(chan error, 1)
 	go func() {
-		items, err := f.proveAll(wallet, in)
-		if err == nil {
-			bundle, err = wallet.Fold(items...)
-		}
+		var err error
+		bundle, err = f.foldLines(wallet, in)
 		done <- err
 	}()
 	select {
@@ -35,53 +35,68 @@ func (f itemFields) bundle(ctx context.Context, wallet *client.Wallet, in io.Rea
 	}
 }
 
-func (f itemFields) proveAll(wallet *client.Wallet, in io.Reader) (items []client.Submission, _ error) {
-	lines := bufio.NewScanner(in)
-	for lines.Scan() {
+func (f itemFields) foldLines(wallet *client.Wallet, in io.Reader) (client.Bundle, error) {
+	var items []client.Submission
+	var numbers []int // of their lines
+	lines, n := bufio.NewScanner(in), 1
+	for ; lines.Scan(); n++ {
+		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+			continue
+		}
 		if len(items) == item.MaxBundle {
-			return nil, fmt.Errorf("a bundle has at most %d items, and there are more lines; split them", item.MaxBundle)
+			return client.Bundle{}, fmt.Errorf("line %d: a bundle has at most %d items; split the lines", n, item.MaxBundle)
 		}
 		s, err := f.proveLine(wallet, lines.Bytes())
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", len(items)+1, err)
+			return client.Bundle{}, fmt.Errorf("line %d: %w", n, err)
 		}
-		items = append(items, s)
+		items, numbers = append(items, s), append(numbers, n)
 	}
-	return items, lines.Err()
+	if err := lines.Err(); err != nil {
+		return client.Bundle{}, fmt.Errorf("line %d: %w", n, err)
+	}
+	bundle, err := wallet.Fold(items...)
+	if repeat, ok := errors.AsType[*client.RepeatError](err); ok {
+		err = fmt.Errorf("line %d makes the same item as line %d, which would be paid once; give each its own nonce", numbers[repeat.Second-1], numbers[repeat.First-1])
+	}
+	return bundle, err
 }
 
-// submitBundle prints every ID before it sends anything, so that each can be looked up whatever comes of the submission.
 func (c *submitCmd) submitBundle(ctx context.Context, k *kong.Context, wallet *client.Wallet) error {
 	began := time.Now()
 	bundle, err := c.bundle(ctx, wallet, text.Reader(os.Stdin))
 	if err != nil {
 		return err
 	}
-	for _, body := range bundle.Bodies {
-		fmt.Fprintln(k.Stdout, "item", body.ID())
-	}
+	announce(k.Stdout, bundle.Bodies...)
 	fmt.Fprintf(k.Stdout, "%d items signed, proven and folded in %.2fs\n", len(bundle.Bodies), time.Since(began).Seconds())
 
 	sent := time.Now()
 	receipt, err := wallet.SubmitBundle(ctx, bundle)
-	if err != nil {
-		return err
+	if err != nil && !c.waitsOut(ctx, k, err) {
+		return unresolved(k.Stdout, err, bundle.Bodies...)
 	}
 	show := func(which string, story client.Story) {
 		fmt.Fprintf(k.Stdout, "%6.2fs  %-8s  %s: %s\n", time.Since(sent).Seconds(), story.State, which, explain(story, receipt.Relay))
 	}
-	if show("all", client.Story{State: client.StateAccepted, Replicated: c.Ack == client.AckReplicated}); !c.Wait {
+	if err == nil {
+		show("all", client.Story{State: client.StateAccepted, Replicated: c.Ack == client.AckReplicated})
+	}
+	if !c.Wait {
 		return nil
 	}
-	stories, err := wallet.WaitBundle(ctx, receipt)
-	if errors.Is(err, client.ErrNoChain) {
-		return fmt.Errorf("the items are accepted, but --wait has nothing to wait for: %w", err)
+	stories, ending := wallet.WaitBundle(ctx, receipt)
+	if errors.Is(ending, client.ErrNoChain) {
+		return cmp.Or(err, fmt.Errorf("the items are accepted, but --wait has nothing to wait for: %w", ending))
 	}
-	for _, story := range stories {
-		show(story.ID.String(), story)
+	var open []item.Body
+	for i, story := range stories {
+		if show(story.ID.String(), story); !story.Final {
+			open = append(open, bundle.Bodies[i])
+		}
 	}
-	if errors.Is(err, client.ErrExpired) {
+	if errors.Is(ending, client.ErrExpired) {
 		return errors.New("the items that are listed as expired were never included, and any others were")
 	}
-	return err
+	return unresolved(k.Stdout, ending, open...)
 }

@@ -13,12 +13,13 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 type fateCmd struct {
-	Items   []string      `arg:"" name:"item" help:"An item's ID, then @ and its expiry in Unix milliseconds. Without the expiry, an item that is not found stays unseen."`
+	Items   []string      `arg:"" name:"item" help:"An item's bytes in hexadecimal. Or its ID, then @ and its expiry in Unix milliseconds. Without the expiry, an item that is not found stays unseen."`
 	API     []string      `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"Any node's API (${default}). Give several to fail over between them."`
 	Wait    bool          `help:"Ask again until no item is pending or unseen."`
 	JSON    bool          `help:"Print each fate as a line of JSON."`
@@ -27,27 +28,38 @@ type fateCmd struct {
 
 func (fateCmd) Help() string {
 	return `Prints each item's ID and its fate: pending, unseen, included with its batch's height, never, or pruned.
-Only after "never" is it safe to sign another item in its place, and only if the expiry is the item's own.`
+Only after "never" is it safe to sign another item in its place. Give the item's bytes if you have them:
+an ID can't show that the expiry is the item's own, or that the node is of the item's network.`
 }
 
-func questionOf(text string) (q client.Question, err error) {
-	id, expiry, dated := strings.Cut(text, "@")
+// questionOf also reports whether it was given the whole item.
+func questionOf(word string) (q client.Question, whole bool, err error) {
+	if encoded, err := text.Hex(word); err == nil && len(encoded) >= item.HeaderSize {
+		body, err := item.Parse(encoded)
+		if err != nil {
+			return q, false, err
+		}
+		return client.About(body)[0], true, nil
+	}
+	id, expiry, dated := strings.Cut(word, "@")
 	if err = q.ID.UnmarshalText([]byte(id)); err != nil || !dated {
-		return q, err
+		return q, false, err
 	}
 	ms, err := strconv.ParseInt(expiry, 10, 64)
-	return client.Question{ID: q.ID, Expiry: item.Time(ms)}, err
+	return client.Question{ID: q.ID, Expiry: item.Time(ms)}, false, err
 }
 
 func (c *fateCmd) Run(ctx context.Context, k *kong.Context) (err error) {
-	questions := make([]client.Question, len(c.Items))
-	for i, text := range c.Items {
-		if questions[i], err = questionOf(text); err != nil {
-			return exitError{fmt.Errorf("%.90q is not ID or ID@EXPIRY: %w", text, err), usageStatus}
+	questions, whole := make([]client.Question, len(c.Items)), make([]bool, len(c.Items))
+	for i, word := range c.Items {
+		if questions[i], whole[i], err = questionOf(word); err != nil {
+			return exitError{fmt.Errorf("%.90q is not ID, ID@EXPIRY or an item's bytes: %w", word, err), usageStatus}
 		}
 	}
 	fates, err := c.ask(ctx, questions)
-	for _, f := range fates {
+	unchecked := false
+	for i, f := range fates {
+		unchecked = unchecked || f.State == client.StateNever && !whole[i]
 		switch {
 		case c.JSON:
 			_ = json.NewEncoder(k.Stdout).Encode(f) // as with any other line that is printed
@@ -56,6 +68,9 @@ func (c *fateCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 		default:
 			fmt.Fprintln(k.Stdout, f.ID, f.State)
 		}
+	}
+	if unchecked {
+		fmt.Fprintln(k.Stderr, `"never" holds only if the expiry is the item's own, and --api is of its network; give the item's bytes to have both checked`)
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -13,6 +12,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -28,8 +29,8 @@ import (
 
 // senderFlags say who sends, on which network.
 type senderFlags struct {
-	Genesis string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
-	Sender  string `placeholder:"FILE" help:"The sender's key file, from keygen sender. Without one, a new key is used and forgotten."`
+	Genesis string  `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	Sender  *string `placeholder:"FILE" help:"The sender's key file, from keygen sender. Without one, a new key is used and forgotten."`
 }
 
 func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
@@ -38,9 +39,11 @@ func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
 		return nil, err
 	}
 	var seed genesis.Key
-	if f.Sender == "" {
+	if f.Sender == nil {
 		rand.Read(seed[:])
-	} else if seed, err = genesis.LoadKey(f.Sender); err != nil {
+	} else if *f.Sender == "" {
+		return nil, exitError{errors.New("--sender is empty: name a key file, or leave it out to sign with a new key"), usageStatus}
+	} else if seed, err = genesis.LoadKey(*f.Sender); err != nil {
 		return nil, err
 	}
 	return client.NewWallet(g, item.NewKey(seed), relays...)
@@ -50,7 +53,12 @@ func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
 type wide uint64
 
 func (w *wide) UnmarshalJSON(text []byte) error {
-	return json.Unmarshal(bytes.Trim(text, `"`), (*uint64)(w))
+	n, err := strconv.ParseUint(string(bytes.Trim(text, `" `)), 10, 64)
+	if err != nil {
+		return fmt.Errorf("%.30s is not a whole number from 0 to 2^64-1", text)
+	}
+	*w = wide(n)
+	return nil
 }
 
 // itemFields describe an item, as flags or as a line of JSON.
@@ -70,12 +78,11 @@ func (f itemFields) prove(w *client.Wallet) (client.Submission, error) {
 	if err != nil {
 		return client.Submission{}, fmt.Errorf("payload: %w", err)
 	}
-	it := item.Item{Target: f.Target, Amount: uint64(f.Amount), Fee: uint64(f.Fee), Nonce: uint64(f.Nonce), Payload: payload}
-	it.Expiry = cmp.Or(f.Expiry, item.TimeOf(time.Now().Add(f.Lifetime)))
+	it := item.Item{Target: f.Target, Amount: uint64(f.Amount), Fee: uint64(f.Fee), Nonce: uint64(f.Nonce), Payload: payload, Expiry: f.Expiry}
 	if f.Blob {
 		it.Kind = item.BlobRoot
 	}
-	return w.Prove(it)
+	return w.ProveFor(f.Lifetime, it)
 }
 
 type proveCmd struct {
@@ -93,11 +100,11 @@ func (*proveCmd) Help() string {
 
     tidewater prove --genesis genesis.json | curl --data-binary @- RELAY/v1/items
 
-With --stdin, each line is answered at once with one such body. To split them, read 107 bytes, whose last two are the payload's length (big-endian), and then that many and a proof's 131072 more, or the genesis file's max_proof_bytes. (Where proofs vary in size, run this once for each item.) A line may set blob, target, amount, fee, nonce, payload, expiry_ms, and seed (another sender's key, 64 hexadecimal digits). The flags fill in the rest. A bad line is answered in the same shape, with 0 as the first byte and the reason as the payload.
+With --stdin, each line is answered at once with one such body. To split them, read 107 bytes, whose last two are the payload's length (big-endian), and then that many and a proof's 131072 more, or the genesis file's max_proof_bytes. (Where proofs vary in size, run this once for each item.) A line may set blob, target, amount, fee, nonce, payload, expiry_ms, and seed (another sender's key, 64 hexadecimal digits). The flags fill in what it leaves out, and null is an error. Equal lines make different items, unless they set expiry_ms. A bad line is answered in the same shape, with 0 as the first byte and the reason as the payload.
 
     {"nonce": 7, "fee": 30, "payload": "cafe"}
 
-With --bundle it reads such lines to their end, up to 1000, and writes the body of POST /v1/bundles?items=LINES. If any line is bad it writes nothing.
+With --bundle it reads such lines to their end, up to 1000, and writes the body of POST /v1/bundles?items=LINES. It skips blank lines. If any line is bad, or two make the same item, it writes nothing.
 
 With --serve it holds no key. POST /prove takes an item, its sender's ML-DSA-44 public key and its signature, joined, and answers with the body of POST /v1/items. POST /bundle takes several such, joined, and answers with the body of POST /v1/bundles.`
 }
@@ -133,7 +140,7 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	case err := <-done:
 		return err
 	case <-ctx.Done(): // a read of standard input can't be interrupted
-		return nil
+		return fmt.Errorf("stopped before the end of the input: %w", context.Cause(ctx))
 	}
 }
 
@@ -194,6 +201,26 @@ func write(out io.Writer, s client.Submission) error {
 	return err
 }
 
+// checkFields refuses what package json would pass over in silence: a null, which leaves the default in place, and a field's second value.
+func checkFields(line []byte) error {
+	decoder, seen := json.NewDecoder(bytes.NewReader(line)), map[string]bool{}
+	if open, _ := decoder.Token(); open != json.Delim('{') {
+		return fmt.Errorf("want one JSON object, got %.20q", bytes.TrimSpace(line))
+	}
+	for decoder.More() {
+		key, _ := decoder.Token() // the line has been decoded, and no field has parts
+		name := strings.ToLower(fmt.Sprint(key))
+		if value, _ := decoder.Token(); value == nil {
+			return fmt.Errorf("%s is null: give it a value, or leave it out", name)
+		}
+		if seen[name] {
+			return fmt.Errorf("%s is given twice", name)
+		}
+		seen[name] = true
+	}
+	return nil
+}
+
 // proveLine makes the item that a line of JSON describes. The fields fill in what it leaves out.
 func (f itemFields) proveLine(wallet *client.Wallet, line []byte) (client.Submission, error) {
 	request := struct {
@@ -207,6 +234,9 @@ func (f itemFields) proveLine(wallet *client.Wallet, line []byte) (client.Submis
 	}
 	if rest := bytes.TrimSpace(line[decoder.InputOffset():]); len(rest) > 0 {
 		return client.Submission{}, fmt.Errorf("want one JSON object, but %.20q follows it", rest)
+	}
+	if err := checkFields(line); err != nil {
+		return client.Submission{}, err
 	}
 	if request.Seed != nil {
 		wallet = wallet.WithKey(item.NewKey(*request.Seed))

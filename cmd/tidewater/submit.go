@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 type submitCmd struct {
@@ -18,7 +21,7 @@ type submitCmd struct {
 	Wait        bool          `help:"Follow the item until it is included or expires."`
 	Bundle      bool          `help:"Make an item of each line of JSON on standard input, as prove --stdin does, and submit them all under one proof."`
 	Timeout     time.Duration `default:"150s" help:"Give up after this long (${default}), which outlasts any item."`
-	UploadTime  time.Duration `placeholder:"DURATION" help:"How long one upload may take on a slow line, before another relay is tried (3s)."`
+	UploadTime  time.Duration `placeholder:"DURATION" help:"How long one upload may take on a slow line, before another relay is tried (3s, and 10s once a try has run out of time)."`
 	itemFields  `embed:""`
 }
 
@@ -50,35 +53,69 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(k.Stdout, "item", submission.Body.ID())
+	announce(k.Stdout, submission.Body)
 
 	sent := time.Now()
 	receipt, err := wallet.Submit(ctx, submission)
-	if err != nil {
-		return err
+	if err != nil && !c.waitsOut(ctx, k, err) {
+		return unresolved(k.Stdout, err, submission.Body)
 	}
 	show := func(story client.Story) {
 		fmt.Fprintf(k.Stdout, "%6.2fs  %-8s  %s\n", time.Since(sent).Seconds(), story.State, explain(story, receipt.Relay))
 	}
-	if show(client.Story{State: client.StateAccepted, Replicated: receipt.Story.Replicated}); receipt.Story.State != client.StateAccepted {
-		show(receipt.Story)
+	if err == nil {
+		if show(client.Story{State: client.StateAccepted, Replicated: receipt.Story.Replicated}); receipt.Story.State != client.StateAccepted {
+			show(receipt.Story)
+		}
 	}
 	if !c.Wait {
 		return nil
 	}
-	if _, err = wallet.Wait(ctx, receipt, show); errors.Is(err, client.ErrNoChain) {
-		return fmt.Errorf("the item is accepted, but --wait has nothing to wait for: %w", err)
+	_, ending := wallet.Wait(ctx, receipt, show)
+	if errors.Is(ending, client.ErrNoChain) {
+		return cmp.Or(err, fmt.Errorf("the item is accepted, but --wait has nothing to wait for: %w", ending))
 	}
-	return err
+	return unresolved(k.Stdout, ending, submission.Body)
+}
+
+// announce comes before anything is sent, so that each item's fate can be asked for even if the command is killed.
+func announce(out io.Writer, bodies ...item.Body) {
+	for _, body := range bodies {
+		fmt.Fprintf(out, "item %v\nexpiry %d\n", body.ID(), body.Expiry())
+	}
+}
+
+// waitsOut reports whether the command goes on to learn the fate of a submission that failed, and says so.
+func (c *submitCmd) waitsOut(ctx context.Context, k *kong.Context, failure error) bool {
+	if !c.Wait || !errors.Is(failure, client.ErrUndecided) || ctx.Err() != nil {
+		return false
+	}
+	fmt.Fprintf(k.Stderr, "%v\nwaiting until a node can tell\n", failure)
+	return true
+}
+
+// unresolved adds to ErrUndecided all that it takes to find out. Only an item's bytes show its network and its expiry.
+func unresolved(out io.Writer, err error, bodies ...item.Body) error {
+	if !errors.Is(err, client.ErrUndecided) {
+		return err
+	}
+	for _, body := range bodies {
+		fmt.Fprintf(out, "unknown %x\n", []byte(body))
+	}
+	return fmt.Errorf("%w\nbefore you sign another, run `tidewater fate --api URL --wait BYTES` with the bytes that are printed after \"unknown\"", err)
 }
 
 func explain(story client.Story, relay *client.Node) string {
 	switch story.State {
 	case client.StateAccepted:
-		if story.Replicated {
-			return "checked, and on the disks of over a third of the builders and of " + relay.URL()
+		holder := "a relay" // that took it during the wait
+		if relay != nil {
+			holder = relay.URL()
 		}
-		return "checked, and on the disk of " + relay.URL()
+		if story.Replicated {
+			return "checked, and on the disks of over a third of the builders and of " + holder
+		}
+		return "checked, and on the disk of " + holder
 	case client.StateCovered:
 		return fmt.Sprintf("under the relay's proof, in segment %v", story.Segment)
 	case client.StateIncluded:
