@@ -1,7 +1,8 @@
 from hashlib import sha256
 
 import pytest
-from tidewater import CommandProver, Payment, ProverError, ServiceProver
+from tidewater import CommandProver, Payment, Prover, ProverError, ServiceProver
+from tidewater.items import HEADER
 
 
 @pytest.mark.parametrize("fields", [{"amount": -1}, {"fee": 2**64}, {"amount": 2.5}, {"payload": bytes(406)}, {"target": "12"}])
@@ -24,3 +25,26 @@ def test_a_service_gets_what_was_signed_and_may_not_change_it(says):
     assert service.requests[0].body == body + b"key" + sha256(b"tidewater/item" + body).digest()
     with pytest.raises(ProverError, match="other items"):
         prover.prove(payment)
+
+
+class Encoder(Prover):
+    def _prove(self, payments):
+        return b"".join(HEADER.pack(p.kind, b"", p.expiry_ms, b"", p.nonce, p.fee, b"", p.amount, 0) for p in payments) + b"proof"
+
+
+def test_equal_payments_are_different_items_or_an_error():
+    bundles = [*Encoder().prove_all([Payment(amount=5)] * 20, per_bundle=8), Encoder().prove(Payment(amount=5), lifetime=110)]
+    assert len({i for bundle in bundles for i in bundle.ids}) == 21
+    dated = Payment(expiry_ms=99)
+    with pytest.raises(ValueError, match="items 1 and 3 "):
+        Encoder().prove(dated, Payment(), dated)
+    with pytest.raises(ValueError, match="items 2 and 4 "):
+        Encoder().prove_all([Payment(), dated] * 2, per_bundle=2)
+
+
+def test_an_empty_sender_is_not_left_out(tmp_path):
+    program = tmp_path / "tidewater"
+    program.write_text('#!/bin/sh\necho "$*" >&2; exit 2')
+    program.chmod(0o700)
+    with pytest.raises(ProverError, match="--sender"):
+        CommandProver("genesis.json", "", program=program).prove(Payment())

@@ -2,8 +2,19 @@ import json
 import struct
 import time
 
+import httpx
 import pytest
-from tidewater import Body, Bundle, NotAccepted, Question, Stopped, Undecided, Wallet
+from tidewater import (
+    Body,
+    Bundle,
+    Node,
+    NotAccepted,
+    Question,
+    Stopped,
+    TidewaterError,
+    Undecided,
+    Wallet,
+)
 
 
 def bundle_of(*nonces):
@@ -24,8 +35,20 @@ def story(**fields):
     return lambda request: (200, {"id": request.path[-64:], "state": "covered", **fields})
 
 
-def fate(state):
-    return lambda request: (200, {"items": [{**q, "state": state, "final": state in ("included", "never")} for q in json.loads(request.body)["items"]]})
+def fate(state, **fields):
+    def tell(request):
+        ids = [q.get("id") or Body.fromhex(q["body"]).id for q in json.loads(request.body)["items"]]
+        return 200, {"items": [{"id": i, "state": state, "final": state in ("included", "never"), **fields} for i in ids]}
+
+    return tell
+
+
+def knows(verdict, fates):
+    """A relay with one answer for submissions, and one for fates."""
+    return lambda request: fates(request) if request.path == "/v1/fates" else verdict
+
+
+FOREIGN = knows(problem(422, "wrong_network"), lambda request: problem(400, "bad_request") if b"body" in request.body else fate("never")(request))
 
 
 def uploads(*relays):
@@ -162,3 +185,71 @@ def test_a_refusal_for_the_fee_tells_what_to_offer(says):
     with Wallet(says((status, said | {"min_fee": "7", "suggested_fee": str(2**63)})).url) as wallet, pytest.raises(NotAccepted) as raised:
         wallet.submit(bundle_of(1), timeout=0)
     assert (raised.value.reason.min_fee, raised.value.reason.suggested_fee) == (7, 2**63)
+
+
+def test_another_networks_never_is_not_believed(says, down):
+    with Wallet([says(FOREIGN).url, down]) as wallet, pytest.raises(Undecided):
+        wallet.wait(bundle_of(1, 2), timeout=5)
+    with Wallet(says(FOREIGN).url) as wallet, pytest.raises(Undecided):
+        wallet.send_in_order([bundle_of(1)])
+    with Wallet([says(FOREIGN).url, says(None, None, fate("included")).url]) as wallet:
+        assert [fate.state for fate in wallet.wait(bundle_of(1, 2))] == ["included"] * 2
+
+
+@pytest.mark.parametrize(("whole", "answers", "state"), [
+    (True, [fate("pruned"), None, fate("never")], "never"),
+    (True, [fate("pruned"), FOREIGN], "pruned"),
+    (False, [FOREIGN, fate("included")], "included"),
+    (False, [fate("pruned"), FOREIGN], "pruned"),
+    (False, [fate("never"), None], "never"),
+])  # fmt: skip
+def test_one_nodes_ignorance_leads_to_the_next(says, whole, answers, state):
+    (body,) = bundle_of(1).bodies
+    with Wallet([says(answer).url for answer in answers]) as wallet:
+        assert wallet.fates([body if whole else Question(body.id, body.expiry_ms)])[0].state == state
+
+
+@pytest.mark.parametrize("rejection", [problem(413, "oversized"), problem(422, "wrong_network"), problem(422, "declined")])
+def test_one_relays_rejection_leads_to_the_next(says, rejection):
+    first = says(rejection)
+    with Wallet([first.url, says(REFUSED, REFUSED, accepts).url]) as wallet:
+        assert wallet.submit(bundle_of(1))
+    assert len(first.requests) == 1
+
+
+def test_a_rerun_calls_no_paid_item_not_accepted(says):
+    with Wallet(says(knows(problem(413, "oversized"), fate("included"))).url) as wallet:
+        assert [fate.state for fate in wallet.send_in_order([bundle_of(1, 2)])] == ["included"] * 2
+    with Wallet(says(knows(problem(413, "oversized"), fate("unseen"))).url) as wallet, pytest.raises(NotAccepted):
+        wallet.send_in_order([bundle_of(1, 2)])
+
+
+def test_a_quota_does_not_show_that_no_other_relay_has_the_bundle(says):
+    states = iter(["unseen"] * 3)
+    relay = says(knows(problem(413, "oversized"), lambda request: fate(next(states, "included"))(request)))
+    with httpx.Client(event_hooks={"response": [lambda answer: answer.headers.update({"RateLimit-Policy": '"items";q=1;w=10'})]}) as http:
+        assert [fate.state for fate in Wallet(Node(relay.url, http=http)).send_in_order([bundle_of(1, 2)])] == ["included"] * 2
+
+
+def test_an_item_that_is_listed_twice_is_not_sent(says):
+    relay = says(accepts, accepts, fate("included"))
+    with Wallet(relay.url) as wallet, pytest.raises(ValueError, match="items 2 and 3 "):
+        wallet.send_in_order([bundle_of(1, 2), bundle_of(2)])
+    assert not relay.requests
+
+
+def test_an_order_that_was_not_kept_is_told(says):
+    relay = says(accepts, accepts, fate("included", height=5), fate("included", height=4))
+    with Wallet(relay.url) as wallet, pytest.raises(TidewaterError, match="every item is included, but not in order"):
+        wallet.send_in_order([bundle_of(1), bundle_of(2)])
+
+
+def test_the_defaults_serve_a_line_as_slow_as_a_relay_does():
+    def line(request):
+        time.sleep(min(10, allowed := request.extensions["timeout"]["read"]))
+        if allowed < 10:
+            raise httpx.ReadTimeout("the upload is still in the buffers")
+        return httpx.Response(200, json={"id": Bundle.from_bytes(request.content).ids[0], "state": "accepted"})
+
+    with httpx.Client(transport=httpx.MockTransport(line)) as http:
+        assert Wallet(Node("relay", http=http)).submit(bundle_of(1))

@@ -18,10 +18,10 @@ from .items import Body, Bundle, Kind, Payment
 from .node import Ack, Filter, Node
 from .prover import CommandProver, Prover, ServiceProver
 from .stream import subscribe
-from .wallet import Stopped, Wallet
+from .wallet import OutOfOrder, Stopped, Wallet
 
 __all__ = [
     "Ack", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Event", "Fate", "Fees", "Filter", "Gap", "Kind", "NoAnswer", "Node",
-    "NotAccepted", "Payment", "PoolItem", "Problem", "Prover", "ProverError", "Question", "ServiceProver", "Stopped", "Story",
+    "NotAccepted", "OutOfOrder", "Payment", "PoolItem", "Problem", "Prover", "ProverError", "Question", "ServiceProver", "Stopped", "Story",
     "TidewaterError", "Undecided", "Unreachable", "Wallet", "subscribe",
 ]  # fmt: skip

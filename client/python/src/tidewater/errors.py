@@ -33,6 +33,8 @@ class Problem(TidewaterError):
         """The fee that would have done, with `fee_too_low`."""
         self.suggested_fee: int | None = int(fields["suggested_fee"]) if "suggested_fee" in fields else None
         """The fee that is likely to do next time, with `fee_too_low`."""
+        self.quota: int | None = None
+        """The most items that this relay takes from this client at once, if it has a quota."""
 
     def __str__(self) -> str:
         return f"{self.code} ({self.status}): {self.detail}"

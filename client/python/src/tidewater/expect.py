@@ -23,13 +23,16 @@ class HeldBody:
     def options(self) -> dict[str, Any]:
         """Arguments for HTTPX. Its `trace` shows only a new connection, so no connection is kept for the next try."""
         headers = {"Content-Length": str(len(self._body)), "Expect": "100-continue", "Connection": "close"}
-        return {"content": self, "headers": headers, "extensions": {"trace": self._trace}}
+        return {"content": self, "headers": headers, "trace": self._trace}
 
     def _trace(self, event: str, info: dict[str, Any]) -> None:
         if event.endswith((".connect_tcp.complete", ".start_tls.complete")):
             self._connection = info["return_value"]
         elif event.startswith("http2."):  # other requests may share it
             self._connection = None
+
+    def __len__(self) -> int:
+        return len(self._body)
 
     def __iter__(self) -> Iterator[bytes]:
         if not self._connection or not self._wanted():

@@ -1,6 +1,7 @@
 """Items before and after they are signed, in the encoding of docs/protocol.md."""
 
 import hashlib
+import re
 import struct
 import time
 from dataclasses import dataclass, field
@@ -18,10 +19,10 @@ class Kind(IntEnum):
 
 def hash_text(text: str) -> str:
     """Returns an ID or an account as the API writes it. It may have come with 0x, or in capitals."""
-    raw = bytes.fromhex(text.lower().removeprefix("0x"))
-    if len(raw) != 32:
-        raise ValueError(f"want 64 hexadecimal digits, got {2 * len(raw)}")
-    return raw.hex()
+    digits = "".join(text.lower().split()).removeprefix("0x")
+    if not re.fullmatch("[0-9a-f]{64}", digits):
+        raise ValueError(f"want 64 hexadecimal digits, got {len(digits)} characters: {text[:80]!r}")
+    return digits
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -38,6 +39,7 @@ class Payment:
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "target", hash_text(self.target))
+        object.__setattr__(self, "payload", memoryview(self.payload).tobytes())  # a bytearray can't be hashed
         if len(self.payload) > MAX_PAYLOAD:
             raise ValueError(f"a payload of {len(self.payload)} bytes, at most {MAX_PAYLOAD}")
         for name in ("amount", "fee", "nonce"):
@@ -57,6 +59,10 @@ class Body(bytes):
     @property
     def kind(self) -> Kind:
         return Kind(self[0])
+
+    @property
+    def network(self) -> str:
+        return self[1:9].hex()
 
     @property
     def expiry_ms(self) -> int:

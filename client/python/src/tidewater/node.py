@@ -1,5 +1,7 @@
 """One relay or builder."""
 
+import json
+import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -12,6 +14,7 @@ from .answers import Fate, Fees, Json, PoolItem, Question, Story
 from .errors import PROBLEM_TYPE, NoAnswer, Problem, Unreachable
 from .expect import HeldBody, Unsent
 from .items import Body, Bundle, Kind, hash_text
+from .pace import Pace
 
 T = TypeVar("T")
 Ack = Literal["replicated", "logged"]
@@ -43,6 +46,7 @@ class Node:
 
     Each call raises `Problem` for the node's own error, and `NoAnswer` for anything else.
     Pass an `httpx.Client` for headers, certificates or a proxy. `timeout` is in seconds, and should be above four ticks.
+    A call fails after so long a silence, or once it is so far behind 10 KB a second.
     """
 
     def __init__(self, url: str, *, http: httpx.Client | None = None, timeout: float = 5.0) -> None:
@@ -62,14 +66,14 @@ class Node:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def submit(self, bundle: Bundle, *, ack: Ack = "replicated", after: str | None = None) -> list[Story]:
+    def submit(self, bundle: Bundle, *, ack: Ack = "replicated", after: str | None = None, timeout: float | None = None) -> list[Story]:
         """Sends a bundle to a relay. With `after`, it is never in an earlier batch than the item with that ID."""
-        return self._submit(bundle, ack, after, content=bytes(bundle), headers={})
+        return self._submit(bundle, ack, after, content=bytes(bundle), headers={}, timeout=timeout)
 
-    def offer(self, bundle: Bundle, *, ack: Ack = "replicated", after: str | None = None) -> list[Story] | None:
+    def offer(self, bundle: Bundle, *, ack: Ack = "replicated", after: str | None = None, timeout: float | None = None) -> list[Story] | None:
         """Like `submit`, but lets the relay refuse before the upload. It returns None if nothing was uploaded, and closes its connection."""
         try:
-            return self._submit(bundle, ack, after, **HeldBody(bytes(bundle)).options())
+            return self._submit(bundle, ack, after, timeout=timeout, **HeldBody(bytes(bundle)).options())
         except Unsent:
             return None
 
@@ -91,7 +95,14 @@ class Node:
         """Asks any node about 1 to 1,000 items."""
         ids = [hash_text(item.id) for item in items]
         asked = [{"id": i, "expiry_ms": item.expiry_ms} if item.expiry_ms else {"id": i} for i, item in zip(ids, items)]
-        return self._json(lambda said: [Fate.of(fate) for fate in _about(ids, said["items"])], "POST", "/v1/fates", json={"items": asked})
+        # A node rejects the body of another network's item, where it would say `never` of the ID. One for each network is enough.
+        for at, body in {item.network: (at, item) for at, item in enumerate(items) if isinstance(item, Body)}.values():
+            asked[at] = {"body": body.hex()}
+
+        def read(said: Json) -> list[Fate]:
+            return [Fate.of(fate) for fate in _about(ids, said["items"])]
+
+        return self._json(read, "POST", "/v1/fates", content=json.dumps({"items": asked}), headers={"Content-Type": "application/json"})
 
     def fees(self) -> Fees:
         """Asks a relay what fee to offer."""
@@ -112,20 +123,56 @@ class Node:
 
     def download(self, path: str) -> bytes:
         """Fetches any other path of the API, such as a fate's `evidence`."""
-        with self.request("GET", path) as answer:
-            return answer.read()
+        return self.call("GET", path)
+
+    def call(
+        self, method: str, path: str, query: Json | None = None, *, timeout: float | None = None, trace: Callable[[str, Json], None] | None = None, **options: Any
+    ) -> bytes:
+        """Returns the whole body of a success."""
+        pace = Pace(timeout := timeout or self.timeout)
+        pace.moved(len(options.get("content", b"")))
+
+        def traced(event: str, info: Json) -> None:
+            pace.begin()
+            if trace:
+                trace(event, info)
+
+        def fetch() -> bytes:
+            body = bytearray()
+            with self._open(method, path, query, timeout=httpx.Timeout(timeout, pool=None), extensions={"trace": traced}, **options) as answer:
+                pace.begin()  # not every transport traces
+                for piece in answer.iter_bytes():
+                    pace.moved(len(piece))
+                    body += piece
+                if not _succeeded(answer, query):
+                    raise self._error(answer, bytes(body))
+            return bytes(body)
+
+        try:
+            return pace.run(fetch)
+        except TimeoutError as error:
+            raise NoAnswer(f"{self.name} gave no whole answer: {error!r}") from error
 
     @contextmanager
     def request(self, method: str, path: str, query: Json | None = None, **options: Any) -> Iterator[httpx.Response]:
         """Yields a success, whose body has yet to be read. A failure to read or to understand the body becomes `NoAnswer`."""
         options.setdefault("timeout", httpx.Timeout(self.timeout, pool=None))  # threads beyond the pool's connections wait their turn
+        with self._open(method, path, query, **options) as answer:
+            if not _succeeded(answer, query):
+                raise self._error(answer, answer.read())
+            yield answer
+
+    @contextmanager
+    def _open(self, method: str, path: str, query: Json | None, **options: Any) -> Iterator[httpx.Response]:
         params = {name: value for name, value in (query or {}).items() if value}
+        # From HTTPX 0.28 on, even empty parameters replace the query in a path.
+        with self._blamed(path), self._http.stream(method, self._base + path, params=params or None, follow_redirects=False, **options) as answer:
+            yield answer
+
+    @contextmanager
+    def _blamed(self, path: str) -> Iterator[None]:
         try:
-            # From HTTPX 0.28 on, even empty parameters replace the query in a path.
-            with self._http.stream(method, self._base + path, params=params or None, follow_redirects=False, **options) as answer:
-                if answer.status_code != 200 and (answer.status_code, params.get("ack")) != (202, "logged"):
-                    raise self._error(answer)
-                yield answer
+            yield
         except (httpx.ConnectError, httpx.ConnectTimeout) as error:
             raise Unreachable(f"{self.name} can't be reached: {error!r}") from error
         except httpx.HTTPError as error:
@@ -134,15 +181,22 @@ class Node:
             raise NoAnswer(f"{self.name} did not answer {path} as a node does: {error!r}") from error
 
     def _json(self, read: Callable[[Json], T], method: str, path: str, query: Json | None = None, **options: Any) -> T:
-        with self.request(method, path, query, **options) as answer:
-            answer.read()
-            return read(answer.json())
+        body = self.call(method, path, query, **options)
+        with self._blamed(path):
+            return read(json.loads(body))
 
-    def _error(self, answer: httpx.Response) -> Problem | NoAnswer:
-        said = answer.json() if PROBLEM_TYPE.encode() in answer.read() else {}
-        if said.get("type") == f"{PROBLEM_TYPE}{said.get('code')}":
-            return Problem(answer.status_code, said)
-        return NoAnswer(f"{self.name} answered {answer.status_code}: {answer.text[:200].strip()!r}")
+    def _error(self, answer: httpx.Response, body: bytes) -> Problem | NoAnswer:
+        said = json.loads(body) if PROBLEM_TYPE.encode() in body else {}
+        if said.get("type") != f"{PROBLEM_TYPE}{said.get('code')}":
+            return NoAnswer(f"{self.name} answered {answer.status_code}: {body[:200].decode(errors='replace').strip()!r}")
+        problem = Problem(answer.status_code, said)
+        if quota := re.search(r'"items";q=(\d+)', answer.headers.get("RateLimit-Policy", "")):
+            problem.quota = int(quota[1])
+        return problem
+
+
+def _succeeded(answer: httpx.Response, query: Json | None) -> bool:
+    return answer.status_code == 200 or (answer.status_code, (query or {}).get("ack")) == (202, "logged")
 
 
 def _about(ids: list[str], answers: list[Json]) -> list[Json]:

@@ -3,35 +3,41 @@
 import json
 import os
 import subprocess
-import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
-from dataclasses import replace
 from hashlib import sha256
 
+from .distinct import Dater, check_distinct
 from .errors import ProverError, TidewaterError
 from .items import HEADER, MAX_BUNDLE, Bundle, Kind, Payment
 from .node import Node, nodes_of
 
 Path = str | os.PathLike[str]
 SIGNING_CONTEXT = b"tidewater/item"
+DATER = Dater()  # one for all provers, since several may have the same key
 
 
 class Prover(ABC):
     """Turns payments into bundles. Threads may share one."""
 
     def prove(self, *payments: Payment, lifetime: float = 60.0) -> Bundle:
-        """Signs 1 to 1,000 payments, and puts them under one proof. Those with no expiry live for `lifetime` seconds, 120 at most."""
+        """Signs 1 to 1,000 payments, and puts them under one proof. Those with no expiry live for `lifetime` seconds, 120 at most.
+
+        Equal payments become different items. If they state their expiry they can't, which raises `ValueError`.
+        """
         if not 1 <= len(payments) <= MAX_BUNDLE:
             raise ValueError(f"a bundle has 1 to {MAX_BUNDLE} items, and not {len(payments)}; prove_all makes several")
-        expiry = int(1000 * (time.time() + lifetime))
-        return Bundle.from_bytes(self._prove([p if p.expiry_ms else replace(p, expiry_ms=expiry) for p in payments]), len(payments))
+        check_distinct(dated := DATER.date(payments, lifetime))
+        return Bundle.from_bytes(self._prove(dated), len(payments))
 
     def prove_all(self, payments: Sequence[Payment], *, per_bundle: int = MAX_BUNDLE, lifetime: float = 110.0) -> list[Bundle]:
         """Proves any number, in order. The first bundle ages while the others are folded, which takes 6 ms of a core for each item.
 
         A network that is rated under 200 items a second may need a smaller `per_bundle`, which its `oversized` error gives.
         """
+        if per_bundle < 1:
+            raise ValueError(f"per_bundle: want 1 to {MAX_BUNDLE}, got {per_bundle}")
+        check_distinct(payment if payment.expiry_ms else position for position, payment in enumerate(payments))
         return [self.prove(*payments[at : at + per_bundle], lifetime=lifetime) for at in range(0, len(payments), per_bundle)]
 
     @abstractmethod
@@ -43,7 +49,7 @@ class CommandProver(Prover):
     """Runs `tidewater prove`. `sender` is a file from `tidewater keygen sender`; without one, each bundle has a new key."""
 
     def __init__(self, genesis: Path, sender: Path | None = None, *, program: Path = "tidewater") -> None:
-        self._command = [program, "prove", "--bundle", "--genesis", genesis, *(["--sender", sender] if sender else [])]
+        self._command = [program, "prove", "--bundle", "--genesis", genesis, *(["--sender", sender] if sender is not None else [])]
 
     def _prove(self, payments: list[Payment]) -> bytes:
         lines = (
@@ -77,8 +83,7 @@ class ServiceProver(Prover):
         ]  # fmt: skip
         signed = b"".join(body + self._public_key + self._sign(body, SIGNING_CONTEXT) for body in bodies)
         try:
-            with self._service.request("POST", "/bundle", content=signed, timeout=self._timeout) as answer:
-                proven = answer.read()
+            proven = self._service.call("POST", "/bundle", content=signed, timeout=self._timeout)
         except TidewaterError as error:
             raise ProverError(str(error)) from error
         if not proven.startswith(b"".join(bodies)):

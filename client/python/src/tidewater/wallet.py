@@ -2,13 +2,14 @@
 
 import logging
 import math
-import random
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Self, TypeVar
+from itertools import pairwise
+from typing import Self
 
 from .answers import Fate, Fees, Question, Story
+from .distinct import check_distinct
 from .errors import (
     NoAnswer,
     NotAccepted,
@@ -17,18 +18,17 @@ from .errors import (
     Undecided,
     Unreachable,
 )
+from .failover import MIN_PAUSE, Failover
 from .items import Body, Bundle
 from .node import Ack, Node, nodes_of
 
-T = TypeVar("T")
-
 MAX_QUESTIONS = 1000
 MAX_SEEKS = 8  # finds one relay of four behind a balancer that picks at random, nine times in ten
-ITEM_AT_FAULT = (400, 413, 422)  # statuses that every relay would give
-NEVER_VALID = ("truncated", "malformed", "oversized", "bad_proof", "wrong_network")
+NEVER_VALID = ("truncated", "malformed", "oversized", "bad_proof")
 # All in seconds.
 MIN_LIFE = 3.0  # that a relay accepts
-MIN_PAUSE, MAX_PAUSE = 0.25, 4.0
+MAX_LIFE = 120.0
+SLOW_UPLOAD = 10.0  # that a relay allows by default: a proof at 13 KB/s
 OVERDUE = 10.0  # for a logged item to reach the builders, even in a shortage
 UNSEEN_PATIENCE = 2.0  # before an item that nobody has is sent again
 FATE_RETENTION = 600.0  # after an item's end
@@ -47,11 +47,27 @@ class Stopped(TidewaterError):
         return f"{sum(fate.state == 'never' for fate in self.fates)} of {len(self.fates)} items will never be included: {self.reason}"
 
 
+class OutOfOrder(TidewaterError):
+    """`Wallet.send_in_order` got every item included, but a bundle is in an earlier batch than the one before it. `fates` has each item's."""
+
+    def __init__(self, reason: str, fates: list[Fate]) -> None:
+        super().__init__(reason, fates)
+        self.reason, self.fates = reason, fates
+
+    def __str__(self) -> str:
+        return f"every item is included, but not in order: {self.reason}"
+
+
+class _NeverValid(NotAccepted):
+    """Every relay has said that no relay could ever have taken the bundle."""
+
+
 class Wallet:
     """Gets items included through any of some relays. It stays with one for as long as that works. Threads may share it."""
 
     def __init__(self, relays: str | Node | Sequence[str | Node], *, ack: Ack = "replicated") -> None:
-        self.relays, self.ack, self._first = nodes_of(relays), ack, 0
+        self.relays, self.ack = nodes_of(relays), ack
+        self._failover = Failover(self.relays)
 
     def close(self) -> None:
         for relay in self.relays:
@@ -64,20 +80,28 @@ class Wallet:
         self.close()
 
     def submit(self, bundle: Bundle, *, after: str | None = None, timeout: float = math.inf) -> list[Story]:
-        """Tries one relay after another until one accepts the bundle or finds it invalid, or its life or `timeout` runs out.
+        """Tries one relay after another until one accepts the bundle, all that can be reached reject it, or its life or `timeout` runs out.
 
         It raises `NotAccepted` only if each request that was sent got a relay's conclusive code, and otherwise `Undecided`.
         """
-        deadline, doubt = time.monotonic() + min(timeout, bundle.life_left - MIN_LIFE), False
+        deadline, doubt, slow = time.monotonic() + min(timeout, bundle.life_left - MIN_LIFE, MAX_LIFE), False, False
+        invalid_at: set[Node] = set()
 
         def attempt(relay: Node) -> list[Story]:
-            nonlocal doubt
+            nonlocal doubt, slow
+            # A silent relay is soon left. But a slow line looks the same, so later tries get longer: up to half of the spare life.
+            more = max(0, min(SLOW_UPLOAD, (bundle.life_left - MIN_LIFE) / 2)) if slow else 0
+            began = time.monotonic()
             try:
-                return _seek(relay, bundle, self.ack, after)
-            except NoAnswer as silence:
-                doubt = doubt or not isinstance(silence, Unreachable)
+                return _seek(relay, bundle, self.ack, after, relay.timeout + more)
+            except Unreachable:
+                raise
+            except NoAnswer:
+                doubt, slow = True, slow or time.monotonic() - began >= relay.timeout
                 raise
             except Problem as problem:
+                if problem.code in NEVER_VALID and len(bundle.bodies) <= (problem.quota or math.inf):
+                    invalid_at.add(relay)
                 doubt = doubt or not problem.conclusive
                 # A second relay's copy would add work just when the network is late. But half of the time is left for one.
                 if problem.code == "unconfirmed" and (stories := _await_replicas(relay, bundle, min(OVERDUE, (deadline - time.monotonic()) / 2))):
@@ -85,20 +109,37 @@ class Wallet:
                 raise
 
         try:
-            return self._any(attempt, deadline)
+            return self._failover.first_success(attempt, deadline)
         except (Problem, NoAnswer) as error:
-            raise (Undecided if doubt else NotAccepted)(error) from error
+            raise (Undecided if doubt else _NeverValid if invalid_at == set(self.relays) else NotAccepted)(error) from error
 
     def fates(self, items: Sequence[Question | Body], *, timeout: float = 30.0) -> list[Fate]:
-        """Asks any relay about any number of items. If none answers within `timeout`, it raises a relay's error."""
+        """Asks any relay about any number of items. If none answers within `timeout`, it raises a relay's error.
+
+        It says `pruned` only if no relay knows more. Give each item's `Body` if you have it, since an ID shows neither the
+        expiry nor the network. To a `Question`, it says `never` only if every relay that answers does.
+        """
         fates: list[Fate] = []
         for at in range(0, len(items), MAX_QUESTIONS):
-            fates += self._any(partial(Node.fates, items=items[at : at + MAX_QUESTIONS]), time.monotonic() + timeout)
+            fates += self._fates(items[at : at + MAX_QUESTIONS], time.monotonic() + timeout)
+        return fates
+
+    def _fates(self, items: Sequence[Question | Body], deadline: float) -> list[Fate]:
+        teller, fates = self._failover.first_success(lambda relay: (relay, relay.fates(items)), deadline)
+        for relay in self.relays:
+            unsettled = [i for i, fate in enumerate(fates) if fate.state == "pruned" or fate.state == "never" and not isinstance(items[i], Body)]
+            if relay is teller or not unsettled:
+                continue
+            try:
+                for i, fate in zip(unsettled, relay.fates([items[i] for i in unsettled])):
+                    fates[i] = max(fates[i], fate, key=partial(_credence, items[i]))
+            except (Problem, NoAnswer) as error:
+                log.info("%s failed: %s", relay.name, error)
         return fates
 
     def fees(self, *, timeout: float = 30.0) -> Fees:
         """Asks what fee to offer, at the relay that would be tried first."""
-        return self._any(Node.fees, time.monotonic() + timeout)
+        return self._failover.first_success(Node.fees, time.monotonic() + timeout)
 
     def wait(self, bundle: Bundle, *, after: str | None = None, timeout: float | None = None) -> list[Fate]:
         """Returns each item's final fate, `included` or `never`. If nobody has an item that still lives, it submits the bundle again.
@@ -112,8 +153,10 @@ class Wallet:
         """Sends bundles so that none is in an earlier batch than the one before it, and returns once all are included.
 
         If a bundle fails it sends no more, and raises `Stopped` once every item has ended, or `Undecided` if it can't learn how.
-        It raises `NotAccepted` at once if the first bundle could never be valid. After a crash, call it again with the same bundles.
+        It raises `NotAccepted` at once if every relay says that the first bundle could never be valid, and the network knows none of its items.
+        It raises `OutOfOrder` if the order was not kept. After a crash, call it again with the same bundles.
         """
+        check_distinct(body for bundle in bundles for body in bundle.bodies)
         afters = [None, *(bundle.bodies[-1].id for bundle in bundles)]
         ended: list[list[Fate]] = []
 
@@ -127,15 +170,21 @@ class Wallet:
         for at, bundle in enumerate(bundles):
             if not (failure := self._try(bundle, afters[at], UNSEEN_PATIENCE)):
                 continue
-            if at == 0 and isinstance(failure, NotAccepted) and isinstance(failure.reason, Problem) and failure.reason.code in NEVER_VALID:
+            if at == 0 and isinstance(failure, _NeverValid) and not self._known(bundle):
                 raise failure
             # The relay that has the earlier bundles may be gone. Any relay takes this one once those are final.
             if not all_included(at) or (failure := self._try(bundle, afters[at], math.inf)) and not all_included(at + 1):
                 break
         if all_included(len(bundles)):
-            return [fate for fates in ended for fate in fates]
+            return _in_order(ended)
         ended += [self._wait(bundle, lambda: None) for bundle in bundles[len(ended) :]]  # an earlier call may have sent them
         raise Stopped(str(failure.args[0]) if failure else "they expired", [fate for fates in ended for fate in fates])
+
+    def _known(self, bundle: Bundle) -> bool:
+        try:
+            return any(fate.state not in ("unseen", "never") for fate in self.fates(bundle.bodies))
+        except (Problem, NoAnswer) as error:
+            raise Undecided(error) from error
 
     def _wait(self, bundle: Bundle, resubmit: Callable[[], None], timeout: float | None = None) -> list[Fate]:
         deadline = time.monotonic() + (max(0, bundle.life_left) + FATE_RETENTION if timeout is None else timeout)
@@ -171,45 +220,34 @@ class Wallet:
             return failure
         return None
 
-    def _any(self, call: Callable[[Node], T], deadline: float) -> T:
-        """Returns the first relay's success. Each is tried at least once, unless the request itself is at fault."""
-        while True:
-            pause, hopeful, first = MAX_PAUSE, False, self._first
-            errors: list[Problem | NoAnswer] = []
-            for relay in self.relays[first:] + self.relays[:first]:
-                try:
-                    answer = call(relay)
-                except (Problem, NoAnswer) as error:
-                    if isinstance(error, NoAnswer):
-                        pause, hopeful = MIN_PAUSE, True
-                    elif error.status in ITEM_AT_FAULT:
-                        raise
-                    elif error.code == "out_of_order":  # each try costs an upload, and any relay will do once the earlier item is final
-                        hopeful = True
-                    elif error.status >= 429:
-                        pause, hopeful = min(pause, max(MIN_PAUSE, error.retry_after)), True
-                    log.info("%s failed: %s", relay.name, error)
-                    errors.append(error)
-                else:
-                    self._first = self.relays.index(relay)
-                    return answer
-            pause *= random.uniform(1, 1.5)  # so that refused wallets don't all come back together
-            if not hopeful or time.monotonic() + pause > deadline:
-                raise max(errors, key=lambda error: isinstance(error, Problem))  # a node's own word says the most
-            time.sleep(pause)
+
+def _credence(item: Question | Body, fate: Fate) -> int:
+    """Ranks nodes' answers. Without the item, `never` may be another network's word, and any other answer goes before it."""
+    if isinstance(item, Body):
+        return {"unseen": 1, "pending": 2, "never": 3, "included": 4}.get(fate.state, 0)
+    return {"unseen": 1, "pruned": 2, "pending": 3, "included": 4}.get(fate.state, 0)
 
 
-def _seek(relay: Node, bundle: Bundle, ack: Ack, after: str | None) -> list[Story]:
+def _in_order(bundles: list[list[Fate]]) -> list[Fate]:
+    """Joins the fates of bundles that are all included, or raises `OutOfOrder`."""
+    joined = [fate for fates in bundles for fate in fates]
+    for number, (earlier, later) in enumerate(pairwise([fate.height or 0 for fate in fates] for fates in bundles), 1):
+        if min(later) < max(earlier):
+            raise OutOfOrder(f"bundle {number} is in batch {max(earlier)}, and the next in batch {min(later)}", joined)
+    return joined
+
+
+def _seek(relay: Node, bundle: Bundle, ack: Ack, after: str | None, timeout: float) -> list[Story]:
     """Submits at an address that may be a balancer's.
 
     The next request may reach the relay that has the earlier item, which spares the wait for that item's batch.
     So after `out_of_order` it asks again at once, for as long as that costs no upload.
     """
     try:
-        return relay.submit(bundle, ack=ack, after=after)
+        return relay.submit(bundle, ack=ack, after=after, timeout=timeout)
     except Problem as problem:
         for _ in range(MAX_SEEKS if problem.code == "out_of_order" else 0):
-            if stories := relay.offer(bundle, ack=ack, after=after):
+            if stories := relay.offer(bundle, ack=ack, after=after, timeout=timeout):
                 return stories
         raise
 
