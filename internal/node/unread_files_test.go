@@ -16,13 +16,12 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
-	"github.com/tidewater-chain/tidewater/item"
 )
 
-// isSetAside reports whether a batch or a notice waits under another name to be read again.
+// isSetAside reports whether a batch or a notice waits under another name: to be read again, or since a power cut has undone its renaming.
 func isSetAside(disk vfs.FS, path string) bool {
-	_, err := disk.Stat(strings.TrimSuffix(path, ".batch") + "-" + item.Hash{}.String() + ".staged")
-	return err == nil
+	height, isBatch := strings.CutSuffix(filepath.Base(path), ".batch")
+	return isBatch && slices.ContainsFunc(fixture.Must(disk.List(filepath.Dir(path))), func(name string) bool { return strings.Contains(name, height) })
 }
 
 // lastOfEachKind lists the files under a folder that have contents, but of those with one extension only the last. An index is made again, so it has none.
