@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
@@ -54,15 +56,16 @@ func (n *node) hearSender(ctx context.Context, key item.Hash) func([]byte) ([]by
 }
 
 // hasEstate reports whether a removed node's disk has unexpired items. It then starts, to hand them on.
+// A disk that is away may have some, and the start then fails with its error.
 func (n *node) hasEstate(r *roster.Roster) bool {
 	quiet, now := slog.New(slog.DiscardHandler), item.TimeOf(n.opts.Wall()) // a start reads them again
 	if !n.opts.Genesis.IsRelay(n.self) {
 		replicas, err := store.OpenReplicas(n.opts.FS, filepath.Join(n.opts.Dir, replicasFolder), quiet)
-		return err == nil && outlives(replicas, now)
+		return err == nil && outlives(replicas, now) || errors.Is(err, syscall.EIO)
 	}
 	disk, recovered, err := store.OpenLog(n.opts.FS, n.opts.Dir, n.opts.Genesis.Network(), quiet)
 	if err != nil { // the seat's next key may be running there
-		return false
+		return errors.Is(err, syscall.EIO)
 	}
 	defer disk.Close()
 	ended := map[item.ID]bool{} // an item can end before a checkpoint takes it out of the log
@@ -78,16 +81,17 @@ func (n *node) hasEstate(r *roster.Roster) bool {
 	return slices.ContainsFunc(slices.Collect(recovered.Column.Set.Segments()), func(s *set.Segment) bool { return s.Expiry() > now && r.Former(s) })
 }
 
-// outlives reports whether a log has a segment that is alive at some time.
+// outlives reports whether a log may have a segment that is alive at some time.
 func outlives(log core.ReplicaLog, t item.Time) bool {
-	for page, _ := log.Read(0); len(page) > 0; page, _ = log.Read(page[len(page)-1].Seq) {
+	page, err := log.Read(0)
+	for ; len(page) > 0; page, err = log.Read(page[len(page)-1].Seq) {
 		for _, replica := range page {
 			if slices.ContainsFunc(replica.Segments, func(s *set.Segment) bool { return s.Expiry() > t }) {
 				return true
 			}
 		}
 	}
-	return false
+	return err != nil
 }
 
 // hearGiver is a builder's side of such a call.

@@ -154,3 +154,13 @@ func TestALoggedBundleThatNoSegmentCanHaveStopsTheStartUntilItExpires(t *testing
 		t.Errorf("once it has expired, %d records are left: %v", len(left), err)
 	}
 }
+
+func TestARemovedNodeDoesNotTakeADiskThatIsAwayForEmpty(t *testing.T) {
+	g := fixture.NewChain(2, 1, time.Second).Genesis
+	for _, self := range []genesis.Node{0, theBuilder} {
+		n := newNode(Options{Genesis: g, Dir: "node", Seams: Seams{FS: unopenable(vfs.NewMem(), "manifest")}})
+		if n.self = self; !n.hasEstate(n.currentRoster()) {
+			t.Errorf("%s would say that it has nothing to hand on", g.Describe(self))
+		}
+	}
+}

@@ -14,6 +14,7 @@
 | --- | --- | --- |
 | the witnessed height, the roster, a relay's tip | took the disk for empty | does not start, unless the file itself is bad |
 | a builder's notices above the witnessed height | took it that it had no rival branch | the same |
+| a removed node's log or replicas | said that it had no seat, and left its items | goes on with the start, which names the error |
 | `STOPPED` | let a key accept items that had signed its own end | does not start |
 | a batch that the builder sealed by itself | could seal its items again | does not start until the file is 130 s old |
 | a relay's recent notice, or a page of heads | deleted the file | keeps it |
@@ -22,7 +23,7 @@
 The record of votes, the consensus log, the anchor and the censuses were already safe. `FORMAT` and `SEAT` are still written again after a bad sector, since every record has checks of its own.
 
 **Tests.** `TestAFailedLookForAFileIsNeitherAForkNorAnEmptyDisk`, `TestNoStartLosesAFileThatItCannotRead` (every kind of file of both roles, and then a power cut), `TestAMarkThatCannotBeReadLetsNoKeyResume`,
-`TestAReadErrorThatPassesLosesNoHead` and `TestAReadErrorThatPassesDoesNotCostABatchsOnlyCopy` failed without the fix. `TestAShelfPassesOverAnUnreadableBatchOnlyOnceItsItemsHaveExpired` has the sealed batch.
+`TestARemovedNodeDoesNotTakeADiskThatIsAwayForEmpty`, `TestAReadErrorThatPassesLosesNoHead` and `TestAReadErrorThatPassesDoesNotCostABatchsOnlyCopy` failed without the fix. `TestAShelfPassesOverAnUnreadableBatchOnlyOnceItsItemsHaveExpired` has the sealed batch.
 On real processes the first case's builder now exits with the error.
 
 **Cost.** A node exits in more cases while its disk is away, and needs whatever supervises it to start it again.
