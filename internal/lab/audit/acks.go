@@ -247,16 +247,20 @@ func (a *audit) checkStoryOfReplicas(story record.Story, s *send) {
 	}
 }
 
-// checkOutlivesDisk holds the builder to a replicated item whose relay has lost its disk. The record doesn't say whose
+// checkOutlivesRelay holds the builder to a replicated item whose relay is away, or has lost its disk. The record doesn't say whose
 // vouchers counted, so it takes the worst placed of those that can have. The item is due when the best placed of those can deliver it.
-func (b *builderAudit) checkOutlivesDisk(item int32, e *entry, s *send, t terms) {
+func (b *builderAudit) checkOutlivesRelay(item int32, e *entry, s *send, t terms, own clock) {
 	loss := b.world.nodes[s.relay].diskLoss(s, e.gone())
-	if loss == nil || b.world.nodes[s.relay].hostile <= s.told {
+	if loss == nil && own.first.why == noExcuse || b.world.nodes[s.relay].hostile <= s.told {
 		return
+	}
+	from := s.told
+	if loss != nil {
+		from = max(from, record.At(loss.From))
 	}
 	var deadlines []record.Time
 	for _, holder := range b.mayHaveVouched(s, s.told) {
-		deadline := b.obstacles[holder].run(max(s.told, record.At(loss.From)), t.within).deadline
+		deadline := b.obstacles[holder].run(from, t.within).deadline
 		if n := &b.world.nodes[holder]; n.hostile <= deadline || n.diskLoss(s, deadline) != nil {
 			deadline = never
 		}
@@ -267,7 +271,11 @@ func (b *builderAudit) checkOutlivesDisk(item int32, e *entry, s *send, t terms)
 	if best < 0 { // a batch had it, or checkReplicas has spoken
 		return
 	}
-	if due := deadlines[best]; due < min(e.gone(), b.seen.Machine.End) && b.node.covered(item, due) > due {
+	switch due := deadlines[best]; {
+	case due >= min(e.gone(), b.seen.Machine.End) || b.node.covered(item, due) <= due:
+	case loss != nil:
 		b.own.add(Durable, replicasLost, "item %d, replicated by relay %d at %v, was due at %s by %v", item, s.relay, s.told, b.name(b.builder), due)
+	case due < own.deadline:
+		b.reportLate(item, s, due, b.node.covered(item, due))
 	}
 }

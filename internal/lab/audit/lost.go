@@ -8,7 +8,7 @@ import (
 
 // lostWithDisk reports whether promise 2 excuses an item that missed a deadline: its relay
 // lost it with a disk, and no surviving honest node held it. One that
-// restarted did not survive. A replicated item is owed more: see checkOutlivesDisk.
+// restarted did not survive. A replicated item is owed more: see checkOutlivesRelay.
 func (b *builderAudit) lostWithDisk(item int32, e *entry, s *send, deadline record.Time) bool {
 	outage := b.world.nodes[s.relay].diskLoss(s, deadline)
 	switch {

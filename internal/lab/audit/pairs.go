@@ -169,7 +169,7 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 			}
 		}
 		if !broken && s.replicated() {
-			b.checkOutlivesDisk(item, e, s, t)
+			b.checkOutlivesRelay(item, e, s, t, c)
 		}
 		switch {
 		case t.during >= 0 && !accepted:

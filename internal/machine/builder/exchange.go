@@ -3,7 +3,6 @@ package builder
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -20,7 +19,7 @@ import (
 // Each other builder is sent one proof a tick. That is the export, or a patch if it has asked for something: the
 // export and what it wants. Those that want little, or find the prover busy, share one patch. Under attack nearly all of them do, at every tick.
 const (
-	// A want of up to smallWant cells is little, and a shared patch is full at sharedBytes.
+	// A shared patch takes up to smallWant cells of each want, and is full at sharedBytes.
 	smallWant, sharedBytes = 48, 96 << 10
 	// A builder's own patches may have patchInputs in a tick, and it may save up to savedInputs.
 	// The least patch has two, the export and the aggregate.
@@ -177,9 +176,17 @@ func (x *exchange) asker(p *peers.Peer, export set.Set) asker {
 
 // wantsMuch reports whether a shared patch would not do for one of some askers.
 func (x *exchange) wantsMuch(a asker, askers []asker) bool {
-	return a.cells > smallWant || slices.ContainsFunc(a.wanted, func(cells wire.Cells) bool {
-		return slices.ContainsFunc(x.mesh.Pool().Find(cells.RowID).Pick(cells.Origins), func(s *set.Segment) bool { return x.burdens(s, askers) })
-	})
+	if a.cells > smallWant {
+		return true
+	}
+	weight := 0
+	for _, s := range x.mesh.Folder().ByUrgency(a.wanted, smallWant) {
+		if weight >= sharedBytes || x.burdens(s, askers) {
+			return true
+		}
+		weight += wire.Weight(s)
+	}
+	return false
 }
 
 // burdens reports whether a segment is larger than a shared patch, and either most of some askers don't want it or its copies would hold up
@@ -197,16 +204,11 @@ func (x *exchange) burdens(s *set.Segment, askers []asker) bool {
 	return 2*others > len(askers) || float64(wire.Weight(s)*len(askers)) > x.line.uplink*x.cfg.Genesis.Tick().Of(patchShare).Seconds()
 }
 
-// union lists what a shared patch should have. The askers choose in turn, each by rank, so neither a flood nor a backlog crowds out anybody.
+// union lists what a shared patch should have. The askers choose in turn, each by urgency, so neither a flood nor a backlog crowds out anybody.
 func (x *exchange) union(askers []asker) []wire.Cells {
 	choices := make([][]*set.Segment, len(askers))
 	for i, a := range askers {
-		for _, cells := range slices.Backward(a.wanted) { // the youngest, which can still be on time
-			if len(choices[i]) < smallWant {
-				choices[i] = append(choices[i], x.mesh.Pool().Find(cells.RowID).Pick(cells.Origins)...)
-			}
-		}
-		slices.SortStableFunc(choices[i], func(s, t *set.Segment) int { return cmp.Compare(x.rank(s), x.rank(t)) })
+		choices[i] = x.mesh.Folder().ByUrgency(a.wanted, smallWant)
 		choices[i] = append(choices[i], x.sequels(choices[i])...)
 	}
 	chosen, weight := map[set.RowID]set.Bitmap{}, 0
@@ -245,14 +247,6 @@ func (x *exchange) sequels(wanted []*set.Segment) (next []*set.Segment) {
 	return next
 }
 
-// rank puts fresh segments first, from the smallest. Old ones keep their order: their askers may long have had them from the mesh.
-func (x *exchange) rank(s *set.Segment) int {
-	if x.mesh.Pool().Fresh(s.Name().Row()) {
-		return wire.Weight(s)
-	}
-	return math.MaxInt
-}
-
 // patch starts to prove some cells with an export, for some builders, if the prover has time. It returns the inputs that it takes.
 func (x *exchange) patch(export proof.Aggregate, askers []asker, cells []wire.Cells, most int) (inputs int) {
 	g, folder := x.cfg.Genesis, x.mesh.Folder()
@@ -260,7 +254,7 @@ func (x *exchange) patch(export proof.Aggregate, askers []asker, cells []wire.Ce
 		return 0
 	}
 	weight := wire.MaxExportBytes(g) - weigh(export.Set)
-	e, leftOut := folder.Extract(cells, x.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(g)))
+	e, leftOut := folder.Extract(cells, x.mesh.Claims(), most-2, min(weight, backfill.PatchBytes(g)))
 	// One that is short of time wants more than any patch could have, and all the others would fold more for it in every tick.
 	pressed := leftOut && slices.ContainsFunc(askers, func(a asker) bool { return a.peer.Beat == nil || !a.peer.Beat.Shedding })
 	if x.pressing = x.pressing || pressed; len(e.Segments) == 0 {

@@ -323,3 +323,25 @@ func TestAllWhoMissedAnExportShareOneProofOfItAndTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatchBringsTheOldestOfABacklogAndMoreThanASharedOneHolds(t *testing.T) {
+	const relays, asked, asker, rows, items = 2, 2, 3, 40, 200
+	n := fixture.NewChain(relays, 2, 0)
+	n.Genesis.RatedItemsPerS = 1000
+	s := stage.New(n)
+	for row := range set.Tick(rows) {
+		a := n.Aggregate(n.Segment(set.DefaultCadence.At(s.Time())-2*rows+row, 0, make([]int, items)...))
+		s.Post(asked, core.Received{Peer: asker, Message: &wire.Export{Cutoff: a.Cutoff, Set: a.Set}})
+		s.Post(asked, core.Received{Peer: asker, Message: &wire.Proof{Proof: a.Proof}})
+		s.Ticks(1)
+	}
+	s.Ticks(20)
+	var want []wire.Cells
+	for _, segment := range s.Builder().Pool(set.Name{}, rows*items) {
+		want = append(want, wire.Cells{RowID: segment.Name().Row(), Origins: set.Bitmap{1}})
+	}
+	patch := firstPatch(t, s, asked, asker, want)
+	if got := len(patch.Rows()); len(want) != rows || got < rows/4 || got == rows || patch.Rows()[got-1].ID() != want[got-1].RowID {
+		t.Errorf("of %d rows from %v, the first patch has %d, up to %v", len(want), want[0].RowID, got, patch.Rows()[got-1].ID())
+	}
+}

@@ -130,7 +130,7 @@ func (b *Backfill) announce(peer *peers.Peer) {
 	}
 }
 
-// backlog lists the announced rows: the fresh ones, and then shard by shard, each youngest first.
+// backlog lists the announced rows: the fresh ones, and then shard by shard, each oldest first.
 // Builders begin with different shards, so that one which has just started soon hears of them all.
 func (b *Backfill) backlog() []set.RowID {
 	if b.history == nil {
@@ -140,7 +140,7 @@ func (b *Backfill) backlog() []set.RowID {
 			}
 			return (id.Shard + b.self) % b.g.ShardCount()
 		}
-		b.history = slices.SortedFunc(maps.Keys(b.announced), func(x, y set.RowID) int { return cmp.Or(turn(x)-turn(y), y.Compare(x)) })
+		b.history = slices.SortedFunc(maps.Keys(b.announced), func(x, y set.RowID) int { return cmp.Or(turn(x)-turn(y), x.Compare(y)) })
 	}
 	return b.history
 }

@@ -21,8 +21,6 @@ const (
 	oldPatience   set.Ticks = 3
 	// A builder that fails must deliver so many asks to make up for it. Only those that have done as well as most keep others from being asked.
 	failurePenalty, mostFailures = 16, 64
-	// PatchAnswers is how much is asked of a builder at once, and added to one export, in full answers.
-	PatchAnswers = 2
 )
 
 // ask is some cells that one builder has been asked for.
@@ -152,6 +150,10 @@ func (b *Backfill) review(m *member, patient bool) {
 	m.asks = slices.DeleteFunc(m.asks, func(a ask) bool {
 		for id, origins := range a.rows {
 			if left := b.carried(id, origins); !left.Equal(origins) {
+				row := b.pool.Find(id)
+				for _, s := range row.Pick(origins.And(row.Live)) {
+					b.sources.came(s)
+				}
 				a.rows.put(id, left)
 			}
 		}
@@ -213,54 +215,4 @@ func (b *Backfill) dueOld(m *member) []wire.Cells {
 		}
 	}
 	return due.sorted()
-}
-
-// order leaves out of some cells those that their origins' credit would not pay for, with what has been asked already.
-func (b *Backfill) order(id set.RowID, origins set.Bitmap) set.Bitmap {
-	var unpaid set.Bitmap
-	credit := b.credit(id.Shard)
-	for origin := range origins.And(credit.Rationed()).All() {
-		if !credit.Order(id.Tick, origin) {
-			unpaid.Add(origin)
-		}
-	}
-	b.unpaid.add(id, unpaid)
-	return origins.Minus(unpaid)
-}
-
-// choose asks a builder for as many of some cells as it can deliver at once, youngest first.
-func (b *Backfill) choose(m *member, due []wire.Cells, a ask, room *int) (want []wire.Cells) {
-	if len(due) == 0 {
-		return nil
-	}
-	most := PatchAnswers * wire.AnswerCells(b.g)
-	a.rows, a.firm = cells{}, cells{}
-	for _, earlier := range m.asks {
-		if earlier.old == a.old {
-			for _, origins := range earlier.rows {
-				most -= origins.Len()
-			}
-		}
-	}
-	for _, row := range slices.Backward(due) {
-		origins := row.Origins.Minus(b.reserved[row.RowID])
-		for _, earlier := range m.asks {
-			origins = origins.Minus(earlier.rows[row.RowID])
-		}
-		if origins = b.order(row.RowID, origins.First(most)); origins == nil {
-			continue
-		}
-		if *room -= wire.RowBytes(origins); *room < 0 || len(want) == wire.MaxRows/2 {
-			break
-		}
-		want, most, a.rows[row.RowID] = append(want, wire.Cells{RowID: row.RowID, Origins: origins}), most-origins.Len(), origins
-		if firm := origins.Minus(b.tried[row.RowID]); a.reserves {
-			a.firm.add(row.RowID, firm)
-			b.reserved.add(row.RowID, firm)
-		}
-	}
-	if want != nil {
-		m.asks = append(m.asks, a)
-	}
-	return want
 }

@@ -5,7 +5,7 @@
 // once, and briefly: after that, all who have announced the cell are asked for it.
 //
 // Builders tell each other what they Have (announce.go). One that lacks some of it says that
-// it Wants that (ask.go), and gets it with the next export. Every message is within its link's budget.
+// it Wants that (ask.go, choose.go), and gets it with the next export. Every message is within its link's budget.
 package backfill
 
 import (
@@ -43,6 +43,7 @@ type Backfill struct {
 	ticks uint64
 
 	announcer
+	sources  sources
 	reserved cells // asked of a builder that keeps others from being asked
 	tried    cells // reserved once, in vain
 	unpaid   cells // for which their origins have no credit in this tick
@@ -78,7 +79,7 @@ type link struct {
 
 // New returns the backfill of a builder with no links.
 func New(g *genesis.Genesis, self genesis.Node, p *pool.Pool, credit func(shard int) Credit) *Backfill {
-	return &Backfill{g: g, self: self, pool: p, credit: credit, unpaid: cells{}, members: map[*peers.Peer]*member{}, ticks: 1, announcer: announcer{announced: cells{}}, reserved: cells{}, tried: cells{}}
+	return &Backfill{g: g, self: self, pool: p, credit: credit, unpaid: cells{}, sources: newSources(g), members: map[*peers.Peer]*member{}, ticks: 1, announcer: announcer{announced: cells{}}, reserved: cells{}, tried: cells{}}
 }
 
 // Advance moves the backfill to the present.

@@ -2,9 +2,9 @@ package fold
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
@@ -34,36 +34,43 @@ func (f *Folder) reached(g *Gathering, wanted []wire.Cells) Extract {
 	return e
 }
 
-// urgent takes the fresh segments from the smallest, so that a flood crowds out nobody, and then the others
-// from the youngest. It looks at no more than could fit, were each a single item.
+// urgent takes segments ByUrgency, until they have some weight. It looks at no more than could fit, were each a single item.
 func (f *Folder) urgent(wanted []wire.Cells, weight int) []wire.Cells {
-	type choice struct {
-		set.Name
-		rank, weight int
-	}
-	var choices []choice
-	for _, cells := range slices.Backward(wanted) {
-		r := f.pool.Find(cells.RowID)
-		for origin := range cells.Origins.And(r.Live).All() {
-			c := choice{cells.Cell(origin), math.MaxInt, wire.Weight(r.Cell(origin))}
-			if f.pool.Fresh(cells.RowID) {
-				c.rank = c.weight
-			}
-			choices = append(choices, c)
-		}
-		if len(choices)*item.TypicalSize >= weight {
-			break
-		}
-	}
-	slices.SortStableFunc(choices, func(c, d choice) int { return cmp.Compare(c.rank, d.rank) })
 	var taken cover
-	for _, c := range choices {
+	for _, s := range f.ByUrgency(wanted, 1+weight/item.TypicalSize) {
 		if weight > 0 {
-			weight -= c.weight
-			taken.row(c.Row()).Add(c.Origin)
+			weight -= wire.Weight(s)
+			taken.row(s.Name().Row()).Add(s.Name().Origin)
 		}
 	}
 	return taken.cells
+}
+
+// ByUrgency lists the live segments of some cells, given in order, and begins no further row once it has so many.
+// The fresh ones come first, from the smallest, so that a flood crowds out nobody. The origins of the others then have equal weights in turn,
+// each from its oldest: that one expires first, and no block can have the later ones without it.
+func (f *Folder) ByUrgency(wanted []wire.Cells, enough int) (segments []*set.Segment) {
+	add := func(cells wire.Cells, fresh bool) {
+		if len(segments) < enough && f.pool.Fresh(cells.RowID) == fresh {
+			r := f.pool.Find(cells.RowID)
+			segments = append(segments, r.Pick(cells.Origins.And(r.Live))...)
+		}
+	}
+	for _, cells := range slices.Backward(wanted) { // the youngest can still be on time
+		add(cells, true)
+	}
+	slices.SortStableFunc(segments, func(s, t *set.Segment) int { return cmp.Compare(wire.Weight(s), wire.Weight(t)) })
+	fresh := len(segments)
+	for _, cells := range wanted {
+		add(cells, false)
+	}
+	turns, had := map[*set.Segment]int{}, map[genesis.Seat]int{}
+	for _, s := range segments[fresh:] {
+		seat := genesis.SeatOf(s.Name())
+		turns[s], had[seat] = had[seat], had[seat]+wire.Weight(s)
+	}
+	slices.SortStableFunc(segments[fresh:], func(s, t *set.Segment) int { return cmp.Compare(turns[s], turns[t]) })
+	return segments
 }
 
 // Join adds another proof's worth of segments.
