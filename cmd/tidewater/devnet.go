@@ -18,7 +18,7 @@ type devnetCmd struct {
 	Shards      int           `default:"1" placeholder:"N" help:"How many meshes to split the relays into (${default})."`
 	FanIn       int           `default:"8" placeholder:"N" help:"How many of its 8 peers a relay takes proofs from (${default})."`
 	For         time.Duration `placeholder:"DURATION" help:"Stop this long after the nodes are ready; by default, at Ctrl-C."`
-	Dir         string        `placeholder:"DIR" help:"Keep genesis.json, endpoints.json, and the nodes' logs and disks here."`
+	Dir         string        `placeholder:"DIR" help:"Keep genesis.json, endpoints.json, and the nodes' logs and disks here. It must hold no network yet."`
 	Port        int           `placeholder:"N" help:"The first port, two for each node; by default, free ones are found."`
 	Page        string        `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where to serve the live page; by default, at a free port. Whoever reaches it can kill nodes."`
 	AllowOrigin []string      `placeholder:"ORIGIN" help:"Let the pages of these origins call the nodes, or * for all."`

@@ -122,21 +122,19 @@ func (d *devnet) path(elements ...string) string {
 
 func (d *devnet) address(offset int) string { return fmt.Sprint("127.0.0.1:", d.Port+offset) }
 
-// clearDir makes room for a new network, but not at the cost of one that is no devnet.
-func (d *devnet) clearDir() error {
-	old, err := genesis.Load(d.path("genesis.json"))
-	switch {
-	case err == nil && old.Name == networkName:
-		err = errors.Join(os.RemoveAll(d.path("nodes")), os.RemoveAll(d.path("endpoints.json")))
-	case errors.Is(err, fs.ErrNotExist):
-		err = nil
-	default:
-		err = fmt.Errorf("%s holds the genesis file of another network: choose another --dir", d.Dir)
+// claimDir fails if the folder has any part of a network, which may be running. Of two devnets that start at once, only one can make "nodes".
+func (d *devnet) claimDir() error {
+	for _, name := range []string{"genesis.json", "endpoints.json", "nodes"} {
+		if _, err := os.Lstat(d.path(name)); err == nil {
+			return fmt.Errorf("%s exists, and a new devnet would be another network: choose another --dir, or stop that network and remove its genesis.json, endpoints.json and nodes", d.path(name))
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	if err != nil {
+	if err := os.MkdirAll(d.Dir, 0o755); err != nil {
 		return err
 	}
-	return os.MkdirAll(d.path("nodes"), 0o755)
+	return os.Mkdir(d.path("nodes"), 0o755)
 }
 
 func (d *devnet) start(ctx context.Context) error {
@@ -145,7 +143,7 @@ func (d *devnet) start(ctx context.Context) error {
 	described := scenario.Scenario{Name: networkName, Seed: 1, Network: d.Network}
 	g, keys, err := described.Genesis(secret, func(n genesis.Node) string { return d.address(2*n + 1) })
 	if err == nil {
-		err = d.clearDir()
+		err = d.claimDir()
 	}
 	if err == nil {
 		d.genesis, err = g, g.Save(d.path("genesis.json"))
