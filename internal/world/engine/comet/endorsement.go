@@ -85,6 +85,7 @@ func (s *session) passOnEndorsements() {
 	for last := (telling{}); wait.For(s.ctx, s.config.PeerGossipSleepDuration); {
 		rs := s.consensus.GetRoundState()
 		s.supply(rs)
+		s.wakeIfBehind(rs)
 		e, ok := latestIn(rs)
 		now := telling{rs.Height, e.round, rs.Round + 1}
 		if !ok || now == last || e.round == rs.Round && mayDecide(rs.Votes.Precommits(e.round)) {

@@ -3,9 +3,7 @@ package comet
 import (
 	"errors"
 
-	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
 )
 
 // A builder that locks when the others have left the round is a vote short in the next, whose proposer can't have known.
@@ -13,19 +11,10 @@ import (
 
 var errLeftBehind = errors.New("the other builders have left this round")
 
-// lockComesLate is for the consensus goroutine, which may have been too busy to hear. It goes by
-// the rounds that so many builders have announced that one is honest.
+// lockComesLate is for the consensus goroutine, which may have been too busy to hear.
 func (s *session) lockComesLate(vote *cmtproto.Vote) bool {
-	if s.signed.Lock.Height == vote.Height || s.unwarned {
-		return false
-	}
-	ahead := 0
-	for _, p := range s.board.peers.Copy() {
-		if at := p.Get(types.PeerStateKey).(*consensus.PeerState).GetRoundState(); at.Height == vote.Height && at.Round > vote.Round {
-			ahead++
-		}
-	}
-	return ahead > (s.consensus.Validators.Size()-1)/3
+	rs := &s.consensus.RoundState
+	return s.signed.Lock.Height != vote.Height && !s.unwarned && s.othersRound(rs) > vote.Round
 }
 
 // abstain undoes the lock that consensus has just taken, and hands it a precommit for no block. Others may need that to end the round.

@@ -65,6 +65,8 @@ func (r *recorder) Write(logged consensus.WALMessage) error {
 		return nil
 	}
 	r.settle(state)
+	r.keepUp()
+	r.noteReturn()
 	r.dropOldBlocks()
 	next := &candidate{logged: logged, message: messageOf(logged)}
 	if !r.screen(next.message, &next.entry) || holds(state, next.message) {
@@ -128,6 +130,10 @@ func (r *recorder) settle(state *cstypes.RoundState) {
 		return
 	}
 	r.handled = nil
+	r.keep(c)
+}
+
+func (r *recorder) keep(c *candidate) {
 	if logged, err := consensus.WALToProto(c.logged); err == nil {
 		if c.encoded, err = logged.Marshal(); err == nil { // it can encode whatever it has decoded
 			r.log.add(new(c.entry))
@@ -218,13 +224,17 @@ func (r *replay) give(e *entry) error {
 	if err := encoded.Unmarshal(e.encoded); err != nil {
 		return err
 	}
+	if leap := encoded.GetEventDataRoundState(); leap != nil { // see keepUp
+		enterRound(r.consensus, leap.Height, leap.Round)
+		return nil
+	}
 	// What consensus took once it must take again, so no peer's allowance of rounds or claims applies.
 	r.given++
 	sender := p2p.ID(fmt.Sprint("entry ", r.given))
 	if info := encoded.GetMsgInfo(); info != nil {
 		info.PeerID = string(sender)
 	}
-	if round := encoded.GetTimeoutInfo().GetRound(); round > r.consensus.Round { // only votes may skip rounds
+	if round := encoded.GetTimeoutInfo().GetRound(); round > r.consensus.Round { // it would make consensus vote in the round that it is in
 		return fmt.Errorf("a timeout of round %d, in round %d", round, r.consensus.Round)
 	}
 	logged, err := consensus.WALFromProto(&encoded)

@@ -57,6 +57,7 @@ type session struct {
 
 	// patience is what the round's timeout has in addition, since it began before the block was due. It belongs to the consensus goroutine.
 	patience time.Duration
+	growth   growth // likewise
 
 	mu      sync.Mutex // orders new streams with the end of ctx
 	streams sync.WaitGroup

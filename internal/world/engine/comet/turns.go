@@ -67,24 +67,26 @@ func (w roundWatcher) Debug(msg string, _ ...any) {
 
 func (s *session) beginRound() {
 	turns, round := chain.Turns(s.Verifier.roster(), uint64(s.consensus.Height)), int(s.consensus.Round)
-	s.timeRound(turns[:min(round, len(turns))])
+	s.timeRound()
 	if s.signing && turns[round%len(turns)] == s.Backbone.Self() {
 		s.takeUpEndorsement()
 	}
 }
 
-// timeRound takes back what CometBFT adds to its timeouts for the turns of builders that are
-// down. Timeouts grow in case the network is slow, of which such a turn says nothing.
-func (s *session) timeRound(failed []int) {
-	var down int32
-	for _, builder := range failed {
-		if builder != s.Backbone.Self() && !s.board.peers.Has(idOf(builder)) {
-			down++
+// timeRound takes back what CometBFT adds to its timeouts for the turns of builders that are down, and for the rounds
+// before a builder's return. Timeouts grow in case the network is slow, of which such rounds say nothing.
+func (s *session) timeRound() {
+	cs := s.consensus
+	turns := chain.Turns(s.Verifier.roster(), uint64(cs.Height))
+	excused := s.growth.at(cs.Height).from
+	for round := excused; round < min(cs.Round, int32(len(turns))); round++ {
+		if builder := turns[round]; builder != s.Backbone.Self() && !s.board.peers.Has(idOf(builder)) {
+			excused++
 		}
 	}
 	first := s.consensusConfig()
-	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-down), first.Prevote(-down), first.Precommit(-down)
-	if s.patience = 0; len(failed) == 0 {
+	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-excused), first.Prevote(-excused), first.Precommit(-excused)
+	if s.patience = 0; cs.Round == 0 {
 		s.patience = min(s.untilNextBlock(), chain.Leeway(s.Genesis))
 	}
 	s.config.TimeoutPropose += s.patience

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"reflect"
+	"sync"
 	"unsafe"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -36,6 +37,17 @@ func messageOf(logged consensus.WALMessage) consensus.Message {
 	}
 	return nil
 }
+
+// enterRound is for the consensus goroutine, between two messages. It does nothing unless the round is a later one of the present height.
+func enterRound(state *consensus.State, height int64, round int32) {
+	lock := fieldOf(state, "mtx").Addr().Interface().(sync.Locker)
+	lock.Lock()
+	defer lock.Unlock()
+	enterNewRound(state, height, round)
+}
+
+//go:linkname enterNewRound github.com/cometbft/cometbft/consensus.(*State).enterNewRound
+func enterNewRound(state *consensus.State, height int64, round int32)
 
 // showState tells the reactor's gossip what consensus has. CometBFT does that only as a step ends.
 //
