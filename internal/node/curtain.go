@@ -36,8 +36,19 @@ func (c *curtain) decided(feed *api.Feed, b client.Batch, stored bool) {
 		c.waiting = nil
 	}
 	if c.last = b.Height; stored {
+		if len(c.waiting) == 0 {
+			c.skipTo(feed, b.Height)
+		}
 		c.waiting = append(c.waiting[max(0, len(c.waiting)+1-maxUnwitnessed):], b)
 		feed.Decided(b)
+	}
+}
+
+// skipTo sends a gap for the heights below one that will get no event.
+func (c *curtain) skipTo(feed *api.Feed, height uint64) {
+	if height > c.told+1 {
+		feed.Skipped(height - c.told - 1)
+		c.told = height - 1
 	}
 }
 
@@ -48,9 +59,7 @@ func (c *curtain) raise(feed *api.Feed, height uint64) {
 	defer c.mu.Unlock()
 	for ; len(c.waiting) > 0 && c.waiting[0].Height <= height; c.waiting = c.waiting[1:] {
 		b := c.waiting[0]
-		if b.Height > c.told+1 {
-			feed.Skipped(b.Height - c.told - 1)
-		}
+		c.skipTo(feed, b.Height)
 		b.Final, c.told = true, b.Height
 		feed.Batch(b)
 	}

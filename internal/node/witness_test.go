@@ -276,13 +276,15 @@ func TestTheStreamHasAGapForEachBatchThatItDoesNotAnnounce(t *testing.T) {
 	for e := range client.NewNode(listener.Addr().String(), nil).Follow(ctx, client.FromOldest) {
 		if e.Gap != nil {
 			told = append(told, fmt.Sprint("gap of ", e.Gap.Missed))
+		} else if e.Decided != nil {
+			told = append(told, fmt.Sprint("decided ", e.Decided.Height))
 		} else if e.Batch != nil {
 			if told = append(told, fmt.Sprint(e.Batch.Height)); e.Batch.Height == 23 {
 				break
 			}
 		}
 	}
-	if got, want := strings.Join(told, ", "), "4, 5, gap of 14, 20, 21, gap of 1, 23"; got != want {
+	if got, want := strings.Join(told, ", "), "decided 4, 4, decided 5, 5, decided 6, gap of 14, decided 20, 20, decided 21, 21, gap of 1, decided 23, 23"; got != want {
 		t.Errorf("it told %s, want %s", got, want)
 	}
 }
