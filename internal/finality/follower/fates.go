@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // A search for fates is a search that is answered by the builders' denials alone. Evidence would cost a commit for each batch, and a builder the reading of it.
@@ -48,9 +50,13 @@ func (a *Asker) AskFates(questions []chain.Question) {
 func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
 	denials = a.follower.valid(q.search, denials)
 	told := &Told{q.search.Questions, make([]chain.Fate, len(q.search.Questions)), q.askedAt}
-	for i := range told.Fates {
-		if told.Fates[i] = a.follower.agreed(denials, i); told.Fates[i].Outcome == chain.Unseen {
-			told.Fates[i].Expiry = told.Questions[i].Expiry
+	owedFrom := a.follower.firm().Cleared().Add(-core.StoryRetention)
+	for i, question := range told.Questions {
+		switch told.Fates[i] = a.follower.agreed(denials, i); {
+		case told.Fates[i].Outcome == chain.Unseen:
+			told.Fates[i].Expiry = question.Expiry
+		case told.Fates[i].Outcome == chain.Untold && a.follower.splitByPruning(denials, i, question.Expiry, owedFrom):
+			told.Fates[i] = chain.Fate{Outcome: chain.Pruned, Expiry: question.Expiry}
 		}
 	}
 	if a.follower.ticks-q.askedAt > HedgeTicks || slices.Contains(told.Fates, chain.Fate{}) {
@@ -77,6 +83,26 @@ func (h *Follower) agreed(valid []wire.Denial, i int) chain.Fate {
 		return chain.Fate{Outcome: chain.Unseen}
 	}
 	return chain.Fate{}
+}
+
+// splitByPruning reports whether builders will never agree on an item, since only some still have the batches of its time.
+// That is for a fate which is no longer owed, and takes over a third against each ending, so that hostile builders can hide none.
+func (h *Follower) splitByPruning(valid []wire.Denial, i int, stated, owedFrom item.Time) bool {
+	endings, old, unseen, mostAlike := make(map[chain.Fate]int, 2), 0, 0, 0
+	for _, d := range valid {
+		switch {
+		case i >= len(d.Fates):
+		case d.Fates[i].Outcome == chain.Unseen:
+			unseen++
+		case d.Fates[i].Expiry >= owedFrom:
+		case d.Fates[i].Outcome == chain.Pruned:
+			old++
+		case d.Fates[i].Ends():
+			endings[d.Fates[i]]++
+			old, mostAlike = old+1, max(mostAlike, endings[d.Fates[i]])
+		}
+	}
+	return stated < owedFrom && old >= h.overAThird() && old+unseen >= max(h.deniers(), mostAlike+h.overAThird())
 }
 
 // firm is the newest witnessed head, or the zero value.

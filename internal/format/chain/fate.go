@@ -106,33 +106,41 @@ func (s Survey) judgeMissing(r Records, first, last uint64, places map[item.ID]P
 		}
 		return fates[i].Expiry
 	}
-	var owed []int // these need the tags of batches that the builder should have, and lacks
+	beyond := func(i int) bool { return reach == 0 || least(i) == 0 || least(i) > reach } // of every batch below the run, if its expiry is true
+	hasTags := first > 1 && r.Notice(first-1) != nil
+	var sought []int // these need the tags of batches that the builder lacks
 	var ids []item.ID
 	earliest := reach
 	for _, i := range missing {
 		f := &fates[i]
 		switch f.Expiry = cmp.Or(f.Expiry, s.Pooled[i], s.Questions[i].Expiry); {
-		case reach == 0 || least(i) == 0 || least(i) > reach:
+		case beyond(i) && (!hasTags || s.Pooled[i] != 0):
 			f.Outcome = s.inNoBatch(i, f.Expiry)
+		case beyond(i): // however old a loss is, relays had kept a horizon of its notices
+			sought, ids, earliest = append(sought, i), append(ids, s.Questions[i].ID), min(earliest, owedFrom, reach.Add(-2*Horizon))
 		case least(i) < owedFrom:
 			f.Outcome = Pruned
 		default:
-			owed, ids, earliest = append(owed, i), append(ids, s.Questions[i].ID), min(earliest, least(i))
+			sought, ids, earliest = append(sought, i), append(ids, s.Questions[i].ID), min(earliest, least(i))
 		}
 	}
-	if len(owed) == 0 {
+	if len(sought) == 0 {
 		return
 	}
 	traced := trace(r, first, last, ids, earliest)
-	for _, i := range owed {
+	for _, i := range sought {
 		switch f, height := &fates[i], traced.Tagged[s.Questions[i].ID]; {
 		case height != 0 && height != places[s.Questions[i].ID].Height: // a tag can be matched on purpose, so only the batch can tell
-			*f = Fate{}
+			if head, known := r.Head(height); known && head.LastExpiry < owedFrom {
+				f.Outcome = Pruned
+			} else {
+				*f = Fate{}
+			}
 		case height > s.Witnessed.Height:
 			f.Outcome = Pending
 		case height != 0:
 			f.Outcome, f.Height = Final, height
-		case len(traced.Untagged) > 0 && least(i) > traced.After:
+		case beyond(i), len(traced.Untagged) > 0 && least(i) > traced.After:
 			f.Outcome = s.inNoBatch(i, f.Expiry)
 		case filling:
 			*f = Fate{}

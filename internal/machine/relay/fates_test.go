@@ -270,6 +270,24 @@ func TestAFateWaitsForABatchThatTheChainHasGivenUp(t *testing.T) {
 	s.wantFate(1, about(sent), chain.Final, sent.Expiry())
 }
 
+func TestAWrongExpiryHidesNoItemOfALostBatch(t *testing.T) {
+	s := newSaga(t)
+	sent, unsent := lasting(s.Stage, 9*time.Second), lasting(s.Stage, 20*time.Second)
+	accept(t, s.Stage, 0, sent)
+	s.blocks(8)
+	s.lose(true)
+	s.blocks(40)
+	for _, stated := range []item.Time{0, unsent.Expiry(), s.Time().Add(time.Minute)} {
+		s.wantFate(1, chain.Question{ID: sent.ID(), Expiry: stated}, chain.Untold, 0)
+	}
+	s.wantFate(1, about(unsent), chain.Never, unsent.Expiry())
+	survey := s.Builder().Follower().Survey([]chain.Question{{ID: sent.ID(), Expiry: unsent.Expiry()}})
+	survey.Owed = time.Second // as if that had been long ago
+	if fates, _ := survey.Fates(&s.Records); fates[0].Outcome != chain.Pruned {
+		t.Errorf("once the fate is no longer owed, the builder says %+v", fates[0])
+	}
+}
+
 func TestAnOldNeverForAWrongExpiryIsNotRepeatedWhileTheBuildersAreSilent(t *testing.T) {
 	s := withFourBuilders(t)
 	body := s.Body(1)
