@@ -22,11 +22,20 @@ type clientListener struct{ net.Listener }
 
 func (l clientListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
-	if err != nil {
+	switch {
+	case errors.Is(err, net.ErrClosed):
 		return nil, err
+	case err != nil:
+		return nil, passingError{err}
 	}
 	return &clientConn{Conn: socket, socket: socket}, nil
 }
+
+// A passingError makes net/http log it, pause and accept again. It would give up at a kernel that is short of memory.
+type passingError struct{ error }
+
+func (passingError) Temporary() bool { return true }
+func (passingError) Timeout() bool   { return false }
 
 // A clientConn fails in the headers of a request that has too many.
 type clientConn struct {

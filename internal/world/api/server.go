@@ -216,11 +216,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       s.Limits.UploadTimeout,
-		WriteTimeout:      writeTimeout,
+		WriteTimeout:      s.Limits.UploadTimeout + writeTimeout, // its clock starts before the upload
 		IdleTimeout:       s.Limits.IdleTimeout,
 		ConnContext:       s.connected,
 		ConnState:         s.connectionChanged,
-		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+		ErrorLog:          complaintsTo(s.Log),
 	}
 	if s.Certificate != nil {
 		allowHTTP2(server)
