@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -18,6 +19,8 @@ import (
 // command, with underscores for dashes. A flag beats the environment, which
 // beats the file.
 type configFile string
+
+var errTokenNoString = errors.New("token: want one string, in quotes")
 
 // BeforeResolve is called by kong when the flag is set.
 func (configFile) BeforeResolve(k *kong.Context, at *kong.Path) error {
@@ -34,6 +37,9 @@ func (configFile) BeforeResolve(k *kong.Context, at *kong.Path) error {
 	if err := toml.Unmarshal(data, &settings); err != nil {
 		if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := bad.Position()
+			if name, _, _ := strings.Cut(strings.Split(string(data), "\n")[line-1], "="); strings.Trim(name, " \t\"'") == "token" {
+				err = errTokenNoString // the parser's would quote it
+			}
 			return fmt.Errorf("%s:%d: %w", path, line, err)
 		}
 		return fmt.Errorf("%s: %w", path, err)
@@ -44,13 +50,29 @@ func (configFile) BeforeResolve(k *kong.Context, at *kong.Path) error {
 			return fmt.Errorf("%s: unknown setting %q; the settings are %s", path, name, strings.Join(known, ", "))
 		}
 	}
+	if _, isString := settings["token"].(string); !isString && settings["token"] != nil {
+		return fmt.Errorf("%s: %w", path, errTokenNoString)
+	}
 	k.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		if slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 			return nil, nil
 		}
-		return settings[settingName(flag)], nil
+		value := settings[settingName(flag)]
+		if number, isFloat := value.(float64); isFloat && number != math.Trunc(number) && !flag.Target.CanFloat() {
+			return nil, fmt.Errorf("%s has %v, and this takes no fraction", path, number)
+		}
+		return value, nil
 	}))
 	return nil
+}
+
+// unsetEmptyVariables is for compose files and units, which pass on an unset variable as an empty one.
+func unsetEmptyVariables() {
+	for _, variable := range os.Environ() {
+		if name, value, _ := strings.Cut(variable, "="); value == "" && strings.HasPrefix(name, "TIDEWATER_") {
+			_ = os.Unsetenv(name) // it fails for no name that is set
+		}
+	}
 }
 
 func settingName(flag *kong.Flag) string { return strings.ReplaceAll(flag.Name, "-", "_") }

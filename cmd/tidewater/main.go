@@ -97,6 +97,7 @@ func withHelp(args []string) []string {
 
 // newParser makes ctx available to every command's Run method.
 func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
+	unsetEmptyVariables()
 	return kong.Must(&cli{}, append([]kong.Option{
 		kong.Name("tidewater"),
 		kong.Description("A mempool relay network that sends one proof per peer per tick, however many items are pending."),
