@@ -24,26 +24,42 @@ type ties []tie
 type tie struct {
 	tick    set.Tick
 	until   item.Time // the segment's expiry
-	implied item.Time // until then a later replicated segment waits for this one, so a link to that would do
+	implied item.Time // until then a later tie's segment waits for this one, so a link to that would do
+	owed    item.Time // the latest expiry of this segment, and of those that lost their ties because it waits for them
 }
 
-// gain is for how long nothing else does the tie's work.
-func (t tie) gain() item.Time { return t.until - t.implied }
+// loss is for how long some segment would be alive with nothing to wait for it, if the tie went.
+func (t tie) loss() item.Time { return t.owed - t.implied }
 
-// add ties a replicated segment, in place of those that it waits for and outlives. If there is no room, the tie that gains least goes.
+// add ties a replicated segment, in place of those that it waits for and outlives. If there is no room, the earlier tie goes whose loss is least.
 func (ts *ties) add(s *set.Segment, cadence set.Cadence) {
+	added := tie{tick: s.Name().Tick, until: s.Expiry(), owed: s.Expiry()}
 	for _, link := range s.Links() {
 		name, _ := link.Target(s.Name(), cadence)
 		if i := ts.index(name.Tick); i >= 0 {
-			(*ts)[i].implied = max((*ts)[i].implied, s.Expiry())
+			t := &(*ts)[i]
+			if t.implied = max(t.implied, added.until); t.until <= added.until {
+				added.owed = max(added.owed, t.owed)
+			}
 		}
 	}
-	*ts = slices.DeleteFunc(*ts, func(t tie) bool { return t.gain() <= 0 || t.tick == s.Name().Tick })
-	if len(*ts) == set.MaxLinks {
-		i := slices.Index(*ts, slices.MinFunc(*ts, func(a, b tie) int { return cmp.Compare(a.gain(), b.gain()) }))
-		*ts = slices.Delete(*ts, i, i+1)
+	*ts = append(slices.DeleteFunc(*ts, func(t tie) bool { return t.until <= t.implied || t.tick == added.tick }), added)
+	if len(*ts) > set.MaxLinks {
+		ts.evict(slices.MinFunc((*ts)[:set.MaxLinks], func(a, b tie) int { return cmp.Compare(a.loss(), b.loss()) }))
 	}
-	*ts = append(*ts, tie{tick: s.Name().Tick, until: s.Expiry()})
+}
+
+// evict passes a tie's work to the one that implies it. What it implied itself is then implied only for as long.
+func (ts *ties) evict(gone tie) {
+	*ts = slices.DeleteFunc(*ts, func(t tie) bool { return t == gone })
+	for i := range *ts {
+		switch t := &(*ts)[i]; {
+		case t.tick > gone.tick && t.until == gone.implied:
+			t.owed = max(t.owed, gone.owed)
+		case t.tick < gone.tick && t.implied == gone.until:
+			t.implied = gone.implied
+		}
+	}
 }
 
 func (ts ties) index(tick set.Tick) int {
