@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -263,13 +264,17 @@ func (in *Ingress) logged(e core.Logged) {
 }
 
 func (in *Ingress) enqueue(written entry) {
-	var doubtful []item.ID
-	if written.from.blind {
-		doubtful = slices.DeleteFunc(slices.Clone(written.from.ids), func(id item.ID) bool { return in.status.Standing(id).Saved })
+	var fresh []item.ID
+	soonest := item.Time(math.MaxInt64)
+	for i, id := range written.from.ids {
+		if !in.status.Standing(id).Saved {
+			fresh, soonest = append(fresh, id), min(soonest, written.Bodies[i].Expiry())
+		}
 	}
-	in.outbox.Enqueue(written.Log)
-	for _, id := range doubtful {
-		in.status.Doubt(id)
+	if in.outbox.Enqueue(written.Log, soonest); written.from.blind {
+		for _, id := range fresh {
+			in.status.Doubt(id)
+		}
 	}
 }
 

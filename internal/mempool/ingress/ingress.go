@@ -25,7 +25,8 @@ type Outbox interface {
 	// Followed is the segments that the record's items must follow.
 	Followed() []set.Tick
 	Cancel(seq uint64)
-	Enqueue(core.Log)
+	// Soonest is the first expiry of the items that the relay did not have already.
+	Enqueue(logged core.Log, soonest item.Time)
 	Backlog() Backlog
 }
 

@@ -48,7 +48,7 @@ func (in *Ingress) screen(q *request) *core.Refusal {
 	}
 	obstacle := in.obstacle(q.need())
 	if obstacle != core.CodeNotReady { // or else the relay's clock may be wrong
-		if refusal := q.judgeEach(func(_ int, body item.Body) *core.Refusal { return in.judge(body) }); refusal != nil {
+		if refusal := q.judgeEach(func(i int, body item.Body) *core.Refusal { return in.judge(q.ids[i], body) }); refusal != nil {
 			return refusal
 		}
 	}
@@ -73,7 +73,10 @@ func (in *Ingress) turnAwayUnlessWaiting(n need, obstacle core.Code) *core.Refus
 }
 
 // judge applies the rules for an item that is to be logged. What the relay has already is never judged again, so that sending it twice is safe.
-func (in *Ingress) judge(body item.Body) *core.Refusal {
+func (in *Ingress) judge(id item.ID, body item.Body) *core.Refusal {
+	if in.status.Standing(id).Saved && body.Expiry() <= in.mesh.Time().Add(item.MaxLifetime) { // one that a fast clock took would hold up its bundle
+		return nil
+	}
 	if refusal := in.judgeLifetime(body.Expiry()); refusal != nil {
 		return refusal
 	}

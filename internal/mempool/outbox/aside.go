@@ -88,7 +88,7 @@ func (o *Outbox) keepIfLate(w *run) {
 	if !w.asLogged {
 		return
 	}
-	if expired := w.lastExpiry(o.mesh.Time()); expired != 0 {
+	if expired := w.lastExpiry(o.mesh.Time()); expired != 0 && expired >= w.soonest {
 		kept := lateRun{*w, expired}
 		kept.seqs, w.asLogged = slices.Clone(w.seqs), false // once is enough, even if its bundle is recalled
 		o.late = append(o.late, kept)

@@ -22,6 +22,7 @@ type run struct {
 	since    uint64    // the relay's count of closings when the oldest item was logged
 	asLogged bool      // it is one record, with the proof that its client sent
 	latest   item.Time // of its items' expiries
+	soonest  item.Time // any item of a record that expires before then is a repeat, which an earlier record answers for
 	job      *job      // that is making its proof, or nil
 }
 
@@ -67,8 +68,8 @@ func (o *Outbox) Reserve(items int) uint64 {
 func (o *Outbox) Cancel(seq uint64) { o.unfolded.remove(seq) }
 
 // Enqueue implements ingress.Outbox.
-func (o *Outbox) Enqueue(logged core.Log) {
-	o.enqueue(logged)
+func (o *Outbox) Enqueue(logged core.Log, soonest item.Time) {
+	o.enqueue(logged, soonest)
 	o.closeInTime()
 	o.Bundle()
 }
@@ -88,7 +89,7 @@ func (o *Outbox) Recover(items []core.Log) {
 	o.linking.inherit(items)
 	for _, logged := range items {
 		o.unfolded.add(logged.Seq, len(logged.Bodies))
-		o.enqueue(logged)
+		o.enqueue(logged, 0)
 	}
 	if o.backlog = len(o.waiting) > 0; o.backlog || o.own.items > 0 {
 		o.mesh.Peers().WantPair() // no vouchers will say in time whether a new link's builder censors these
@@ -104,12 +105,12 @@ func (o *Outbox) Requeue(part proof.Part, bodies []item.Body) {
 	o.lineUp(run{Part: part, bodies: bodies, since: o.closings()})
 }
 
-func (o *Outbox) enqueue(logged core.Log) {
+func (o *Outbox) enqueue(logged core.Log, soonest item.Time) {
 	part := proof.Part{IDs: item.IDs(logged.Bodies), Proof: logged.Proof}
 	for i, id := range part.IDs {
 		o.status.Accepted(id, logged.Bodies[i].Expiry())
 	}
-	o.lineUp(run{Part: part, bodies: logged.Bodies, seqs: []uint64{logged.Seq}, since: o.closings(), asLogged: true})
+	o.lineUp(run{Part: part, bodies: logged.Bodies, seqs: []uint64{logged.Seq}, since: o.closings(), asLogged: true, soonest: soonest})
 }
 
 // lineUp gives a run its place among those that wait.
