@@ -21,8 +21,8 @@ type (
 	// Answered is an event at the sender.
 	Answered struct {
 		Call
-		Taken bool
-		Cause item.ID // if one item of several had the bundle turned down
+		Taken, Refused bool    // neither, if the call failed
+		Cause          item.ID // if one item of several had the bundle turned down
 	}
 )
 
@@ -70,7 +70,7 @@ func Reply(refusal *core.Refusal) []byte {
 func (c Call) Outcome(reply []byte, err error) Answered {
 	r := codec.NewReader(reply)
 	a := Answered{Call: c, Taken: r.Bool()}
-	if !a.Taken {
+	if a.Refused = !a.Taken; a.Refused {
 		a.Cause = r.Hash()
 	}
 	if cmp.Or(err, r.Finish()) != nil {

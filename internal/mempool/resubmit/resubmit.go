@@ -4,10 +4,13 @@
 // such a segment is only a client: it folds the items into a bundle, and a relay with a seat judges that like any stranger's.
 //
 // Invariant: a key that has left the roster gets no more than a stranger would. Its items are sent until they are too near their expiry.
+// An item that no relay has judged waits neither for one that has been taken, nor for one that has been turned down.
 package resubmit
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -19,8 +22,12 @@ import (
 const (
 	// maxParts segments go into one bundle, which the prover must fold within a tick.
 	maxParts = 8
-	// callsInTick leaves a turn for others while some bundle is being turned down.
-	callsInTick = 2
+	// workInTick is two such bundles. A bundle counts as one more than its parts.
+	workInTick = 2 * (1 + maxParts)
+	// A bundle is taken whole, so it is at most one part in bundlesInRating of a tick's rating. No more than that rating is sent in a tick.
+	bundlesInRating = 4
+	// repeatsInTick is the most calls of a tick that has any for items which a relay has judged before.
+	repeatsInTick = 2
 	// answerTicks after a call, its items go to another relay, unless it has been answered.
 	answerTicks = 4
 	// A relay may lie, and the sender can't see the chain. So an item that has been taken is sent again after
@@ -34,15 +41,38 @@ type Sender struct {
 	emit         func(core.Effect)
 	ticks, calls int
 	items        map[item.ID]*progress // of the last tick's segments
+	size         int                   // of the next bundles, at most. Each that is turned down halves it, and each that is taken doubles it
+}
+
+// A source is a segment, with the progress of each of its items that is still to be sent.
+type source struct {
+	bequest.Asset
+	progress []*progress
 }
 
 type progress struct {
 	dueAt, taken int
-	alone        bool // a relay has turned a bundle down for it
+	class
+}
+
+// A class is the items that may share a bundle.
+type class struct {
+	judged int  // how often a relay has taken them, or turned a bundle down for one
+	alone  bool // the latter has happened
+}
+
+func (c class) before(d class) bool {
+	return c.judged < d.judged || c.judged == d.judged && d.alone && !c.alone
 }
 
 // New returns a sender that has sent nothing.
-func New(cfg core.Config, emit func(core.Effect)) *Sender { return &Sender{cfg: cfg, emit: emit} }
+func New(cfg core.Config, emit func(core.Effect)) *Sender {
+	return &Sender{cfg: cfg, emit: emit, size: mostItems(cfg.Genesis)}
+}
+
+func mostItems(g *genesis.Genesis) int {
+	return max(1, min(g.MaxBundle(), int(g.RatedPerTick()/bundlesInRating)))
+}
 
 // Tick takes all the segments whose items need another relay, oldest first.
 func (s *Sender) Tick(segments []bequest.Asset, seats *roster.Roster, now item.Time) {
@@ -52,47 +82,58 @@ func (s *Sender) Tick(segments []bequest.Asset, seats *roster.Roster, now item.T
 	}
 	g := s.cfg.Genesis
 	s.items = map[item.ID]*progress{}
-	for _, segment := range segments {
+	sources := make([]source, len(segments))
+	for n, segment := range segments {
 		ids := segment.IDs()
+		sources[n] = source{segment, make([]*progress, len(ids))}
 		for i, body := range segment.Items() {
-			if body.Expiry() <= now.Add(g.MinLifetime()+g.Tick().Length()) {
-				continue
-			}
-			if s.items[ids[i]] = known[ids[i]]; known[ids[i]] == nil {
-				s.items[ids[i]] = new(progress)
+			if id := ids[i]; body.Expiry() > now.Add(g.MinLifetime()+g.Tick().Length()) && s.items[id] == nil {
+				s.items[id] = cmp.Or(known[id], new(progress))
+				sources[n].progress[i] = s.items[id]
 			}
 		}
 	}
-	for turn := range callsInTick {
-		call := s.gather(segments, turn > 0)
-		if call.Bodies == nil {
-			call = s.gather(segments, turn == 0)
+	for calls, work, room := 0, workInTick, bundlesInRating*mostItems(g); work > 1 && room > 0; calls++ {
+		next, due := s.nextClass()
+		if !due || next.judged > 0 && calls >= repeatsInTick {
+			return
 		}
-		if call.Bodies != nil && s.address(&call, seats) {
+		call := s.gather(sources, next, min(maxParts, work-1), min(s.size, room))
+		if work, room = work-1-len(call.Parts), room-len(call.Bodies); s.address(&call, seats) {
 			s.emit(call)
 		}
 	}
 }
 
-// gather makes a bundle of the first items that are due, or takes one that goes alone. A bundle is taken whole, so it is a small part of the rating.
-func (s *Sender) gather(segments []bequest.Asset, alone bool) (call Call) {
-	most := max(1, min(s.cfg.Genesis.MaxBundle(), int(s.cfg.Genesis.RatedPerTick()/4)))
-	if alone {
+// nextClass returns the first that has an item which is due.
+func (s *Sender) nextClass() (next class, due bool) {
+	for _, p := range s.items {
+		if p.dueAt <= s.ticks && (!due || p.before(next)) {
+			next, due = p.class, true
+		}
+	}
+	return next, due
+}
+
+// gather makes a bundle of the first items of a class that are due.
+func (s *Sender) gather(sources []source, of class, parts, most int) (call Call) {
+	if of.alone {
 		most = 1
 	}
-	for _, segment := range segments {
-		part := segment.Under.Excerpt(segment.Segment)
+	due := func(p *progress) bool { return p != nil && p.dueAt <= s.ticks && p.class == of }
+	for _, from := range sources {
+		if !slices.ContainsFunc(from.progress, due) {
+			continue
+		}
+		part := from.Under.Excerpt(from.Segment)
 		part.IDs = nil
-		for i, body := range segment.Items() {
-			id := part.From.IDs[i]
-			if p := s.items[id]; p != nil && p.dueAt <= s.ticks && p.alone == alone && len(call.Bodies) < most {
-				p.dueAt, part.IDs, call.Bodies = s.ticks+answerTicks, append(part.IDs, id), append(call.Bodies, body)
+		for i, body := range from.Items() {
+			if p := from.progress[i]; due(p) && len(call.Bodies) < most {
+				p.dueAt, part.IDs, call.Bodies = s.ticks+answerTicks, append(part.IDs, part.From.IDs[i]), append(call.Bodies, body)
 			}
 		}
-		if part.IDs != nil {
-			call.Parts = append(call.Parts, part)
-		}
-		if len(call.Parts) == maxParts || len(call.Bodies) == most {
+		call.Parts = append(call.Parts, part)
+		if len(call.Parts) == parts || len(call.Bodies) == most {
 			break
 		}
 	}
@@ -115,14 +156,21 @@ func (s *Sender) address(call *Call, seats *roster.Roster) bool {
 
 // Answered ends a call.
 func (s *Sender) Answered(a Answered) {
+	if a.Taken {
+		s.size = min(2*s.size, mostItems(s.cfg.Genesis))
+	} else if a.Refused && len(a.Bodies) > 1 {
+		s.size = min(s.size, len(a.Bodies)/2)
+	}
 	for _, part := range a.Parts {
 		for _, id := range part.IDs {
 			switch p := s.items[id]; {
 			case p == nil:
 			case a.Taken:
-				p.dueAt, p.taken = s.ticks+againTicks<<p.taken, p.taken+1
+				p.dueAt, p.judged, p.taken = s.ticks+againTicks<<p.taken, p.judged+1, p.taken+1
 			case a.Cause == id || p.alone:
-				p.alone, p.dueAt = true, s.ticks+againTicks
+				p.dueAt, p.judged, p.alone = s.ticks+againTicks, p.judged+1, true
+			case a.Refused && len(a.Bodies) == 1: // no cause is named, so the relay may only be busy
+				p.dueAt, p.judged = s.ticks+answerTicks, p.judged+1
 			default:
 				p.dueAt = s.ticks
 			}

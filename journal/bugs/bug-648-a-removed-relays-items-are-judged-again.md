@@ -1,0 +1,20 @@
+# Bug 648: other relays may refuse what a removed relay had accepted (open)
+
+**Found by** a reading of the promises against the first requirements, by which no accepted item is ever dropped or checked again.
+
+**How it shows.** On real processes, a relay is removed in a cut, and logs items after its term has ended. When the cut heals it submits them to other relays, whose applications decline them. They are in no batch.
+An overload that lasts, or a fee market's price, can keep such items out likewise. No answer is false: the relay says `removed`.
+
+**What was fixed.** The attempt found that such items also expired when no relay objected to them. That was [bug 712](bug-712-a-removed-relays-backlog-expires.md).
+
+**Why the rest stays.** Take two runs. In one, a thief has the removed key, and signs a segment of items that every application declines. In the other, the honest relay is cut off, and its own application passed those items.
+The rest of the network gets the same bytes in both. It must keep the first out, and owes the second a place. So only the relay could act, by refusing, or the removal could say which run this is:
+
+| way | what it breaks |
+| --- | --- |
+| A relay accepts only while it is sure of its seat. | A key is refused 12 ticks after its removal. So every relay would refuse everything from 6 s into any cut or halt, though each side of a partition must accept. |
+| Relays leave through an exit queue, as builders do. | A stolen key stays for 250 s. And relays still have to refuse in a longer cut or halt. |
+| Relays take a former key's items unasked. | The stolen key is back, as it was [before](../removed-keys.md). |
+| The builders' request says whether the key is stolen, and any other key keeps its rights for a time. | Not built. It needs a new kind of request and a new rule for voters. It still fails the honest process of a stolen key, and any cut that outlasts that time. |
+
+**Expected failures:** `TestWhatARemovedRelayAcceptedIsNotJudgedAgain`, and `conformance/run removed-and-declined`.
