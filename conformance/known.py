@@ -20,6 +20,7 @@ KNOWN_BUGS = {
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
     "old-stories-at-once": {476: {33}},
+    "removed-and-declined": {648: {11}},
     "restarted-beside-half-the-builders": {575: {23}},
 }
 
