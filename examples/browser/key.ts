@@ -4,7 +4,6 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 export type Payment = { targets: string[]; amount: bigint; fee: bigint };
-export type Named = { id: string; expiry_ms: number };
 
 const transaction = 1;
 const lifetimeMs = 60_000;
@@ -23,32 +22,24 @@ function u64(n: bigint): Uint8Array {
   return bytes;
 }
 
-/** Returns what a prover needs: for each recipient an item, the public key and the signature. The items expire together. */
-export function sign(network: string, payment: Payment): Blob {
+/** Returns a new item for each recipient, in hexadecimal. They expire together. */
+export function draft(network: string, { targets, amount, fee }: Payment): string[] {
   const expiry = BigInt(Date.now() + lifetimeMs);
-  return new Blob(payment.targets.map((target) => signItem(network, expiry, target, payment)));
+  return targets.map((target) => {
+    const nonce = BigInt(localStorage.nonce ?? 0);
+    localStorage.nonce = nonce + 1n;
+    return bytesToHex(concatBytes(
+      Uint8Array.of(transaction), hexToBytes(network), u64(expiry), hexToBytes(sender),
+      u64(nonce), u64(fee), hexToBytes(target), u64(amount), Uint8Array.of(0, 0), // no payload
+    ));
+  });
 }
 
-function signItem(network: string, expiry: bigint, target: string, { amount, fee }: Payment): Blob {
-  const nonce = BigInt(localStorage.nonce ?? 0);
-  const item = concatBytes(
-    Uint8Array.of(transaction), hexToBytes(network), u64(expiry), hexToBytes(sender),
-    u64(nonce), u64(fee), hexToBytes(target), u64(amount), Uint8Array.of(0, 0), // no payload
-  );
-  localStorage.nonce = nonce + 1n;
-  return new Blob([concatBytes(item, publicKey, ml_dsa44.sign(item, secretKey, { context: utf8ToBytes("tidewater/item") }))]);
-}
+/** An ID is of the item alone. So however often an item is signed, it is included once. */
+export const idOf = (item: string) => bytesToHex(sha256(hexToBytes(item)));
 
-/** Returns the IDs and expiries of the items that a submission begins with. A header's last two bytes are its payload's length. */
-export async function itemsOf(submission: Blob, items: number): Promise<Named[]> {
-  const headerBytes = 107;
-  const expiryAt = 9;
-  const bytes = await submission.arrayBuffer();
-  const named = [];
-  for (let at = 0; named.length < items; ) {
-    const item = new Uint8Array(bytes, at, headerBytes + new DataView(bytes).getUint16(at + headerBytes - 2));
-    named.push({ id: bytesToHex(sha256(item)), expiry_ms: Number(new DataView(bytes).getBigInt64(at + expiryAt)) });
-    at += item.length;
-  }
-  return named;
+/** Returns what a prover needs: each item, with the public key and a signature. */
+export function sign(items: string[]): Blob {
+  const context = utf8ToBytes("tidewater/item");
+  return new Blob(items.map(hexToBytes).map((item) => concatBytes(item, publicKey, ml_dsa44.sign(item, secretKey, { context }))));
 }

@@ -1,7 +1,8 @@
 // Signs an item in a page, has it proven, submits it, follows its story, and reads it back from a builder.
 // api.d.ts is generated from the OpenAPI document: see README.md.
 import type { components } from "./api.js";
-import { itemsOf, sender, sign, type Named, type Payment } from "./key.js";
+import * as books from "./books.js";
+import { draft, idOf, sender, sign, type Payment } from "./key.js";
 
 type Story = components["schemas"]["Story"];
 type Stories = components["schemas"]["Stories"];
@@ -10,6 +11,8 @@ type Status = components["schemas"]["Status"];
 type Problem = components["schemas"]["Problem"];
 
 const attempts = 10;
+/** A node that says nothing for this long may be paused or cut off. */
+const silenceMs = 10_000;
 /** Only with one of these does a relay say that it did not take an item. Any other answer, from anyone, leaves that open. */
 const notAccepted: Problem["code"][] = [
   "truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
@@ -26,8 +29,11 @@ class Refusal extends Error {
 
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
-/** An item, with how many clicks are still sending it, and how many of its submissions a relay may have taken. */
-type Signed = { fee: bigint; proven: Promise<Blob>; senders: number; taken: number };
+/** A payment, with how many clicks are still sending it, and how many of its submissions a relay may have taken. */
+type Signed = { fee: bigint; entry: books.Entry | null; proven?: Promise<Blob>; senders: number; taken: number };
+type Ending = Pick<Story, "state" | "final" | "height">;
+type Nodes = { relay: string; builder: string; prover: string };
+type Say = (text: string) => void;
 
 /** Returns a node's answer. It asks again, when the node says to, for as long as a problem may pass. */
 async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503], signed = { taken: 0 }): Promise<Answer> {
@@ -38,7 +44,6 @@ async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503
     const problem: Problem = await response.json();
     if (problem?.type !== `urn:tidewater:problem:${problem?.code}`) throw new Error(`${url.host} answered ${response.status}, and not as a node does`);
     if (notAccepted.includes(problem.code)) signed.taken--;
-    if (problem.code === "expired") signed.taken = 0; // it has ended, at every relay
     if (problem.code === "unconfirmed" || !passing.includes(problem.status) || attempt === attempts) throw new Refusal(problem);
     await pause(problem.retry_after_ms ?? 500);
   }
@@ -67,32 +72,41 @@ async function becomesReplicated(relay: string, id: string): Promise<boolean> {
   return false;
 }
 
-/** Reports each change to an item's story, and returns the final one. */
-function follow(relay: string, item: Named, changed: (story: Story) => void): Promise<Story> {
-  return new Promise((resolve) => {
-    const events = new EventSource(new URL(`/v1/items/${item.id}/stream`, relay));
-    events.addEventListener("story", (event) => {
-      const story: Story = JSON.parse(event.data);
-      changed(story);
-      if (story.final) {
-        events.close(); // or the browser would connect again
-        resolve(story);
+/** Reports each change to an item's story, and returns the final one. Once its relay fails or falls silent, it also asks for the item's fate. */
+function follow({ relay, builder }: Nodes, item: string, changed: (story: Ending) => void): Promise<Ending> {
+  const events = new EventSource(new URL(`/v1/items/${idOf(item)}/stream`, relay));
+  const ended = new AbortController();
+  return new Promise<Ending>((resolve, reject) => {
+    const hear = (story: Ending) => {
+      if (!ended.signal.aborted) changed(story);
+      if (story.final) resolve(story);
+    };
+    events.addEventListener("story", (event) => hear(JSON.parse(event.data)));
+    const failed = new Promise((resolve) => events.addEventListener("error", resolve));
+    void Promise.race([failed, pause(silenceMs)]).then(async () => {
+      for (; !ended.signal.aborted; await pause(500)) {
+        const fates = await Promise.all([relay, builder].map((node) => fateOf(node, item, hear)));
+        if (events.readyState === EventSource.CLOSED && !fates.includes("later")) reject(new Error(`these nodes can't tell what became of item ${idOf(item)}`));
       }
     });
-    events.onerror = () => {
-      if (events.readyState === EventSource.CLOSED) resolve(fateOf(relay, item).then((story) => (changed(story), story))); // its relay is gone, or never got it
-    };
+  }).finally(() => {
+    ended.abort();
+    events.close(); // or the browser would connect again
   });
 }
 
-/** Asks until an item's fate is final. Any node can tell that, whichever relay took the item, or if none did. */
-async function fateOf(relay: string, item: Named): Promise<Story> {
-  const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ items: [item] }) };
-  for (; ; await pause(500)) {
-    const [fate] = (await call<{ items: Fate[] }>(new URL("/v1/fates", relay), request)).items;
-    if (fate.id !== item.id || fate.state === "pruned") throw new Error(`this node can't tell what became of item ${item.id}`);
-    if (fate.state === "included") return { ...item, state: "included", final: true, height: fate.height };
-    if (fate.state === "never") return { ...item, state: "expired", final: true };
+/** Any node can tell an item's fate, whichever relay took it, or if none did. Given the item itself, a node of another network says nothing. */
+async function fateOf(node: string, item: string, hear: (ending: Ending) => void): Promise<"told" | "later" | "never told"> {
+  const body = JSON.stringify({ items: [{ body: item }] });
+  const request = { method: "POST", headers: { "Content-Type": "application/json" }, body, signal: AbortSignal.timeout(silenceMs) };
+  try {
+    const [fate] = (await call<{ items: Fate[] }>(new URL("/v1/fates", node), request, [])).items;
+    if (fate.id !== idOf(item) || fate.state === "pruned") return "never told";
+    if (!fate.final) return "later";
+    hear({ state: fate.state === "included" ? "included" : "expired", final: true, height: fate.height });
+    return "told";
+  } catch (error) {
+    return error instanceof Refusal && [400, 404].includes(error.problem.status) ? "never told" : "later";
   }
 }
 
@@ -103,62 +117,105 @@ async function prove(prover: string, signed: Blob, items: number): Promise<Blob>
   return response.blob();
 }
 
-/** What has been signed and has not ended, by payment. To sign it again could pay twice: it may be at the prover, or at a relay that gave no answer. */
+/** What this page is sending, by payment. To sign it again could pay twice: it may be at the prover, or at a relay that gave no answer. */
 const unsettled = new Map<string, Signed>();
 
-async function send(relay: string, builder: string, prover: string, ack: string, payment: Payment): Promise<void> {
-  // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
-  const signAndProve = async () => prove(prover, sign((await call<Status>(new URL("/v1/status", relay))).network, payment), payment.targets.length);
-  // This comes before any await. A click that waited even for the relay's status could find the payment ended, and sign another.
-  const which = `${payment.targets} ${payment.amount}`;
-  const signed = unsettled.get(which) ?? { fee: payment.fee, proven: signAndProve(), senders: 0, taken: 0 };
-  unsettled.set(which, signed);
-  if (signed.fee !== payment.fee) throw new Error(`this payment has been sent with a fee of ${signed.fee}; send it with that fee again, to learn how it ends`);
-  const forget = () => unsettled.get(which) === signed && unsettled.delete(which);
-  signed.senders++;
-  const accept = async (body: Blob) => {
-    const items = await itemsOf(body, payment.targets.length);
-    const ids = items.map((item) => item.id);
-    try {
-      await submit(relay, ack, body, ids, signed);
-      say(`The relay has item ${ids.join(" and item ")} on its disk${ack === "logged" ? "" : ", and so have over a third of the builders"}.`);
-    } catch (error) {
-      if (!(error instanceof Refusal && error.problem.code === "expires_too_soon" && signed.taken > 0)) throw error;
-      say("It is too late to send it again, but an earlier copy may be included.");
-    }
-    return items;
-  };
-  const items = await signed.proven.then(accept).finally(() => --signed.senders === 0 && signed.taken === 0 && forget());
+const whichOf = ({ targets, amount }: Payment) => `${targets} ${amount}`;
+const nameOf = ({ targets, amount }: Payment) => `${amount} to ${targets.map((target) => `${target.slice(0, 8)}…${target.slice(-4)}`).join(" and ")}`;
 
-  const endings = [];
-  for (const item of items) endings.push(await follow(relay, item, (story) => say(`${items.length === 1 ? "It" : item.id} is ${story.state}${story.final ? ", and that is final" : ""}.`)));
-  // With no chain, every story ends so.
-  if (endings.some((ending) => ending.state === "undecided")) return say("A builder may have sealed it: look in their batches. This page won't sign that payment again until it is reloaded.");
-  forget();
-  for (const ending of endings) if (ending.state === "included") await describe(builder, ending);
+/** This comes before any await. A click that waited even for the relay's status could find the payment ended, and sign another. */
+function takeUp(payment: Payment): Signed {
+  const which = whichOf(payment);
+  if (!unsettled.has(which)) {
+    const entry = books.reopen(which);
+    unsettled.set(which, { fee: BigInt(entry?.fee ?? payment.fee), entry, senders: 0, taken: entry ? 1 : 0 });
+  }
+  return unsettled.get(which)!;
 }
 
-async function describe(builder: string, ending: Story): Promise<void> {
+async function signAndProve({ relay, prover }: Nodes, payment: Payment, signed: Signed): Promise<Blob> {
+  if (!signed.entry) {
+    // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
+    const { network } = await call<Status>(new URL("/v1/status", relay));
+    if (books.find(whichOf(payment))) throw new Error("another page has just signed this payment");
+    signed.entry = books.enter(whichOf(payment), { name: nameOf(payment), fee: `${payment.fee}`, items: draft(network, payment) });
+  }
+  return prove(prover, sign(signed.entry.items), signed.entry.items.length);
+}
+
+async function send(nodes: Nodes, ack: string, payment: Payment, signed: Signed, say: Say): Promise<void> {
+  const which = whichOf(payment);
+  if (signed.fee !== payment.fee) throw new Error(`this payment has been sent with a fee of ${signed.fee}; send it with that fee again, to learn how it ends`);
+  const forget = () => {
+    if (unsettled.get(which) === signed) unsettled.delete(which);
+    if (signed.entry) books.close(which, signed.entry);
+  };
+  let items: string[] = [];
+  try {
+    signed.senders++;
+    signed.proven ??= signAndProve(nodes, payment, signed).catch((error) => ((signed.proven = undefined), Promise.reject(error)));
+    const body = await signed.proven;
+    items = signed.entry!.items;
+    await submit(nodes.relay, ack, body, items.map(idOf), signed);
+    say(`The relay has item ${items.map(idOf).join(" and item ")} on its disk${ack === "logged" ? "" : ", and so have over a third of the builders"}.`);
+  } catch (error) {
+    const code = error instanceof Refusal && error.problem.code;
+    if (code === "expired" && items.length === 1) {
+      signed.taken = 0; // it has ended, at every relay. Of a bundle, that may be true of only one item
+      forget();
+    }
+    if (signed.taken === 0 || !(code === "expires_too_soon" || (code === "expired" && items.length > 1))) throw error;
+    say("It is too late to send it again, but an earlier copy may be included.");
+  } finally {
+    if (--signed.senders === 0 && signed.taken === 0 && !books.find(which)?.reopened) forget();
+  }
+
+  const endings: Ending[] = [];
+  for (const [i, item] of items.entries()) {
+    const subject = items.length === 1 ? "It" : `The item for ${payment.targets[i]}`;
+    endings.push(await follow(nodes, item, (story) => say(`${subject} is ${story.state}${story.final ? ", and that is final" : ""}.`)));
+  }
+  // With no chain, every story ends so.
+  if (endings.some((ending) => ending.state === "undecided")) return say("A builder may have sealed it: look in their batches. To sign that payment again, reload this page and forget it.");
+  forget();
+  for (const [i, ending] of endings.entries()) if (ending.state === "included") await describe(nodes.builder, idOf(items[i]), ending, say);
+}
+
+async function describe(builder: string, id: string, ending: Ending, say: Say): Promise<void> {
   try {
     // This builder may be a moment behind the relay.
-    const { item } = await call<Story>(new URL(`/v1/items/${ending.id}`, builder), undefined, [404, 429, 503]);
+    const { item } = await call<Story>(new URL(`/v1/items/${id}`, builder), undefined, [404, 429, 503]);
     if (item) say(`Batch ${ending.height} has it. It is from ${item.sender}. With its fee, it costs ${BigInt(item.amount) + BigInt(item.fee)}.`);
   } catch {
     say(`It is paid, in batch ${ending.height}, so don't send it again. The builder gave no details.`);
   }
 }
 
-function say(text: string): void {
-  document.querySelector("ol")!.append(Object.assign(document.createElement("li"), { textContent: text }));
+/** Each line names its payment, since several may be under way. */
+function addLine(name: string, text: string): HTMLLIElement {
+  return document.querySelector("ol")!.appendChild(Object.assign(document.createElement("li"), { textContent: `${text} (${name})` }));
 }
 
 document.querySelector("#sender")!.textContent = sender;
+for (const [which, entry] of books.all()) {
+  const line = addLine(entry.name, `An earlier payment may have been made. Send it again, with its fee of ${entry.fee}, to learn how it ended: that sends the same item.`);
+  const button = line.appendChild(Object.assign(document.createElement("button"), { textContent: "Forget it, and risk paying twice" }));
+  button.addEventListener("click", () => {
+    if (unsettled.get(which)?.entry?.items[0] === entry.items[0]) unsettled.delete(which);
+    books.close(which, entry);
+    line.remove();
+  });
+}
 const form = document.querySelector("form")!;
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   const { relay, builder, prover, ack, target, amount, fee } = Object.fromEntries(new FormData(form)) as Record<string, string>;
-  send(relay, builder, prover, ack, { targets: target.split(" "), amount: BigInt(amount), fee: BigInt(fee) }).catch((error) => {
+  const payment = { targets: target.split(" "), amount: BigInt(amount), fee: BigInt(fee) };
+  const say = (text: string) => addLine(nameOf(payment), text);
+  const signed = takeUp(payment);
+  send({ relay, builder, prover }, ack, payment, signed, say).catch((error) => {
     say(`Failed: ${error}`);
-    if (unsettled.size) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
+    if (signed.taken + signed.senders > 0 || books.find(whichOf(payment))) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
+    else say("Nothing was paid.");
   });
 });

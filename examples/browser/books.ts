@@ -1,0 +1,32 @@
+// The payments that have been signed and have not ended. They outlast the page, since to sign one again could pay twice.
+
+export type Entry = { name: string; fee: string; items: string[]; reopened?: boolean };
+
+const prefix = "unsettled ";
+
+export function find(which: string): Entry | null {
+  return JSON.parse(localStorage.getItem(prefix + which) ?? "null");
+}
+
+/** This throws if the browser has no room, so call it before anything is sent. */
+export function enter(which: string, entry: Entry): Entry {
+  localStorage.setItem(prefix + which, JSON.stringify(entry));
+  return entry;
+}
+
+/** Takes up what another page has signed. If that page is still open, it can then no longer tell that no relay has the items. */
+export function reopen(which: string): Entry | null {
+  const entry = find(which);
+  return entry && enter(which, { ...entry, reopened: true });
+}
+
+/** Another page may have ended this payment too, and begun the next one like it. That one stays. */
+export function close(which: string, entry: Entry): void {
+  if (find(which)?.items[0] === entry.items[0]) localStorage.removeItem(prefix + which);
+}
+
+export function all(): [which: string, entry: Entry][] {
+  return Object.entries<string>(localStorage)
+    .filter(([key]) => key.startsWith(prefix))
+    .map(([key, entry]) => [key.slice(prefix.length), JSON.parse(entry)]);
+}

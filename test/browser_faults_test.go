@@ -1,0 +1,91 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// A dyingRelay passes requests on to a real one. It seems to be killed once that has taken an item.
+type dyingRelay struct {
+	*httptest.Server
+	dead atomic.Bool
+	sent chan item.Body
+}
+
+func newDyingRelay(t *testing.T, answers bool) *dyingRelay {
+	d, proxy := &dyingRelay{sent: make(chan item.Body, 100)}, httputil.NewSingleHostReverseProxy(fixture.Must(url.Parse(devnet.Relays[2])))
+	d.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if d.dead.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		if r.Method == http.MethodPost && r.URL.Path == "/v1/items" {
+			submission := fixture.Must(io.ReadAll(r.Body))
+			r.Body = io.NopCloser(bytes.NewReader(submission))
+			d.sent <- submission[:len(submission)-proof.Size]
+			if d.dead.Store(len(d.sent) == 1); d.dead.Load() && !answers {
+				proxy.ServeHTTP(httptest.NewRecorder(), r)
+				panic(http.ErrAbortHandler)
+			}
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(d.Close)
+	return d
+}
+
+func pay(ctx context.Context, t *testing.T, relay, prover string) {
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
+		chromedp.SendKeys("[name=relay]", relay), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
+		chromedp.SendKeys("[name=prover]", prover), chromedp.SendKeys("[name=target]", strings.Repeat("0a", 32)),
+		chromedp.SendKeys("[name=amount]", "6"), chromedp.SendKeys("[name=fee]", "3")))
+	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
+	await(ctx, t, `(all("[name=ack]")[0].value = "logged", all("button")[0].click(), true)`)
+}
+
+const finalForA = `all("ol")[0].textContent.includes("It is included, and that is final. (6 to 0a0a")`
+
+func TestAPageOnAnAllowedOriginPaysOnceThroughAReload(t *testing.T) {
+	needExample(t)
+	relay := newDyingRelay(t, false)
+	ctx := openBrowser(t)
+	prover := serveProofs(ctx, t)
+	pay(ctx, t, relay.URL, prover)
+	await(ctx, t, `all("ol")[0].textContent.includes("sending it again is safe")`)
+	relay.dead.Store(false)
+	pay(ctx, t, relay.URL, prover)
+	await(ctx, t, `all("ol")[0].textContent.includes("that is final")`)
+	if first, second := <-relay.sent, <-relay.sent; first.ID() != second.ID() {
+		t.Fatal("after a reload it signed another payment")
+	}
+	pay(ctx, t, relay.URL, prover)
+	await(ctx, t, `all("li").length > 0 && !all("ol")[0].textContent.includes("An earlier payment")`)
+}
+
+func TestAPageOnAnAllowedOriginTellsEachPaymentsOwnEndWhenItsRelayDies(t *testing.T) {
+	needExample(t)
+	relay := newDyingRelay(t, true)
+	ctx := openBrowser(t)
+	pay(ctx, t, relay.URL, serveProofs(ctx, t))
+	await(ctx, t, `all("ol")[0].textContent.includes("has item")`)
+	await(ctx, t, `(all("[name=target]")[0].value = "0b".repeat(32), all("button")[0].click(), true)`)
+	await(ctx, t, `all("ol")[0].textContent.includes("Nothing was paid. (6 to 0b0b") && `+finalForA)
+	fate := fixture.Must(client.NewNode(devnet.Builders[1], nil).Fates(ctx, client.About(<-relay.sent)))[0]
+	if fate.State != client.StateIncluded || len(relay.sent) > 0 {
+		t.Errorf("its fate is %+v, and %d more items were sent", fate, len(relay.sent))
+	}
+}
