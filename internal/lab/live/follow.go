@@ -2,7 +2,9 @@ package live
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -13,7 +15,7 @@ import (
 )
 
 const (
-	// pollInterval is a tenth of a tick, and the most by which a mark is late.
+	// pollInterval is a tenth of a tick.
 	pollInterval = 50 * time.Millisecond
 	// showTime is how long the page follows one of its own items before it sends the next.
 	showTime = 12 * time.Second
@@ -24,6 +26,7 @@ type followed struct {
 	ID       item.ID                `json:"id"`
 	Relay    genesis.Node           `json:"relay"`
 	Error    string                 `json:"error,omitempty"`
+	Refused  bool                   `json:"refused"` // the error says that the relay has not taken the item
 	Story    *client.Story          `json:"story"`
 	Accepted int64                  `json:"accepted_after_ms"`
 	Covered  map[genesis.Node]int64 `json:"covered_after_ms"`
@@ -47,7 +50,7 @@ func (p *Page) followItems(ctx context.Context) {
 			next = nil
 		}
 		stop()
-		following, cancel := context.WithTimeout(ctx, item.MaxLifetime)
+		following, cancel := context.WithCancel(ctx)
 		var done sync.WaitGroup
 		done.Go(func() { p.follow(following, relay) })
 		stop = func() { cancel(); done.Wait() }
@@ -56,44 +59,74 @@ func (p *Page) followItems(ctx context.Context) {
 
 func (p *Page) follow(ctx context.Context, relay genesis.Node) {
 	f := &followed{Relay: relay, Covered: map[genesis.Node]int64{}}
-	story, err := p.send(ctx, f)
-	p.update(func(s *state) {
-		if s.Followed = f; err != nil {
-			f.Error = err.Error()
-			return
-		}
-		f.Story, f.Accepted = new(story), int64(now()-f.sent)
-	})
-	if err != nil {
+	body := p.send(ctx, f)
+	if p.update(func(s *state) { s.Followed = f }); f.Refused {
 		return
 	}
-	var sightings sync.WaitGroup
-	defer sightings.Wait()
-	for looking := false; !story.Final && wait.For(ctx, pollInterval); {
-		if news, err := p.nodes[relay].Story(ctx, f.ID); err == nil {
-			story = news
-			p.update(func(*state) { f.Story = &news })
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	if p.genesis.BlockInterval() > 0 {
+		watchers.Go(func() {
+			if fate, ok := p.finalFate(ctx, body); ok {
+				p.hear(f, storyOf(fate))
+			}
+		})
+	}
+	for looking := false; wait.For(ctx, pollInterval); {
+		story, err := p.nodes[relay].Story(ctx, f.ID)
+		if err == nil {
+			p.hear(f, story)
 		}
 		if name := story.Segment; !looking && name != (set.Name{}) {
 			looking = true
 			for id := range p.nodes {
 				if !p.genesis.IsRelay(id) || p.genesis.Seat(id).Shard == name.Shard {
-					sightings.Go(func() { p.await(ctx, f, id, name) })
+					watchers.Go(func() { p.await(ctx, f, id, name) })
 				}
 			}
+		}
+		var ended bool
+		if p.update(func(*state) { ended = f.ended() }); ended {
+			return
 		}
 	}
 }
 
-func (p *Page) send(ctx context.Context, f *followed) (client.Story, error) {
+func (f *followed) ended() bool { return f.Story != nil && f.Story.Final }
+
+func (p *Page) hear(f *followed, story client.Story) {
+	p.update(func(*state) {
+		if !f.ended() {
+			f.Story = &story
+		}
+	})
+}
+
+func storyOf(final client.Fate) client.Story {
+	story := client.Story{ID: final.ID, State: client.StateExpired, Final: true, Height: final.Height, Expiry: final.Expiry}
+	if final.State == client.StateIncluded {
+		story.State = client.StateIncluded
+	}
+	return story
+}
+
+// send notes the relay's answer in an item that is not shown yet.
+func (p *Page) send(ctx context.Context, f *followed) item.Body {
 	s, err := p.newItem()
 	if err != nil {
-		return client.Story{}, err
+		f.Error, f.Refused = err.Error(), true
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
 	f.ID, f.sent = s.Body.ID(), now()
-	return p.nodes[f.Relay].Submit(ctx, s.Body, s.Proof)
+	if story, err := p.nodes[f.Relay].Submit(ctx, s.Body, s.Proof); err != nil {
+		problem := client.AsProblem(err)
+		f.Error, f.Refused = err.Error(), problem != nil && problem.Conclusive() || errors.Is(err, syscall.ECONNREFUSED)
+	} else {
+		f.Story, f.Accepted = &story, int64(now()-f.sent)
+	}
+	return s.Body
 }
 
 // await notes when one node first has the followed item's segment covered.

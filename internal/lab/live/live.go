@@ -32,17 +32,18 @@ const window = time.Minute
 
 // state is what the browser draws.
 type state struct {
-	Now        item.Time  `json:"now_ms"`
-	Prover     string     `json:"prover"`
-	ProofBytes int        `json:"proof_bytes"`
-	Chain      bool       `json:"chain"`
-	Nodes      []node     `json:"nodes"`
-	Followed   *followed  `json:"followed"`
-	Waits      []delay    `json:"waits"`
-	Rates      []rate     `json:"rates"`
-	Batches    []batchRow `json:"batches"`
-	Pending    *pending   `json:"pending"` // nil if no builder can say
-	Fates      fates      `json:"fates"`
+	Now        item.Time    `json:"now_ms"`
+	Network    item.Network `json:"network"`
+	Prover     string       `json:"prover"`
+	ProofBytes int          `json:"proof_bytes"`
+	Chain      bool         `json:"chain"`
+	Nodes      []node       `json:"nodes"`
+	Followed   *followed    `json:"followed"`
+	Waits      []delay      `json:"waits"`
+	Rates      []rate       `json:"rates"`
+	Batches    []batchRow   `json:"batches"`
+	Pending    *pending     `json:"pending"` // nil if no builder can say
+	Fates      fates        `json:"fates"`
 }
 
 // A Page watches one network. It is an http.Handler, and is empty until it is Run.
@@ -74,7 +75,7 @@ func New(g *genesis.Genesis, urls []string, processes []Process) (*Page, error) 
 		genesis: g, processes: processes, covered: make([]int, len(g.Builders)), wallet: wallet, transport: &http.Transport{MaxIdleConnsPerHost: 8},
 		requests: make(chan genesis.Node, 1), opened: make(chan struct{}, 1), probes: make(map[item.ID]*probe),
 		state: state{
-			Prover: g.Prover, ProofBytes: g.ProofSizes().Mean(), Chain: g.BlockInterval() > 0,
+			Network: g.Network(), Prover: g.Prover, ProofBytes: g.ProofSizes().Mean(), Chain: g.BlockInterval() > 0,
 			Waits: []delay{}, Rates: []rate{}, Batches: []batchRow{},
 		},
 	}

@@ -3,6 +3,7 @@ package live
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -58,7 +59,11 @@ func (p *Page) getSearch(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), giveUp)
 	defer cancel()
-	result := p.search(ctx, hash)
+	result, sure := p.search(ctx, hash)
+	if len(result.Stories) == 0 && !sure {
+		http.Error(w, "No builder can say just now. Asking again…", http.StatusServiceUnavailable)
+		return
+	}
 	if len(result.Stories) == 0 {
 		http.Error(w, "No running node knows such an item or sender. Batches that have been pruned were not searched.", http.StatusNotFound)
 		return
@@ -69,16 +74,32 @@ func (p *Page) getSearch(w http.ResponseWriter, r *http.Request) {
 
 // search asks the builders first, who also tell an item's contents. Only its own
 // relay knows an item that has yet to reach them, or that has expired.
-func (p *Page) search(ctx context.Context, hash item.Hash) found {
+// If it finds nothing, it reports whether a builder has searched.
+func (p *Page) search(ctx context.Context, hash item.Hash) (_ found, sure bool) {
 	for id, n := range slices.Backward(p.nodes) {
-		if story, err := n.Story(ctx, item.ID(hash)); err == nil {
-			return found{id, []client.Story{story}}
+		story, err := n.Story(ctx, item.ID(hash))
+		if err == nil {
+			return found{id, []client.Story{story}}, true
 		}
+		problem := client.AsProblem(err)
+		sure = sure || !p.genesis.IsRelay(id) && problem != nil && problem.Status == http.StatusNotFound
 	}
 	id, ok := p.readyBuilder()
 	if !ok {
-		return found{}
+		return found{}, false
 	}
-	page, _ := p.nodes[id].Included(ctx, client.From(hash), "", shownItems) // empty if it can't say
-	return found{id, page.Items}
+	stories, err := p.sentBy(ctx, p.nodes[id], hash)
+	return found{id, stories}, sure && err == nil
+}
+
+// sentBy lists a sender's pending items, and then its latest included ones. Items move from the first list to the second.
+func (p *Page) sentBy(ctx context.Context, builder *client.Node, sender item.Hash) (stories []client.Story, _ error) {
+	pool, poolErr := builder.Pending(ctx, client.From(sender), "", shownItems)
+	included, err := builder.Included(ctx, client.From(sender), "", shownItems)
+	for _, pending := range pool.Items {
+		if !slices.ContainsFunc(included.Items, func(s client.Story) bool { return s.ID == pending.ID }) {
+			stories = append(stories, client.Story{ID: pending.ID, State: client.StateCovered, Expiry: pending.Expiry})
+		}
+	}
+	return append(stories, included.Items...), errors.Join(poolErr, err)
 }

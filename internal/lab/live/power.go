@@ -18,7 +18,9 @@ type Process interface {
 }
 
 func (p *Page) postKill(w http.ResponseWriter, r *http.Request) {
-	if id, ok := p.nodeOf(w, r); ok {
+	if id, ok := p.nodeOf(w, r); ok && !p.processes[id].Running() {
+		http.Error(w, "The devnet has no process of that node. If you started one yourself, stop it there.", http.StatusConflict)
+	} else if ok {
 		p.processes[id].Kill()
 		p.update(func(s *state) { s.Nodes[id].observe(false, false) })
 	}

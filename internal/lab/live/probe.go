@@ -2,7 +2,6 @@ package live
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -40,15 +39,15 @@ type fates struct {
 }
 
 type probe struct {
-	relay   genesis.Node
-	sent    item.Time
-	covered []bool // by builder
+	relay     genesis.Node
+	sent      item.Time
+	covered   []bool // by builder
+	announced bool   // by any
 }
 
 type batchRow struct {
 	client.Batch
-	Builder int    `json:"builder"`
-	URL     string `json:"url"`
+	Builder int `json:"builder"`
 }
 
 func (p *Page) sendProbes(ctx context.Context) {
@@ -88,14 +87,13 @@ func (p *Page) probe(ctx context.Context, relay genesis.Node) {
 
 	patience, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
-	story, err := p.nodes[relay].Submit(patience, s.Body, s.Proof)
-	if err != nil {
+	if _, err := p.nodes[relay].Submit(patience, s.Body, s.Proof); err != nil {
 		return
 	}
 	p.update(func(s *state) { s.Fates.Accepted++ })
 	var tracing sync.WaitGroup
 	defer tracing.Wait()
-	tracing.Go(func() { p.trace(ctx, story) })
+	tracing.Go(func() { p.trace(ctx, s.Body) })
 	<-patience.Done()
 	p.update(func(s *state) {
 		for builder := range pending.covered {
@@ -104,23 +102,63 @@ func (p *Page) probe(ctx context.Context, relay genesis.Node) {
 	})
 }
 
-// trace counts an accepted item's fate, by a builder's word and not its relay's.
-func (p *Page) trace(ctx context.Context, accepted client.Story) {
+// trace counts an accepted item's fate.
+func (p *Page) trace(ctx context.Context, body item.Body) {
+	if p.genesis.BlockInterval() == 0 {
+		p.traceToABuilder(ctx, body)
+	} else if fate, ok := p.finalFate(ctx, body); ok {
+		p.count(fate.State == client.StateIncluded)
+	}
+}
+
+// traceToABuilder is for a network with no chain. A stream may have missed the item while its builder restarted.
+func (p *Page) traceToABuilder(ctx context.Context, body item.Body) {
 	for wait.For(ctx, surveyInterval) {
-		id, ok := p.readyBuilder()
-		if !ok {
-			continue
-		}
-		story, err := p.nodes[id].Story(ctx, accepted.ID)
-		switch {
-		case err == nil && (story.State == client.StateIncluded || p.genesis.BlockInterval() == 0):
-			p.update(func(s *state) { s.Fates.Arrived++ })
+		var arrived bool
+		if p.update(func(*state) { arrived = p.probes[body.ID()].announced }); arrived || p.heldByABuilder(ctx, body.ID()) {
+			p.count(true)
 			return
-		case now().Sub(accepted.Expiry) > giveUp && (err == nil || client.AsProblem(err) != nil && !client.AsProblem(err).Refused()):
-			p.update(func(s *state) { s.Fates.Expired++ })
+		}
+		if now().Sub(body.Expiry()) > giveUp {
+			p.count(false)
 			return
 		}
 	}
+}
+
+func (p *Page) heldByABuilder(ctx context.Context, id item.ID) bool {
+	builder, ok := p.readyBuilder()
+	if !ok {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	defer cancel()
+	_, err := p.nodes[builder].Story(ctx, id)
+	return err == nil
+}
+
+func (p *Page) count(arrived bool) {
+	p.update(func(s *state) {
+		if arrived {
+			s.Fates.Arrived++
+		} else {
+			s.Fates.Expired++
+		}
+	})
+}
+
+// finalFate goes by a builder's word, which no kill of the item's relay holds up. No clock ends an item, so it fails only with ctx, or if the batches are pruned.
+func (p *Page) finalFate(ctx context.Context, body item.Body) (client.Fate, bool) {
+	for wait.For(ctx, surveyInterval) {
+		if builder, ok := p.readyBuilder(); ok {
+			asking, cancel := context.WithTimeout(ctx, giveUp)
+			fates, err := p.nodes[builder].Fates(asking, client.About(body))
+			if cancel(); err == nil && (fates[0].Final || fates[0].State == client.StatePruned) {
+				return fates[0], fates[0].Final
+			}
+		}
+	}
+	return client.Fate{}, false
 }
 
 func (pr *probe) end(s *state, builder int) {
@@ -135,16 +173,17 @@ func (pr *probe) end(s *state, builder int) {
 func (p *Page) watchBuilder(ctx context.Context, builder int) {
 	node := p.nodes[len(p.genesis.Relays)+builder]
 	for event := range node.Follow(ctx, client.FromNow) {
-		p.update(func(s *state) { p.note(s, builder, node, event) })
+		p.update(func(s *state) { p.note(s, builder, event) })
 	}
 }
 
-func (p *Page) note(s *state, builder int, node *client.Node, event client.Event) {
+func (p *Page) note(s *state, builder int, event client.Event) {
 	if event.Covered != nil {
 		for _, segment := range event.Covered.Segments {
 			p.covered[builder] += len(segment.Items)
 			for _, id := range segment.Items {
 				if pending := p.probes[id]; pending != nil {
+					pending.announced = true
 					pending.end(s, builder)
 				}
 			}
@@ -152,7 +191,7 @@ func (p *Page) note(s *state, builder int, node *client.Node, event client.Event
 	}
 	// Every builder announces a final batch, and one row is enough.
 	if b := event.Batch; b != nil && (!b.Final || len(s.Batches) == 0 || b.Height > s.Batches[len(s.Batches)-1].Height) {
-		s.Batches = append(s.Batches, batchRow{*b, builder, fmt.Sprintf("%s/v1/batches/%d", node.URL(), b.Height)})
+		s.Batches = append(s.Batches, batchRow{*b, builder})
 		s.Batches = s.Batches[max(0, len(s.Batches)-shownBatches):]
 	}
 }

@@ -60,6 +60,9 @@ func (p *Page) survey(ctx context.Context) {
 		}
 		visits.Wait()
 		p.listPending(ctx)
+		p.update(func(s *state) {
+			s.Waits = slices.DeleteFunc(s.Waits, func(d delay) bool { return now().Sub(d.At) > window })
+		})
 		if readings = append(readings, r); len(readings) > smoothing {
 			p.update(func(s *state) { s.Rates = recent(s.Rates, rateBetween(readings[0], r, s.Nodes[len(r.bytesIn):])) })
 			readings = readings[1:]
@@ -70,13 +73,13 @@ func (p *Page) survey(ctx context.Context) {
 func (p *Page) visit(ctx context.Context, id genesis.Node, r *reading) {
 	ctx, cancel := context.WithTimeout(ctx, surveyInterval)
 	defer cancel()
-	status, _ := p.nodes[id].Status(ctx) // a node that doesn't answer is not ready, and has no links
+	status, err := p.nodes[id].Status(ctx) // a node that doesn't answer is not ready, and has no links
 	peers := []genesis.Node{}
 	for _, link := range status.Links {
 		peers = append(peers, link.Peer)
 	}
 	p.update(func(s *state) {
-		s.Nodes[id].observe(p.processes[id].Running(), status.Ready)
+		s.Nodes[id].observe(err == nil || p.processes[id].Running(), status.Ready) // a visitor may have started it by hand
 		s.Nodes[id].Peers = peers
 	})
 	if p.genesis.IsRelay(id) {

@@ -30,7 +30,7 @@ export function hashLink(hash, digits = SHORTEST) {
 export function drawPending({ pending, now_ms, nodes: all }) {
   nodes = all;
   if (byID("pending").matches(":hover, :has(:focus-visible)")) return;
-  byID("pending-title").textContent = pending ? `Pending at ${nameOf(pending.builder)}: ${pending.total}` : "Pending: no builder is ready";
+  byID("pending-title").textContent = pending ? `Pending at ${nameOf(pending.builder)}: ${pending.total}` : "Pending: no builder can say just now";
   byID("pending").replaceChildren(...(pending?.items ?? []).map((it) =>
     row([hashLink(it.id), hashLink(it.sender), it.fee, `in ${Math.max(0, Math.round((it.expiry_ms - now_ms) / 1000))} s`])));
 }
@@ -56,16 +56,16 @@ const list = (stories) => [
   html("table", {}, ...stories.map((story) => row([hashLink(story.id, 16), fate(story)]))),
 ];
 
-// search shows what the nodes know, and asks again until an item's story is final.
+// search shows what the nodes know, and asks again until it has found a final story.
 async function search(query, turn) {
   if (turn !== searches) return;
-  const response = await fetch(`search?q=${encodeURIComponent(query)}`);
+  const response = await fetch(`search?q=${encodeURIComponent(query)}`).catch(() => new Response("The devnet does not answer.", { status: 503 }));
   const answer = await (response.ok ? response.json() : response.text());
   if (turn !== searches) return;
+  if (response.status !== 400 && !answer.stories?.[0].final) setTimeout(search, REFRESH_MS, query, turn);
   if (!response.ok) return byID("found").replaceChildren(html("p", { class: "note" }, answer));
   const [story] = answer.stories;
   byID("found").replaceChildren(...(story.id === query ? describe(story, answer.node) : list(answer.stories)));
-  if (!story.final) setTimeout(search, REFRESH_MS, query, turn);
 }
 
 // whole completes a start that the page has shown. Nodes look up only whole IDs.

@@ -58,6 +58,8 @@ function drawStory({ nodes, followed, chain }) {
   byID("item").classList.toggle("failed", Boolean(followed?.error));
   if (!followed) {
     byID("item").textContent = "Submit an item to follow it through the network.";
+  } else if (followed.error && !followed.refused) {
+    byID("item").replaceChildren(`Relay ${followed.relay} did not confirm item `, hashLink(followed.id, 16), `, which may be included all the same: ${followed.error}`);
   } else if (followed.error) {
     byID("item").textContent = `Relay ${followed.relay} did not accept the item: ${followed.error}`;
   } else {
@@ -73,7 +75,7 @@ function drawStory({ nodes, followed, chain }) {
   const { accepted_after_ms: accepted, story } = followed ?? {};
   const pending = story?.state === "expired" ? "no, it expired" : chain ? (story?.state === "undecided" ? "not known yet" : "not yet") : "no chain is running";
   const steps = {
-    "Accepted": [Boolean(story), story ? `on disk after ${accepted} ms` : "not yet"],
+    "Accepted": [Boolean(story) && !followed.error, followed?.error ? (followed.refused ? "no" : "not confirmed") : story ? `on disk after ${accepted} ms` : "not yet"],
     [shardCount(nodes) > 1 ? "All over its shard" : "At every relay"]: reach("relay"),
     "At every builder": reach("builder"),
     "Included": [story?.state === "included", story?.state === "included" ? `at height ${story.height}` : pending],
@@ -82,10 +84,13 @@ function drawStory({ nodes, followed, chain }) {
     html("li", { class: done ? "done" : "" }, html("b", {}, name), detail)));
 }
 
-function drawBatches({ batches }) {
+const server = ({ nodes }) => ofRole(nodes, "builder").find((n) => n.ready)?.url;
+
+function drawBatches({ batches, nodes }) {
+  const url = server({ nodes });
   byID("batches").replaceChildren(...batches.toReversed().map((b) => html("tr", {},
     ...[b.height, new Date(b.time_ms).toLocaleTimeString("en-GB"), count(b.items), b.final ? "final" : `builder ${b.builder}`,
-      html("a", { href: b.url }, "file")].map((cell) => html("td", {}, cell)))));
+      url ? html("a", { href: `${url}/v1/batches/${b.height}` }, "file") : ""].map((cell) => html("td", {}, cell)))));
 }
 
 // whenChanged skips redrawing parts that hold links, which can't be clicked while they are being replaced.
@@ -101,10 +106,15 @@ function whenChanged(select, draw) {
 const parts = [
   drawHeader, drawWaits, drawBytes, drawFates, drawPending,
   whenChanged((s) => s.nodes.map((n) => n.down), drawDown),
-  whenChanged((s) => s.batches, drawBatches),
+  whenChanged((s) => [s.batches, server(s)], drawBatches),
   whenChanged((s) => s.followed, (s) => { drawStory(s); drawSpread(carriers(s), s.followed); }),
 ];
-const post = (path) => fetch(path, { method: "POST" });
+
+async function post(path) {
+  const response = await fetch(path, { method: "POST" });
+  byID("refusal").textContent = await response.text();
+}
+
 let latest, updateOverlay;
 
 function clicked(id) {
@@ -119,6 +129,7 @@ byID("submit").onclick = () => {
 };
 
 function draw(state) {
+  if (latest && latest.network !== state.network) return location.reload(); // another devnet has this address now
   latest = state;
   updateOverlay ??= createOverlay(state.nodes, clicked);
   updateOverlay(state.nodes, state.followed);

@@ -26,6 +26,7 @@ function place(nodes, shards) {
   shards.forEach((ellipse, shard) => ring(nodes.filter((n) => n.role === "relay" && n.shard === shard), ellipse, -Math.PI / 2));
   const builders = nodes.filter((n) => n.role === "builder");
   ring(builders, { ...CENTRE, ...(shards.length > 1 ? { rx: 55, ry: 28 } : { rx: 85, ry: 55 }) }, Math.PI);
+  if (shards.length === 1 && nodes.length === builders.length + 1) spots.set(0, { x: CENTRE.x, y: CENTRE.y - shards[0].ry }); // not among the builders
   return spots;
 }
 
