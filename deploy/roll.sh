@@ -12,7 +12,9 @@ shift
 
 all_synced() {
 	for url; do
-		why=$(curl -sS --fail-with-body --max-time 10 "$url/syncz" 2>&1) || { echo "waiting for $url: $why" >&2; return 1; }
+		# To curl, a redirect or a proxy's own page is a success too.
+		said=$(curl -sS --max-time 10 --write-out '%{http_code}' "${url%/}/syncz" 2>&1 | tr '\n' ' ')
+		[ "$said" = '{"ok":true} 200' ] || { echo "waiting for $url: $said" >&2; return 1; }
 	done
 }
 
