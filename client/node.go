@@ -51,10 +51,11 @@ type Node struct {
 }
 
 // NewNode returns a client of the node at baseURL, such as "http://127.0.0.1:7400".
-// A nil httpClient means http.DefaultClient.
+// A nil httpClient means a copy of http.DefaultClient, made at its first use, that pings silent HTTP/2 connections.
+// Have your own do that too: see [http.HTTP2Config].
 func NewNode(baseURL string, httpClient *http.Client) *Node {
 	if httpClient == nil {
-		httpClient = http.DefaultClient
+		httpClient = defaultClient()
 	}
 	base, user := cutCredentials(baseURL)
 	return &Node{base: base, user: user, http: httpClient}
