@@ -38,6 +38,8 @@ const (
 	forgiveTicks = 20
 	// reviewEvery so many ticks, all the rows of a view are looked at.
 	reviewEvery = 4
+	// doubtFor is how long a wrong root is held against a peer. Among 20,000 links, chance would give some honest peer a second within a day.
+	doubtFor = time.Minute
 )
 
 // Link is the way to one peer.
@@ -114,9 +116,9 @@ type Fetcher struct {
 
 // record is what is known of a member of the roster. It outlives links.
 type record struct {
-	proved        bool // it has sent a proof that verified
-	unproved      int  // offers since the last proof
-	mismatched    bool // a row of its has had the wrong root
+	proved        bool          // it has sent a proof that verified
+	unproved      int           // offers since the last proof
+	doubtedUntil  time.Duration // since a row of its had the wrong root
 	strikes       int
 	struckAt      uint64
 	distrustUntil uint64
@@ -235,7 +237,7 @@ func (f *Fetcher) convict(s *source, err error) {
 // version may have had the same print: at the rated load that can be had every few minutes. The next link has another salt.
 func (f *Fetcher) mismatch(s *source, id set.RowID) {
 	err := fmt.Errorf("row %v does not have the root that was claimed", id)
-	f.offences, s.mismatched = append(f.offences, Offence{s.peer, err, !s.mismatched}), true
+	f.offences, s.doubtedUntil = append(f.offences, Offence{s.peer, err, f.now >= s.doubtedUntil}), f.now+doubtFor
 	s.close()
 }
 

@@ -233,6 +233,20 @@ func TestPeersWithRivalsAreAskedTogetherAndWakeNobodyElse(t *testing.T) {
 func TestAFalseVersionWithTheSamePrintConvictsNobodyOnce(t *testing.T) {
 	w := newWorld()
 	planter, honest := w.link(0), w.link(1)
+	collide(t, w, planter, honest, true, false)
+}
+
+func TestCollisionsThatAreMinutesApartConvictNobody(t *testing.T) {
+	w := newWorld()
+	planter, honest := w.link(0), w.link(1)
+	collide(t, w, planter, honest, true)
+	w.run(3 * time.Minute)
+	collide(t, w, planter, honest, true)
+}
+
+// collide plants a false version with the print of one that an honest peer then offers on a new link, once for each verdict.
+func collide(t *testing.T, w *world, planter, honest *peer, doubtful ...bool) {
+	t.Helper()
 	printer, seen := set.NewPrinter(set.Salt{byte(honest.node)}), map[set.Print]*set.Segment{}
 	var honestOne, planted *set.Segment
 	for n := 0; planted == nil; n++ { // the test knows the salt, so a birthday search stands for a long run
@@ -241,7 +255,7 @@ func TestAFalseVersionWithTheSamePrintConvictsNobodyOnce(t *testing.T) {
 	}
 	planter.offer([]*set.Segment{planted}, false)
 	w.run(set.DefaultTick)
-	for _, doubted := range []bool{true, false} { // unlike a real one, this peer comes back with the same salt
+	for _, doubted := range doubtful { // unlike a real one, this peer comes back with the same salt
 		honest.connect()
 		honest.offer([]*set.Segment{honestOne}, true)
 		if w.run(set.DefaultTick); honest.offence == nil || honest.doubted != doubted || len(w.proven) > 0 {
