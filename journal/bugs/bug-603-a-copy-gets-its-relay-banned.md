@@ -10,7 +10,7 @@
 
 - An empty bucket bans nobody: [bug 631](bug-631-a-drained-queue-gets-a-ban.md).
 - A displaced relay always waits before it dials.
-- A twin with something to hand on gets a *turn*. Its hello already showed that to builders, in `column`, and now shows it to relays too. For four ticks, the peer holds back its answer to any other run of that key.
+- A twin with something to hand on gets a *turn*. Its hello already showed that to builders, in `column`, and now shows it to relays too. For eight ticks, the peer holds back its answer to any other run of that key.
 
 **A trial that failed.** The first two alone lose items the other way round. The twin at the address dials again at once, so a displaced twin's links lasted for one handshake, and an item that only its disk had did not arrive in 60 s.
 Where the address led to neither twin, it took 49 to 53 ticks. These are whole nodes in virtual time. The peer keeps the turns since such twins don't know of each other.

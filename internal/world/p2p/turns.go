@@ -13,8 +13,9 @@ import (
 // Invariant: a twin whose hello shows that it has something to hand on keeps its link for a turn, whatever the other does.
 // The peer sees to that, since twins need not know of each other.
 
-// turn is time to confirm a clock, to offer and prove a segment, and for the vouchers to come back.
-const turn set.Ticks = 4
+// turn is time to learn that a segment has lost its name, which takes up to four ticks on a new link, and as long again to deliver its items in another.
+// A segment that is closed between two turns loses its name to a busy twin, so a turn that left no time for both would never be enough.
+const turn set.Ticks = 8
 
 // idleYield is for a displaced twin with nothing to hand on. It links only to hear whether its address has moved.
 const idleYield = seekEvery / 2
