@@ -73,7 +73,7 @@ func ask[T any](ctx context.Context, turns *edge.Turns, from fair.Source, call f
 	var answer T
 	done := make(chan error, 1)
 	go func() {
-		var err error
+		err := errors.New("it ended its goroutine without an answer")
 		defer func() {
 			if cause := recover(); cause != nil {
 				err = fmt.Errorf("it panicked: %v", cause)

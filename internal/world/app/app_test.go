@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -51,6 +52,7 @@ func TestOnlyAReasonIsFinal(t *testing.T) {
 			"a reason": {func() (string, error) { return "%d" + strings.Repeat("€", 100), nil }, core.CodeDeclined},
 			"an error": {func() (string, error) { return "no", errors.New("secret") }, core.CodeChecker},
 			"a panic":  {func() (string, error) { panic("secret") }, core.CodeChecker},
+			"an exit":  {func() (string, error) { runtime.Goexit(); return "", nil }, core.CodeChecker},
 			"slow":     {func() (string, error) { time.Sleep(time.Hour); return "", nil }, core.CodeChecker},
 		} {
 			checker, began := NewChecker(func(context.Context, item.Body) (string, error) { return c.check() }, watch(io.Discard)), time.Now()
