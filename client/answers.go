@@ -111,14 +111,17 @@ type Batch struct {
 // list what still matters of them.
 type Gap struct {
 	// Reason is "slow" if the builder no longer has the events after the cursor,
-	// and "restart" if the cursor comes from another builder, or an earlier run of this one. It may also be GapInBatches.
+	// and "restart" if the cursor comes from another builder, or an earlier run of this one. It may also be GapInBatches or GapInItems.
 	Reason string `json:"reason"`
 	// Missed counts the skipped events. After a restart it is unknown, and 0.
 	Missed uint64 `json:"missed"`
 }
 
-// GapInBatches is the reason for a Gap that skips only Batch events: the builder was away for those heights, or lacks them.
+// GapInBatches is the reason for a Gap that skips batches, and any of their items that had not come: the builder was away for those heights, or lacks them.
 const GapInBatches = "batches"
+
+// GapInItems is the reason for a Gap before a batch with items that the builder has not announced, which are now only in that batch. Missed counts their segments.
+const GapInItems = "items"
 
 // A BatchPage is part of the list of a builder's batches, lowest first.
 type BatchPage struct {

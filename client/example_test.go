@@ -92,7 +92,7 @@ func ExampleSubscribe() {
 		case err != nil:
 			log.Fatal(err)
 		case event.Gap != nil:
-			fmt.Println("some items were missed, and Node.Pool lists those that are still pending")
+			fmt.Println("some items were missed: Node.Pool lists those that are pending, and the batches have the rest")
 		case event.Bodies != nil:
 			for _, body := range event.Bodies.Items {
 				fmt.Println(body.ID(), body.Decode().Payload)

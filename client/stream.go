@@ -29,8 +29,10 @@ const (
 	maxSilence = 15 * time.Second
 )
 
+var errSilence = fmt.Errorf("the builder was silent for %v", maxSilence)
+
 // An Event is one message of a builder's stream. Exactly one of Covered, Bodies,
-// Decided, Batch and Gap is set.
+// Decided, Batch, Gap and Alive is set.
 type Event struct {
 	// Cursor resumes the stream just after this event.
 	Cursor  string
@@ -41,6 +43,8 @@ type Event struct {
 	Decided *Batch
 	Batch   *Batch
 	Gap     *Gap
+	// Alive comes only with [Filter.Heartbeats].
+	Alive bool
 }
 
 // A Stream reads a builder's events in order. It is for one goroutine.
@@ -52,6 +56,7 @@ type Stream struct {
 
 // Stream follows a builder from cursor: FromNow, FromOldest or the Cursor of the last event handled. It
 // ends with ctx, so the Node's HTTP client must not have a Timeout, or when the builder has been silent for 15 s.
+// A builder that is not ready, and covers nothing, ends its streams and refuses new ones.
 func (n *Node) Stream(ctx context.Context, cursor string) (*Stream, error) {
 	resp, err := n.watch(ctx, "/v1/stream?cursor="+url.QueryEscape(cursor))
 	if err != nil {
@@ -63,7 +68,7 @@ func (n *Node) Stream(ctx context.Context, cursor string) (*Stream, error) {
 // watch gets an answer that has no end, and fails it when the node falls silent.
 func (n *Node) watch(ctx context.Context, path string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	silence := time.AfterFunc(maxSilence, func() { cancel(fmt.Errorf("the builder was silent for %v", maxSilence)) })
+	silence := time.AfterFunc(maxSilence, func() { cancel(errSilence) })
 	defer silence.Stop()
 	resp, err := n.get(ctx, path)
 	if err != nil {

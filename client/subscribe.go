@@ -32,7 +32,12 @@ type Filter struct {
 	Kind                item.Kind
 	MinFee              uint64
 	PayloadPrefix       []byte
+	// Heartbeats adds an Alive event as soon as a stream is open, and every 5 s. List the pool after the first, and no item falls between the two.
+	Heartbeats bool
 }
+
+// sureAccounts fit in a request. A longer one may be turned down before any builder reads it, and so with no Problem.
+const sureAccounts = 100
 
 func (f Filter) query(cursor string) string {
 	query := url.Values{"cursor": {cursor}, "min_fee": {fmt.Sprint(f.MinFee)}, "payload_prefix": {hex.EncodeToString(f.PayloadPrefix)}}
@@ -49,7 +54,7 @@ func (f Filter) query(cursor string) string {
 
 // Subscribe yields the body of each item that passes a filter as a builder covers it, and the builder's batches, until ctx ends.
 //
-// When a stream breaks it resumes, and when a builder can't be reached it goes on to the next. Only a Gap event means a loss,
+// When a stream breaks it resumes, and when a builder can't be reached, is silent or has stalled it goes on to the next. Only a Gap event means a loss,
 // and one comes with every change of builder. An error ends the subscription: every builder has rejected the request itself.
 func Subscribe(ctx context.Context, filter Filter, cursor string, builders ...*Node) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
@@ -57,16 +62,23 @@ func Subscribe(ctx context.Context, filter Filter, cursor string, builders ...*N
 			yield(Event{}, errors.New("a subscription needs a builder"))
 			return
 		}
-		at, rejections := 0, 0
+		accounts := len(filter.Senders) + len(filter.Recipients)
+		at, rejections, fits := 0, 0, accounts <= sureAccounts
+		opened := false
 		open := func(ctx context.Context, cursor string) (*Stream, error) {
 			stream, err := builders[at].StreamBodies(ctx, filter, cursor)
-			if err != nil {
-				at = (at + 1) % len(builders)
-			}
+			opened, fits = err == nil, fits || err == nil
 			return stream, err
 		}
 		for event, err := range resuming(ctx, cursor, open) {
-			if p := AsProblem(err); p == nil || p.Refused() {
+			if !opened || errors.Is(err, errSilence) {
+				at = (at + 1) % len(builders)
+			}
+			p := AsProblem(err)
+			if p == nil && !fits {
+				err = fmt.Errorf("no builder has taken a filter of %d accounts, and only %d are sure to fit: %w", accounts, sureAccounts, err)
+			}
+			if ctx.Err() != nil || p == nil && fits || p != nil && p.Refused() {
 				rejections = 0
 			} else if rejections++; rejections == len(builders) {
 				yield(Event{}, err)
@@ -92,7 +104,7 @@ func (n *Node) StreamBodies(ctx context.Context, filter Filter, cursor string) (
 	s.next = func() (event Event, err error) {
 		for err == nil && event == (Event{Cursor: event.Cursor}) { // a heartbeat, or a kind that is newer than this package
 			if event, err = readFrame(frames); err == nil {
-				s.place = event.Cursor
+				s.place, event.Alive = event.Cursor, event.Alive && filter.Heartbeats
 			}
 		}
 		return event, err
@@ -122,7 +134,7 @@ func readFrame(r io.Reader) (Event, error) {
 		*text, data = string(data[1:end]), data[end:]
 	}
 	var err error
-	if name == "bodies" {
+	if event.Alive = name == "alive"; name == "bodies" {
 		event.Bodies, err = bodiesOf(data)
 	} else if payload := event.allocate(name); payload != nil {
 		err = json.Unmarshal(data, payload)

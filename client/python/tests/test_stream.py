@@ -35,3 +35,13 @@ def test_it_ends_if_every_builder_rejects_the_request(says):
     relay = says((404, {"type": "urn:tidewater:problem:wrong_role", "code": "wrong_role"}))
     with pytest.raises(Problem, match="wrong_role"):
         next(subscribe([relay.url, relay.url]))
+
+
+def test_a_long_filter_that_no_builder_takes_is_an_error(says):
+    builder = says((431, "Request Header Fields Too Large"), None, (200, frame("gap", "b-0", b'{"reason": "slow", "missed": 1}')))
+    with pytest.raises(ValueError, match="200 accounts"):
+        next(subscribe([builder.url] * 2, Filter(recipients=["ab" * 32] * 200)))
+
+
+def test_it_tells_on_request_that_the_stream_is_open(says):
+    assert next(subscribe(says((200, frame("alive", "a-0"))).url, heartbeats=True)).cursor == "a-0"

@@ -4,7 +4,18 @@ A `Node` is one relay or builder, with no retries. A `Wallet` retries and fails 
 and `subscribe` between builders. A prover turns a `Payment`, or many, into a `Bundle` to send.
 """
 
-from .answers import Batch, Bodies, Event, Fate, Fees, Gap, PoolItem, Question, Story
+from .answers import (
+    Alive,
+    Batch,
+    Bodies,
+    Event,
+    Fate,
+    Fees,
+    Gap,
+    PoolItem,
+    Question,
+    Story,
+)
 from .errors import (
     NoAnswer,
     NotAccepted,
@@ -21,7 +32,7 @@ from .stream import subscribe
 from .wallet import OutOfOrder, Stopped, Wallet
 
 __all__ = [
-    "Ack", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Event", "Fate", "Fees", "Filter", "Gap", "Kind", "NoAnswer", "Node",
+    "Ack", "Alive", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Event", "Fate", "Fees", "Filter", "Gap", "Kind", "NoAnswer", "Node",
     "NotAccepted", "OutOfOrder", "Payment", "PoolItem", "Problem", "Prover", "ProverError", "Question", "ServiceProver", "Stopped", "Story",
     "TidewaterError", "Undecided", "Unreachable", "Wallet", "subscribe",
 ]  # fmt: skip

@@ -100,11 +100,18 @@ class Batch:
 
 @dataclass(frozen=True, slots=True)
 class Gap:
-    """The stream skips events here. Unless the reason is `batches`, `Node.pool` lists the missed items that are still pending."""
+    """The stream skips events here. `Node.pool` lists the missed items that are still pending, and the batches have the rest."""
 
     cursor: str
-    reason: Literal["slow", "restart", "batches"]
+    reason: Literal["slow", "restart", "batches", "items"]
     missed: int
 
 
-Event = Bodies | Batch | Gap
+@dataclass(frozen=True, slots=True)
+class Alive:
+    """The stream is open. It comes only if `subscribe` is asked for heartbeats."""
+
+    cursor: str
+
+
+Event = Bodies | Batch | Gap | Alive

@@ -5,7 +5,9 @@ import logging
 import time
 from collections.abc import Iterable, Iterator, Sequence
 
-from .answers import Batch, Bodies, Event, Gap
+import httpx
+
+from .answers import Alive, Batch, Bodies, Event, Gap
 from .errors import NoAnswer, Problem
 from .items import cut
 from .node import Filter, Node, nodes_of
@@ -13,20 +15,24 @@ from .node import Filter, Node, nodes_of
 FRAMES_TYPE = "application/vnd.tidewater.frames"
 MAX_FRAME_BYTES = 64 << 20  # a builder's are a few MiB at most
 RECONNECT_S = 0.25
+SURE_ACCOUNTS = 100  # fit in a request. A longer one may be turned down before any builder reads it, and so with no Problem
 
 log = logging.getLogger(__name__)
 
 
 def subscribe(
-    builders: str | Node | Sequence[str | Node], only: Filter | None = None, *, cursor: str = "", silence: float = 15.0
+    builders: str | Node | Sequence[str | Node], only: Filter | None = None, *, cursor: str = "", silence: float = 15.0, heartbeats: bool = False
 ) -> Iterator[Event]:
     """Yields each item's body as a builder covers it, and the builder's batches, for ever.
 
     `cursor` is that of the last event handled, or "oldest", or empty to start from now. A stream that breaks, or is silent
     for `silence` seconds, is resumed, at the next builder if need be. Only a `Gap` means a loss, and one comes with
-    every change of builder. It raises a `Problem` if every builder rejects the request itself.
+    every change of builder. It raises a `Problem` if every builder rejects the request itself, and `ValueError` if none takes a long filter.
+    `heartbeats` adds an `Alive` as soon as a stream is open, and every 5 s. List the pool after the first, and no item falls between the two.
     """
     nodes, query, at, rejections = nodes_of(builders), (only or Filter()).query(), 0, 0
+    accounts = len(only.senders) + len(only.recipients) if only else 0
+    fits = accounts <= SURE_ACCOUNTS
     while True:
         heard = False
         try:
@@ -35,13 +41,16 @@ def subscribe(
                     raise NoAnswer(f"{nodes[at].name} sends no frames, so it is not a builder")
                 for frame in _frames(answer.iter_bytes()):
                     cursor, event = _read_frame(frame)
-                    heard, rejections = True, 0
-                    if event:
-                        yield event
+                    heard, rejections, fits = True, 0, True
+                    if event or heartbeats:
+                        yield event or Alive(cursor)
         except (Problem, NoAnswer) as error:
-            rejections = rejections + 1 if isinstance(error, Problem) and not error.refused else 0
+            rejections = rejections + 1 if not (error.refused if isinstance(error, Problem) else fits) else 0
             if rejections == len(nodes):
-                raise
+                if isinstance(error, Problem):
+                    raise
+                raise ValueError(f"no builder has taken a filter of {accounts} accounts, and only {SURE_ACCOUNTS} are sure to fit: {error}") from error
+            heard = heard and not isinstance(error.__cause__, httpx.TimeoutException)
             log.warning("the stream from %s broke: %s", nodes[at].name, error)
         if not heard:
             at = (at + 1) % len(nodes)
