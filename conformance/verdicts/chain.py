@@ -34,10 +34,15 @@ def one_chain(j):
             yield Miss(27 if some else 28, "some builders have lost a final batch" if some else "no builder has a final batch", f"height {height}: not served at {lacking}")
 
 
+def skips(event):
+    """Whether an event is a gap that may stand for batches. One for items excuses nothing about them."""
+    return event.kind == "gap" and event.data["reason"] != "items"
+
+
 def taken_back(j, node, height, time):
     """Whether a builder's stream, after its `decided` event of a batch, had a gap before it called that height or a later one final."""
     events = dropwhile(lambda e: e.kind != "decided" or (e.data["height"], e.data["time_ms"]) != (height, time), (e for e in j.r.events if e.node == node))
-    return next((e.kind for e in events if e.kind == "gap" or e.kind == "batch" and e.data["height"] >= height), "gap") == "gap"
+    return next((e.kind for e in events if skips(e) or e.kind == "batch" and e.data["height"] >= height), "gap") == "gap"
 
 
 def builders_answers(j):
@@ -112,7 +117,7 @@ def streams(j):
     for node, events in group(j.r.events, lambda e: e.node).items():
         last = {}
         for e in events:
-            if e.kind == "gap":
+            if skips(e):
                 last = {}
             elif e.kind == "batch":
                 j.seen[36] += 1

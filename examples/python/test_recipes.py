@@ -10,8 +10,10 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from threading import Thread
 from types import SimpleNamespace
 
 import httpx
@@ -59,16 +61,23 @@ def net(tmp_path_factory):
 
 @pytest.fixture(params=PROXIES)
 def proxy(request, net, tmp_path, monkeypatch):
-    """Starts a proxy from its file in deploy/, with this network's ports, and moves to an empty folder."""
+    """Starts a proxy for this network, and moves to an empty folder."""
     monkeypatch.chdir(tmp_path)
     shutil.copy(net.folder / "genesis.json", ".")
     until(lambda: [node.download("/readyz") for node in net.nodes] + [node.download("/syncz") for node in net.nodes[4:]])
+    with proxying(request.param, [node.name for node in net.nodes]) as started:
+        yield started
+
+
+@contextmanager
+def proxying(kind: str, addresses: list[str]):
+    """Runs a proxy from its file in deploy/, for four relays and then four builders."""
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
         relay, builder = (f"127.0.0.1:{free.getsockname()[1]}" for free in (first, second))
-    places = {7300: relay, 7301: builder} | {7400 + 2 * i: node.name for i, node in enumerate(net.nodes)}
-    name, command = PROXIES[request.param]
+    places = {7300: relay, 7301: builder} | {7400 + 2 * i: address for i, address in enumerate(addresses)}
+    name, command = PROXIES[kind]
     config = re.sub(r"127\.0\.0\.1:(\d+)", lambda port: places[int(port[1])], (REPO / "deploy" / name).read_text())
-    Path(name).write_text(config.replace("balance source", "balance roundrobin") if request.param == "round-robin" else config)
+    Path(name).write_text(config.replace("balance source", "balance roundrobin") if kind == "round-robin" else config)
     with running(*command, name):
         until(lambda: Node(relay).status() and Node(builder).status())
         yield SimpleNamespace(relay=relay, builder=builder)
@@ -159,3 +168,34 @@ def test_a_follower_misses_nothing_though_its_builder_is_killed(net, proxy):
                 pay()
             until(lambda: set(seen()) >= set(sent))
     assert len(seen()) == len(set(seen()))
+
+
+@pytest.mark.parametrize("kind", ["nginx", "haproxy"])
+def test_a_stream_leaves_a_builder_that_is_not_ready(kind: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    streaming: list[object] = []
+
+    class Builder(BaseHTTPRequestHandler):
+        """The first to open a stream is not ready from then on. Only where the proxy has no probe does it end that stream itself."""
+
+        def do_GET(self) -> None:
+            unready = self.server in streaming[:1]
+            self.send_response_only(503 if unready else 200)
+            self.end_headers()
+            with suppress(OSError):
+                self.wfile.write(b'{"ready": true}')
+                if self.path == "/v1/stream" and not unready:
+                    streaming.append(self.server)
+                    for _ in range(10 * PATIENCE_S * (kind == "haproxy" and len(streaming) == 1)):
+                        self.wfile.write(b" ")
+                        time.sleep(0.1)
+                    self.wfile.write(b"end")
+
+    monkeypatch.chdir(tmp_path)
+    with ExitStack() as stack:
+        builders = [stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Builder)) for _ in range(4)]
+        for builder in builders:
+            Thread(target=builder.serve_forever).start()
+            stack.callback(builder.shutdown)
+        front = Node(stack.enter_context(proxying(kind, [f"127.0.0.1:{b.server_port}" for b in builders * 2])).builder, timeout=2 * PATIENCE_S)
+        assert front.download("/v1/stream").endswith(b"end") == (kind == "nginx")
+        assert front.download("/v1/stream").endswith(b"end")

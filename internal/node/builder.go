@@ -125,7 +125,9 @@ func (b *builderRole) apply(effect core.Effect) bool {
 	switch e := effect.(type) {
 	case core.Covered:
 		now := b.builder.Time(b.now())
-		b.feed.Covered(now, e.Segments)
+		if b.feed.Covered(now, e.Segments); b.chain != nil {
+			b.chain.announced.note(now, e.Segments)
+		}
 		b.waits.observe(now, e.Segments, b.builder.Closes)
 	case core.Replica:
 		b.replicas.Append(e, func(err error) { b.post(core.ReplicaSynced{Seq: e.Seq, Err: b.noteReplica(err)}) })

@@ -46,10 +46,11 @@ type chainSeat struct {
 	running  sync.WaitGroup
 
 	// lead is how far the machine's time is ahead of the steady clock, in milliseconds.
-	lead    atomic.Int64
-	watch   atomic.Pointer[chain.Watch]
-	hearsay atomic.Pointer[comet.Hearsay]
-	curtain curtain
+	lead      atomic.Int64
+	watch     atomic.Pointer[chain.Watch]
+	hearsay   atomic.Pointer[comet.Hearsay]
+	curtain   curtain
+	announced announced
 	// currentUntil is when, by the steady clock, what it has heard of the chain gets too old to go by.
 	currentUntil atomic.Int64
 
@@ -260,6 +261,9 @@ func (c *chainSeat) Part(ctx context.Context, height uint64, shard int, except [
 // Finalized implements validator.Pool.
 func (c *chainSeat) Finalized(n *chain.Notice, census *chain.Census) {
 	c.log.Info("finalized", "height", n.Height(), "items", n.Head.Items, "builder", n.Head.Builder, "age", c.time().Sub(n.Head.Date()))
+	if missed := c.announced.settle(n); missed > 0 {
+		c.feed.Unannounced(missed)
+	}
 	c.curtain.decided(c.feed, client.Batch{Height: n.Height(), Time: n.Head.Date(), Items: int(n.Head.Items)}, c.batches.Has(n.Height()))
 	if census != nil {
 		c.censuses.keep(n.Height(), census)

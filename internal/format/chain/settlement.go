@@ -323,6 +323,16 @@ func (s *Settlement) Has(segment *set.Segment) bool {
 		(row.checks == nil || [checkBytes]byte(row.checks[checkBytes*rank:]) == checkOf(s.head.Root, segment))
 }
 
+// HasDigest is Has for a caller that has not kept the segment. It goes by the check alone, and is false in a part that has none.
+func (s *Settlement) HasDigest(name set.Name, digest item.Hash) bool {
+	row := s.row(name.Row())
+	if !row.Origins.Has(name.Origin) || row.checks == nil {
+		return false
+	}
+	tag := tagOf(s.head.Root, item.ID(digest))
+	return bytes.HasPrefix(row.checks[checkBytes*row.Origins.Rank(name.Origin):], tag[:checkBytes])
+}
+
 // IncludedAt returns the height at which an item of one of the batch's segments was
 // included. It returns 0 for an item that the batch barred or was too late for, which is not to
 // say that it was never included: only a [Verdict] can say that.

@@ -89,7 +89,7 @@ func (b *Builders) Observe(ctx context.Context, builder genesis.Node, api *clien
 		case event.Batch != nil:
 			l.see(*event.Batch, now)
 			offer(l.announced, struct{}{})
-		case event.Gap != nil && event.Gap.Reason != client.GapInBatches: // the list has those
+		case event.Gap != nil && event.Gap.Reason != client.GapInBatches && event.Gap.Reason != client.GapInItems: // no event was skipped: the audit judges what the builder lacks
 			l.Recorder.Problem(fmt.Sprintf("at %v the observer had missed %d events of node %d's stream", now, event.Gap.Missed, l.builder))
 		}
 	}

@@ -55,6 +55,8 @@ type Feed struct {
 	announced catalog
 	// turns pace those who subscribe to bodies. The bound on streams is the bound on those who wait.
 	turns atomic.Pointer[edge.Turns]
+	// working is when the builder last covered a segment, or was found ready.
+	working atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	events  []*event // events[i] has the number dropped+1+i
@@ -97,6 +99,7 @@ func (e *event) serverSent() []byte {
 // NewFeed returns an empty feed.
 func NewFeed() *Feed {
 	f := &Feed{run: strings.ToLower(rand.Text()[:10]), grown: make(chan struct{})}
+	f.working.Store(new(time.Time))
 	f.Rate(new(genesis.Genesis))
 	return f
 }
@@ -118,6 +121,7 @@ func (f *Feed) Covered(at item.Time, segments []*set.Segment) {
 			encoded, bodies = encoded+segmentBytes+idBytes*rest[n].Len(), bodies+len(rest[n].Bodies())
 		}
 		part := rest[:n]
+		f.working.Store(new(time.Now()))
 		f.publish(&event{name: "covered", bytes: encoded + bodies, at: at, covered: part, json: func(b []byte) []byte {
 			return appendCovered(slices.Grow(b, encoded), at, part)
 		}})
@@ -192,6 +196,11 @@ func (f *Feed) Skipped(heights uint64) {
 	f.publish(plainEvent("gap", client.Gap{Reason: client.GapInBatches, Missed: heights}))
 }
 
+// Unannounced says that the next decided batch has so many segments whose items got no event.
+func (f *Feed) Unannounced(segments int) {
+	f.publish(plainEvent("gap", client.Gap{Reason: client.GapInItems, Missed: uint64(segments)}))
+}
+
 func (f *Feed) publish(e *event) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -239,6 +248,13 @@ func (f *Feed) seek(cursor string) (place, error) {
 		return place{}, fmt.Errorf("cursor %q is ahead of the newest event, %d", cursor, f.newest())
 	}
 	return place{after: after}, nil
+}
+
+// owes reports whether a reader of this run has yet to get some events.
+func (f *Feed) owes(p place) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !p.restarted && p.after < f.newest()
 }
 
 // read returns the next events after p, and moves p past them. If there are

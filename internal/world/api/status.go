@@ -79,6 +79,13 @@ type versionedStatus struct {
 }
 
 func (s *Server) getReady(w http.ResponseWriter, r *http.Request) error {
+	if err := s.ready(r); err != nil {
+		return err
+	}
+	return writeJSON(w, healthy)
+}
+
+func (s *Server) ready(r *http.Request) error {
 	status, err := s.status(r)
 	if err != nil {
 		return err
@@ -89,7 +96,7 @@ func (s *Server) getReady(w http.ResponseWriter, r *http.Request) error {
 	if chain := status.Chain; chain != nil && strings.HasPrefix(chain.NotVoting, core.DiskFailing) { // it falls behind, and can then tell no fate
 		return core.Refuse(core.CodeDisk, "%s", chain.NotVoting)
 	}
-	return writeJSON(w, healthy)
+	return nil
 }
 
 // getSynced is for rollouts. A builder is ready long before it has the older batches, of which the next to be stopped may have the last copies.

@@ -51,6 +51,11 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, contentType s
 	if err != nil {
 		return core.Reject(codeBadRequest, "%v", err)
 	}
+	if !s.Feed.owes(at) && r.Header.Get("Last-Event-ID") == "" { // a browser that is refused never reconnects
+		if err := s.stalled(r); err != nil {
+			return err
+		}
+	}
 	if !openStream(w, r, contentType) {
 		return nil
 	}
@@ -63,7 +68,7 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, contentType s
 		return c.write(w, slot, piece)
 	})
 
-	quiet := time.NewTicker(heartbeat)
+	quiet, serving := time.NewTicker(heartbeat), s.untilStalled(r)
 	defer quiet.Stop()
 	controller := http.NewResponseController(w)
 	var gone error
@@ -86,7 +91,7 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, contentType s
 		case <-grown:
 		case <-quiet.C:
 			gone = out.alive(s.Feed.cursor(at.after))
-		case <-r.Context().Done():
+		case <-serving.Done():
 			return nil
 		case <-s.stopping:
 			return nil

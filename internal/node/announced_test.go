@@ -1,0 +1,62 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+func TestAnItemThatWasIncludedWhileABuilderWasAwayHasAGap(t *testing.T) {
+	w, relay := newChain(t, 4)
+	var others []*client.Node
+	for i := range genesis.Node(3) {
+		other, _ := w.start(theBuilder+1+i, vfs.NewMem())
+		others = append(others, other)
+	}
+	disk := vfs.NewMem()
+	builder, stop := w.start(theBuilder, disk)
+	w.awaitLaunch(append(others, builder)...)
+	stop()
+	id := w.submit(relay)
+	w.awaitFinal(others[0], id)
+	builder, _ = w.start(theBuilder, disk)
+	w.awaitFinal(builder, id)
+	for e := range builder.Follow(t.Context(), client.FromOldest) {
+		if e.Gap != nil || e.Covered != nil && slices.Contains(e.Covered.Segments[0].Items, id) {
+			return
+		}
+		if e.Decided != nil && e.Decided.Items > 0 {
+			t.Fatalf("batch %d came with neither its item nor a gap", e.Decided.Height)
+		}
+	}
+}
+
+func TestOnlyTheVerySegmentWithItsLiveItemsCountsAsAnnounced(t *testing.T) {
+	n := fixture.NewChain(2, 1, time.Second)
+	included, rival := n.Segment(fixture.Tick, 0, 1), n.Segment(fixture.Tick, 0, 2)
+	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, chain.LimitsOf(n.Genesis), 0, proof.Aggregate{Set: fixture.Must(set.Of(included)), Cutoff: fixture.Now}))
+	for name, c := range map[string]struct {
+		at       item.Time
+		segments []*set.Segment
+		missed   int
+	}{
+		"announced, twice":          {fixture.Now, []*set.Segment{included, rival, included}, 0},
+		"only its rival":            {fixture.Now, []*set.Segment{rival}, 1},
+		"after its item's lifetime": {included.Expiry(), []*set.Segment{included}, 1},
+	} {
+		var a announced
+		if a.note(c.at, c.segments); a.settle(chain.NewNotice(&draft.Block, nil)) != c.missed {
+			t.Errorf("%s: want %d missed", name, c.missed)
+		}
+	}
+}
