@@ -46,6 +46,8 @@ type Chain interface {
 	Witnessed() *chain.Notice
 	// Firm reports whether a recent notice is witnessed, or leads by hashes to a witnessed one.
 	Firm(*chain.Notice) bool
+	// FirmEpoch has the amendments of Roster that a relay knows to be witnessed. A reorg may yet undo the rest.
+	FirmEpoch() roster.Epoch
 
 	// BearsOutClock reports whether a quorum of the builders have shown a relay's time to be right.
 	BearsOutClock() bool

@@ -26,6 +26,7 @@ func (noChain) Settling(*set.Segment) *chain.Notice { return nil }
 func (noChain) Deferring() []*chain.Notice          { return nil }
 func (noChain) Witnessed() *chain.Notice            { return nil }
 func (noChain) Firm(*chain.Notice) bool             { return false }
+func (noChain) FirmEpoch() roster.Epoch             { return roster.Epoch{} }
 func (noChain) BearsOutClock() bool                 { return false }
 func (noChain) RosterAsOf() item.Time               { return 0 }
 

@@ -74,6 +74,7 @@ func (c side) Settling(s *set.Segment) *chain.Notice { return c.Follower.Settlin
 func (c side) Deferring() []*chain.Notice            { return c.Follower.Deferring() }
 func (c side) Witnessed() *chain.Notice              { return c.Tally.Witnessed() }
 func (c side) Firm(n *chain.Notice) bool             { return c.Tally.Firm(n) }
+func (c side) FirmEpoch() roster.Epoch               { return c.Tally.FirmEpoch() }
 func (c side) BearsOutClock() bool                   { return c.Tally.BearsOutClock() }
 func (c side) RosterAsOf() item.Time                 { return c.Follower.RosterAsOf() }
 

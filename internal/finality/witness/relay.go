@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 )
 
 const (
@@ -31,13 +31,20 @@ type saving struct {
 	gap            gap
 	watchdog       watchdog
 
-	remembered wire.Mark // see RecallWitnessed
+	remembered chain.Checkpoint // see RecallWitnessed
 }
 
 // RecallWitnessed takes from a relay's disk the batch that an earlier life took as witnessed. It names that to
-// builders, which may have forgotten that older juries have done their part (see byFeeds), and makes no other use of it.
-func (t *Tally) RecallWitnessed(c chain.Checkpoint) {
-	t.remembered = wire.Mark{Height: c.Height, Time: c.Time, Hash: [wire.MarkBytes]byte(c.Head[:])}
+// builders, which may have forgotten that older juries have done their part (see byFeeds). It serves for FirmEpoch too.
+func (t *Tally) RecallWitnessed(c chain.Checkpoint) { t.remembered = c }
+
+// FirmEpoch has the amendments that a relay knows to be witnessed, in this life or an earlier. An operator's checkpoint doesn't count, since one that is renewed may have no witness.
+func (t *Tally) FirmEpoch() roster.Epoch {
+	number := t.remembered.Amendments
+	if t.witnessed != nil {
+		number = max(number, t.witnessed.Head.Roster)
+	}
+	return roster.Epoch{Relays: number, Builders: number}
 }
 
 // gap is what a relay has found of the way from its pledge to its tip.

@@ -234,8 +234,8 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	switch relay := t.g.IsRelay(t.self); {
 	case t.chain.Fork() != "", relay && t.chain.Short() != "": // its pledge would say that it knows of nothing higher
 	case relay && !t.g.IsRelay(peer):
-		if t.remembered.Height > b.Witnessed.Height {
-			b.Witnessed = t.remembered
+		if c := t.remembered; c.Height > b.Witnessed.Height {
+			b.Witnessed = wire.Mark{Height: c.Height, Time: c.Time, Hash: [wire.MarkBytes]byte(c.Head[:])}
 		}
 		b.Pledges = t.pledge(l, t.mark(t.pledged), t.audience(), func(builder genesis.Node) (life, clock uint64) { return l.echoes[builder].asOf(t.ticks) })
 	case !relay && t.g.IsRelay(peer):

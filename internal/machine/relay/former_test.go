@@ -88,6 +88,7 @@ func TestSeatsThatAreAboutToBeFilledRaiseTheThird(t *testing.T) {
 		}
 		r = r.With(a)
 		s.Relay(0).Follower().Adopt(chain.TrustIn(r))
+		s.RecallAsWitnessed(0, r)
 		failDisks(s, 4, 5)
 		body := lasting(s, time.Minute)
 		accept(t, s, 0, body)

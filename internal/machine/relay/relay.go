@@ -237,6 +237,8 @@ func (r *Relay) notReady() string {
 		return why
 	case !r.mesh.Roster().Latest(r.cfg.Self).Holds(r.cfg.Term):
 		return "its key is leaving the roster"
+	case !r.mesh.Roster().Holder(r.cfg.Self, r.mesh.Chain().FirmEpoch()).Holds(r.cfg.Term):
+		return "it does not yet know that the batch which gave its key a seat is final"
 	case r.custody.Recovering() || r.outbox.Recovering():
 		return "it is proving again the items in its log"
 	case r.ingress.Gate().WarmingUp():

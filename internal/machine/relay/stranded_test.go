@@ -85,6 +85,7 @@ func TestASeatsNextKeyWaitsForNoSegmentOfTheLast(t *testing.T) {
 	s.Intercept = nil
 	s.Ticks(2)
 	s.Start(0)
+	s.RecallAsWitnessed(0, amended)
 	s.Ticks(30)
 	body := lasting(s, time.Minute)
 	accept(t, s, 0, body)

@@ -93,7 +93,7 @@ func (c *Collector) Enough(s *set.Segment) bool {
 	r, vouched := c.mesh.Roster(), c.tally(s).builders
 	staying, most := vouched.Len(), r.Builders()
 	if staying < vouch.Enough(most) || staying >= chain.Quorum(most) {
-		return staying >= chain.Quorum(most)
+		return staying >= chain.Quorum(most) && c.outlastsReorg(vouched)
 	}
 	for _, n := range r.Queued() {
 		if holder := r.Latest(n); holder.Vacant() {
@@ -102,7 +102,25 @@ func (c *Collector) Enough(s *set.Segment) bool {
 			staying--
 		}
 	}
-	return staying >= vouch.Enough(most) && r.Stays(c.mesh.Chain().RosterAsOf(), s.Expiry())
+	return staying >= vouch.Enough(most) && r.Stays(c.mesh.Chain().RosterAsOf(), s.Expiry()) && c.outlastsReorg(vouched)
+}
+
+// outlastsReorg reports whether some builders would still be over a third, if the amendments that are not witnessed were undone.
+func (c *Collector) outlastsReorg(vouched set.Bitmap) bool {
+	r, firm := c.mesh.Roster(), c.mesh.Chain().FirmEpoch()
+	if firm.Builders >= r.Number() {
+		return true
+	}
+	seated, kept := 0, 0
+	for index := range c.cfg.Genesis.Builders {
+		n := len(c.cfg.Genesis.Relays) + index
+		if was := r.Holder(n, firm); !was.Vacant() {
+			if seated++; vouched.Has(index) && r.Latest(n).Holds(was.Term) {
+				kept++
+			}
+		}
+	}
+	return kept >= vouch.Enough(seated)
 }
 
 func (c *Collector) tally(s *set.Segment) *tally {

@@ -109,6 +109,7 @@ func TestANewKeysSegmentsWaitForItsAmendmentAndAForgersForEver(t *testing.T) {
 		s.Kill(newcomer)
 		s.Ticks(roster.LeadTicks + 4)
 		s.Start(newcomer)
+		s.RecallAsWitnessed(newcomer, n.Roster)
 		s.Ticks(12)
 		body := s.Body(1)
 		if answer, _ := s.Submit(newcomer, body); answer.Refusal != nil {
@@ -139,6 +140,7 @@ func TestASeatsNextHolderCanFillTheCellOfAVoidSegment(t *testing.T) {
 		}
 		s.Ticks(roster.LeadTicks + 4)
 		s.Start(seat)
+		s.RecallAsWitnessed(seat, s.Nodes[seat].Roster)
 		s.Ticks(12)
 		s.Submit(seat, s.Body(1))
 		s.Ticks(40)
