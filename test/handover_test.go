@@ -36,7 +36,8 @@ func TestTheGuideReplacesTheOnlyBuilderAndLosesNoBatch(t *testing.T) {
 	s := newSite(t, "--no-exit-queue", "--relays", "2")
 	s.startAll()
 	s.write("new.json", s.must("keygen", "builder", "--key", "new.key", "--address", fmt.Sprint("127.0.0.1:", s.port+guidePorts-1)))
-	s.must("roster", "submit", s.request(s.api(builder), []string{"replace", "builder0", "new.json"}, "new", "builder0"), "--api", s.api(builder))
+	submit := []string{"roster", "submit", s.request(s.api(builder), []string{"replace", "builder0", "new.json"}, "new", "builder0"), "--api", s.api(builder)}
+	s.wantExit(s.command(submit...), 1, "keep the old keys, start the next builders")
 	s.kill(builder)
 	if strings.Contains(rehearsal(t, s.port), "rm -r builder") {
 		check(t, os.RemoveAll(filepath.Join(s.dir, "builder0")))
@@ -44,6 +45,8 @@ func TestTheGuideReplacesTheOnlyBuilderAndLosesNoBatch(t *testing.T) {
 	check(t, os.Rename(filepath.Join(s.dir, "new.key"), filepath.Join(s.dir, "builder0.key")))
 	last := fixture.Must(client.NewNode(s.api(0), nil).Status(s.ctx)).Height
 	s.start(builder, "--join", s.api(0))
+	s.awaitReadyAbove(builder, last)
+	s.must(submit...)
 	s.awaitReadyAbove(0, last+2)
 	s.awaitReadyAbove(builder, last+2)
 	if _, err := client.NewNode(s.api(builder), nil).FinalBatch(s.ctx, 1); err != nil {

@@ -26,6 +26,19 @@ async def ask(n, *command, node=None):
     return said
 
 
+async def hand_over(n, request):
+    """Gives every builder's seat to its next key, by the guide. Only the next builders can show that to be final."""
+    asked = now()
+    code, _, complaint = await n.command("roster", "submit", request, "--timeout", "60s", *api(n.builders[0]))
+    n.expect(46, not code or "start the next builders" in complaint, f"submit says {complaint}")
+    n.expect(46, now() - asked < 30_000, f"the operator waited {now() - asked:.0f} ms")
+    await n.stop(n.builders)
+    for builder in n.builders:
+        builder.take_next_key(api(n.relays[0])[1])
+    n.start(n.builders)
+    await ask(n, "roster", "submit", request, "--timeout", "60s", node=n.relays[0])
+
+
 async def draft(n, change, *signers):
     """Returns the file of a request. Each signer is a key's file, and any flags."""
     request = n.folder / "request.json"
@@ -118,13 +131,9 @@ async def a_relay_leaves(n):
 async def the_only_builder_is_replaced(n):
     """Its seat goes to a new key, by the guide, and later every node restarts."""
     builder = n.builders[0]
-    key, entry = (builder.disk.with_suffix(s) for s in (".next.key", ".next.json"))
-    n.keygen(builder, key, entry, TAP_PORT)
+    n.keygen(builder, builder.next_key, builder.next_entry, TAP_PORT)
     await n.at(10)
-    await ask(n, "roster", "submit", await draft(n, ["replace", builder.name, entry], [key], [builder.key]), "--timeout", "60s")
-    await n.stop([builder])
-    builder.key, builder.flags = key, ["--listen", f"{builder.host}:{PEER_PORT}", "--join", api(n.relays[0])[1]]
-    n.start([builder])
+    await hand_over(n, await draft(n, ["replace", builder.name, builder.next_entry], [builder.next_key], [builder.key]))
     await sleep(15)
     await n.bounce(n.nodes, 1)
     await sleep(15)
@@ -383,10 +392,7 @@ async def a_new_key_loses_its_disk(n):
     builder = n.builders[0]
     n.keygen(builder, builder.next_key, builder.next_entry, TAP_PORT)
     await n.at(14)
-    await ask(n, "roster", "submit", await draft(n, ["rekey", builder.name, builder.next_entry], [builder.next_key], [builder.key]), "--timeout", "60s")
-    await n.stop([builder])
-    builder.take_next_key(api(n.relays[0])[1])
-    n.start([builder])
+    await hand_over(n, await draft(n, ["rekey", builder.name, builder.next_entry], [builder.next_key], [builder.key]))
     await sleep(20)
     await n.bounce([builder], 1, n.wipe)
     await sleep(30)
@@ -394,7 +400,7 @@ async def a_new_key_loses_its_disk(n):
 
 @play(**FEW, genesis=["--no-exit-queue"])
 async def every_builder_is_replaced(n):
-    """One request gives every builder's seat to a new key. If the builder that is asked can't tell what came of it, the operator asks a relay."""
+    """One request gives every builder's seat to a new key."""
     await n.at(6)
     drafts = []
     for builder in n.builders:
@@ -405,16 +411,7 @@ async def every_builder_is_replaced(n):
     for builder in n.builders:
         for key in (builder.key, builder.next_key):
             await ask(n, "roster", "sign", request, "--key", key)
-    asked = now()
-    code, _, complaint = await n.command("roster", "submit", request, "--timeout", "60s", *api(n.builders[0]))
-    if code:
-        n.note(complaint.strip()[-150:])
-        await ask(n, "roster", "submit", request, "--timeout", "20s", node=n.relays[0])
-    n.expect(46, now() - asked < 30_000, f"the operator waited {now() - asked:.0f} ms")
-    await n.stop(n.builders)
-    for builder in n.builders:
-        builder.take_next_key(api(n.relays[0])[1])
-    n.start(n.builders)
+    await hand_over(n, request)
     await sleep(20)
 
 
