@@ -111,7 +111,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := checkRunnable(g); err != nil {
+	if err := cmp.Or(checkRunnable(g), c.checkUnused(len(keys))); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
@@ -213,17 +213,34 @@ func (c *genesisCmd) applicants() (applicants []applicant, keys []genesis.Key, e
 
 func (c *genesisCmd) localAddress(offset int) string { return fmt.Sprint("127.0.0.1:", c.Port+offset) }
 
+func (c *genesisCmd) localName(n int) (role, name string) {
+	if n < c.Relays {
+		return "relay", fmt.Sprint("relay", n)
+	}
+	return "builder", fmt.Sprint("builder", n-c.Relays)
+}
+
+// checkUnused fails if another network has left a key or settings where those of so many local nodes would go.
+func (c *genesisCmd) checkUnused(nodes int) error {
+	for n := range nodes {
+		_, name := c.localName(n)
+		for _, ending := range []string{".key", ".toml"} {
+			path := filepath.Join(c.Dir, name+ending)
+			if _, err := os.Lstat(path); err == nil {
+				return fmt.Errorf("%s exists, and may be another network's: remove it, or choose another --dir", path)
+			}
+		}
+	}
+	return nil
+}
+
 // writeLocal writes one node's key and settings, and returns the command that starts it, or else the key's file.
 func (c *genesisCmd) writeLocal(n int, key genesis.Key) (string, error) {
-	role, index := "relay", n
-	if n >= c.Relays {
-		role, index = "builder", n-c.Relays
-	}
 	dir, err := filepath.Abs(c.Dir)
 	if err != nil {
 		return "", err
 	}
-	name := fmt.Sprint(role, index)
+	role, name := c.localName(n)
 	settings, err := toml.Marshal(map[string]string{
 		"genesis": filepath.Join(dir, "genesis.json"),
 		"key":     filepath.Join(dir, name+".key"),

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/alecthomas/kong"
 
@@ -47,9 +48,19 @@ func (c *keygenCmd) Run(k *kong.Context) error {
 	if c.Role == "sender" {
 		file = "sender.key"
 	}
-	if err := key.Save(cmp.Or(c.Key, file)); err != nil {
-		return fmt.Errorf("--key: %w", err)
+	file = cmp.Or(c.Key, file)
+	err := key.Save(file)
+	if err == nil {
+		return c.printPublic(k, key)
 	}
+	// The shell has already emptied the file that an earlier run printed to.
+	if kept, unread := genesis.LoadKey(file); errors.Is(err, fs.ErrExist) && unread == nil {
+		err = errors.Join(fmt.Errorf("%w; no key was made, and the public half that is printed is that file's", err), c.printPublic(k, kept))
+	}
+	return fmt.Errorf("--key: %w", err)
+}
+
+func (c *keygenCmd) printPublic(k *kong.Context, key genesis.Key) error {
 	if c.Role == "sender" {
 		_, err := fmt.Fprintln(k.Stdout, item.NewKey(key).Sender())
 		return err
