@@ -61,6 +61,17 @@ func TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore(t *tes
 		}
 	}
 	leaver.Stop(patience)
+	refused(sign+" --dir relay0", "has not handed on in this folder") // it could have moved
+
+	leaver = n.start("relay", "relay0")
+	leaver.AwaitReady(ctx, relay)
+	leaver.HandOn()
+	for status, err := relay.Status(ctx); !strings.Contains(status.NotReady, "handed on"); status, err = relay.Status(ctx) {
+		if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
+			t.Fatalf("the status is %+v: %v", status, err)
+		}
+	}
+	leaver.Stop(patience)
 	secretive := exec.CommandContext(ctx, "sh", "-c", `umask 077 && exec "$0" `+sign+" --dir relay0", devnet.program)
 	secretive.Dir = n.dir
 	if out, err := secretive.CombinedOutput(); err != nil {

@@ -165,7 +165,7 @@ func (f *nodeFlags) run(ctx context.Context, role string, add func(*node.Options
 		return exitError{err, usageStatus}
 	case errors.Is(err, node.ErrNoSeat), errors.Is(err, node.ErrRetired):
 		return exitError{fmt.Errorf("--key: %w", err), usageStatus}
-	case errors.Is(err, node.ErrWrongFolder):
+	case errors.Is(err, node.ErrWrongFolder), errors.Is(err, node.ErrMayRetire):
 		return exitError{fmt.Errorf("--dir: %w", err), usageStatus}
 	}
 	return err

@@ -172,3 +172,33 @@ func TestNoBuilderLeavesWhileTheOneThatIsAskedLacksBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestGenesisWritesNothingBesideAnotherNetworksKeys(t *testing.T) {
+	unamended(t)
+	fixture.Must(0, os.Rename("genesis.json", "kept.json"))
+	writeFile(t, "relay0.toml", "edited")
+	_, err := execute(t, "genesis", "--relays", "3")
+	if _, absent := os.Stat("genesis.json"); err == nil || absent == nil || string(fixture.Must(os.ReadFile("relay0.toml"))) != "edited" {
+		t.Errorf("it has written a genesis or settings, and says %v", err)
+	}
+}
+
+func TestKeygenRunAgainFailsButPrintsTheSamePublicHalf(t *testing.T) {
+	t.Chdir(t.TempDir())
+	first := mustExecute(t, "keygen", "relay", "--address", "relay0:1")
+	if again, err := execute(t, "keygen", "relay", "--address", "relay0:1"); err == nil || again != first {
+		t.Errorf("it printed %q after %q, and says %v", again, first, err)
+	}
+}
+
+// A write in place that failed would take the earlier signatures with it.
+func TestSignNeverWritesOverTheSignaturesSoFar(t *testing.T) {
+	unamended(t)
+	draft := mustExecute(t, "roster", "remove", "relay0")
+	writeFile(t, "request.json", draft)
+	fixture.Must(0, os.Link("request.json", "same.json"))
+	mustExecute(t, "roster", "sign", "request.json", "--key", "builder0.key")
+	if string(fixture.Must(os.ReadFile("same.json"))) != draft || string(fixture.Must(os.ReadFile("request.json"))) == draft {
+		t.Error("the file was written in place, or not at all")
+	}
+}

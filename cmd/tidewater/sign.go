@@ -6,16 +6,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 type rosterReviewCmd struct {
@@ -93,7 +95,7 @@ type rosterSignCmd struct {
 	rosterReviewCmd
 	Key string `env:"TIDEWATER_KEY" default:"node.key" placeholder:"FILE" help:"The secret key of the seat's holder, of its next holder, or of a builder (${default})."`
 
-	Dir string `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The folder of a relay that signs its own leave or new key (${default}). It must have stopped and handed on its items, and won't start with this key again."`
+	Dir string `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The folder of a relay that signs its own leave or new key (${default}). It must have handed on its items and stopped in the last 10 minutes, and won't start with this key again."`
 	// FolderLost frees a seat whose disk is gone; there is no gain to measure. It is off since only the folder shows that no item
 	// is left behind. Give it only if the relay has stopped and its folder is lost. See journal/bugs/bug-35-leaving-with-items.md.
 	FolderLost bool `help:"Sign that without the folder. If the relay is running, what it accepts may never be included."`
@@ -112,8 +114,8 @@ func (c *rosterSignCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	file, _ := json.Marshal(q) // it was read as JSON
-	if err := os.WriteFile(c.Request, append(file, '\n'), 0o644); err != nil {
+	file, _ := json.Marshal(q)                                                       // it was read as JSON
+	if err := renameio.WriteFile(c.Request, append(file, '\n'), 0o644); err != nil { // the file may be the only copy of the others' signatures
 		return err
 	}
 	_, err = fmt.Fprintf(k.Stdout, "Signed as %s. %s\n", as, readiness(r, q))
@@ -137,7 +139,7 @@ func (c *rosterSignCmd) sign(r *roster.Roster, q *roster.Request, key genesis.Ke
 	}
 	if g.IsRelay(n) && q.Changes[own].Member.MemberKey != hash && !c.FolderLost {
 		defer syscall.Umask(syscall.Umask(0o022)) // root may sign, and the relay's own user must read the mark
-		if err := (store.Owner{Network: q.Network, Seat: g.Describe(n)}).Retire(vfs.Default, c.Dir, hash); err != nil {
+		if err := (store.Owner{Network: q.Network, Seat: g.Describe(n)}).Retire(vfs.Default, c.Dir, hash, item.TimeOf(time.Now())); err != nil {
 			return "", fmt.Errorf("not signed, since this ends the relay's key, and --dir must show that it has handed on its items: %w", err)
 		}
 	}

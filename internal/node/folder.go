@@ -13,6 +13,7 @@ import (
 var (
 	ErrWrongFolder = store.ErrWrongFolder // it has another node's data, or another release's
 	ErrRetired     = store.ErrRetired
+	ErrMayRetire   = store.ErrMayRetire
 )
 
 // checkFolder is a node's first act. A key that came after genesis is known by its role alone, until takeSeat.

@@ -68,7 +68,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		recovered.Items, err = withinFirstCeiling(cfg.Genesis, recovered.Items, n.now().Wall)
 	}
 	if err == nil {
-		err = disk.Resume(n.opts.Key.Signer().Public().Hash())
+		err = disk.Resume(n.opts.Key.Signer().Public().Hash(), item.TimeOf(n.opts.Wall()))
 	}
 	if err == nil {
 		err = n.takeFolder()
@@ -189,8 +189,8 @@ func (r *relayRole) drain() {
 	}
 	if !drained {
 		r.log.Warn("stopping before a builder has confirmed its last items; they are on its disk")
-	} else if handedOn {
-		if err := r.disk.HandedOn(); err != nil {
+	} else if handedOn && r.handingOn.Load() { // one that is only stopped may go on elsewhere
+		if err := r.disk.HandedOn(item.TimeOf(r.opts.Wall())); err != nil {
 			r.log.Warn("cannot note that it has handed on all its items", "err", err)
 		}
 	}

@@ -86,5 +86,8 @@ func (p *Process) Stop(grace time.Duration) {
 	}
 }
 
+// HandOn has a relay refuse new items, and go on with the rest.
+func (p *Process) HandOn() { p.signal(syscall.SIGUSR1) }
+
 // signal has nothing to report: signalling one's own child fails only once it has ended.
 func (p *Process) signal(s os.Signal) { _ = p.cmd.Process.Signal(s) }

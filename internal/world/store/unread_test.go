@@ -99,7 +99,7 @@ func TestFilesThatStayUnreadableGoOnceTheirStoriesWouldHave(t *testing.T) {
 func TestAMarkThatCannotBeReadLetsNoKeyResume(t *testing.T) {
 	l, _ := open(t, fixture.Unreadable(vfs.NewMem(), stoppedFile))
 	fixture.Must(0, l.dir.setMark(stoppedFile, retired(item.Hash{1})))
-	if l.Resume(item.Hash{1}) == nil {
+	if l.Resume(item.Hash{1}, 0) == nil {
 		t.Error("a key that has signed its own end may accept items")
 	}
 }
