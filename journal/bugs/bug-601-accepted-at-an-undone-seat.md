@@ -18,5 +18,6 @@ Four older tests gave a relay a roster that nothing had witnessed. They now tell
 
 **Cost.** A new key takes no item while finality stalls. Otherwise its batch is witnessed within the 12 ticks that it waits anyway.
 A relay that came after genesis, and has lost its disk, is not ready until a quorum of the builders has named a witnessed batch.
+When a single builder gets a new key, answers are `unconfirmed` until that is witnessed. Two plays of the outside check already missed their bound there, with 4 and 2 such answers of about 200. They now had 13 and 6, in one run each.
 
 **Tried, and not kept.** The first form went by `Follower.Firmest`, which counts an operator's checkpoint. A renewed checkpoint may name a batch that has no witness.
