@@ -69,6 +69,8 @@ Healthy `bundles` and `gateway` have the same figures as before. With a claim of
 At 100,000 items a second on 640 simulated relays, 49 segments were excess in the first 10 s of load, nearly all at gateways, and 2 in the next 5 s.
 There, with two seeds, 1.12% and 0.56% ended `unconfirmed`, against 0.32% and 0.47% without the rule. The p99 wait was 3.64 and 2.64 ticks, against 2.85 and 2.78. The first seed's gap is not traced.
 
+Since then the second row's wait has proven too weak, since hostile builders alone could end it, and builders wait for a quorum: see [bug 700](bugs/bug-700-a-busy-relay-needs-a-quorum.md).
+
 ## What no design can mend
 
 A relay that reaches 14 honest builders is owed `replicated`, for 90% of the rating. No builder can tell those from itself and 13 hostile ones.

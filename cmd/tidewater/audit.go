@@ -21,7 +21,7 @@ type reportFlags struct {
 	Report   string         `placeholder:"FILE" help:"Write the report as JSON."`
 	HTML     string         `placeholder:"FILE" help:"Write the report as a page with plots."`
 	Details  string         `placeholder:"FILE" help:"Write what helps to explain the result: the slowest items, where the machines' cores went, and the nodes' metrics and warnings."`
-	KnownBug []audit.Excuse `placeholder:"BUG:PERCENT" help:"Exit with 0 if the run fails only by these of the known issues, in at most this share of its requests (240) or stories (241). The verdict stays."`
+	KnownBug []audit.Excuse `placeholder:"BUG:PERCENT" help:"Exit with 0 if the run fails only by these of the known issues, in at most this share of its requests (240, 700) or stories (241, 700). The verdict stays."`
 	// Safety gives a verdict on starved cores; there is no gain to measure. It is off since it leaves promises 3 to 5 unjudged.
 	// Give it where the cores are shared, as the gate does. See journal/gate.md.
 	Safety bool `help:"Judge only what needs no deadline: nothing false, forked, invalid, included twice or lost from a disk."`

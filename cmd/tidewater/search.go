@@ -16,7 +16,7 @@ type searchCmd struct {
 	Seed     uint64          `default:"1" help:"The first seed."`
 	Count    uint64          `default:"100" help:"How many seeds to try, each in every family."`
 	Family   []search.Family `default:"basic,harsh" enum:"basic,harsh,members,traitors,wide" help:"The families of scenarios to draw from: ${enum}."`
-	KnownBug []audit.Excuse  `placeholder:"BUG:PERCENT" help:"Let up to this share of the seeds fail by one of the known issues, 240 or 241."`
+	KnownBug []audit.Excuse  `placeholder:"BUG:PERCENT" help:"Let up to this share of the seeds fail by one of the known issues, 240, 241 or 700."`
 	Print    bool            `help:"Only print the first seed's scenario file in the first family, for 'tidewater run'."`
 }
 

@@ -1,4 +1,4 @@
-# Bug 520: large orphans take over six ticks to reach every builder (open)
+# Bug 520: large orphans take over six ticks to reach every builder (partly fixed)
 
 This is what [allowances](../allowances.md) left of [bug 405](bug-405-many-orphans-are-late.md). Each case is a late delivery. An item that is delivered too late expires, even if it is `replicated`, so this is a loss. Nobody is told anything false.
 
@@ -7,15 +7,15 @@ This is what [allowances](../allowances.md) left of [bug 405](bug-405-many-orpha
 | A builder that alone has a twin's segment may learn so only from the block that has the other. | One honest block. | read |
 | Hostile relays all spend their allowances at once, on segments no larger than the twin's. | Up to 3 more blocks, for 200 MB. They can do that about once in 10 minutes. | virtual time |
 | An origin has over 64 orphans, which a hostile builder can arrange by holding a twin's segments back for 32 s. | A block more for each 64. | read |
-| **More is vouched for than the allowance holds.** The one honest voucher is cut off from nearly all other honest builders, and hostile ones lie to it. Or it has restarted, and forgotten what the origin drew. Or the relay has a third process, as after a restart. | The rest goes at 1,000 items a second, shared with the origins that have drawn on their allowances. What the ration leaves comes on top. | the cut in virtual time, below; the others only read |
+| **More is vouched for than the allowance holds.** The one honest voucher has restarted, and forgotten what the origin drew. Or the relay has a third process, as after a restart. | The rest goes at 1,000 items a second, shared with the origins that have drawn on their allowances. What the ration leaves comes on top. | read |
 | **An excess segment is at just 14 honest builders,** and hostile ones tell only one of those that they hold it too. That one vouches, and the segment has no allowance. | 6 blocks among 100 or 400 hostile relays, if hostile clients send the twin further bundles. | virtual time, by a reviewer |
 | Down and hostile builders together are a third, and the hostile ones vote but deny holding anything. | A block has 2,048 such items of all origins. Those builders could halt the chain instead. | read |
 | `logged` items of very many relays that are removed at once. | A former key is a stranger at a builder's door, which has 8 spare turns a second. | read |
 
 The first row in bold is a backlog that [no builder can tell from a flood](bug-15-a-backlog-is-no-flood.md), and under attack it can outlast any item.
 
-**The loss, reproduced** at 8a60a6c6 by someone who did not write the code. There are 40 builders, and a block takes 4 s. One honest builder is cut off for about 12 s with the 13 hostile ones, which tell it that they keep everything.
-`Will.keptInReach` then has it vouch for the excess segments of a twin, whose load leaps to 2,000 items a tick. The cut heals, and other honest builders propose every block. The hostile relays have used up their allowances and the common room.
+**A loss in a cut, since fixed,** was reproduced at 8a60a6c6 by someone who did not write the code. There are 40 builders, and a block takes 4 s. One honest builder is cut off for about 12 s with the 13 hostile ones, which tell it that they keep everything.
+`Will.keptInReach` then had it vouch for the excess segments of a twin, whose load leaps to 2,000 items a tick. The cut heals, and other honest builders propose every block. The hostile relays have used up their allowances and the common room.
 
 | cut | hostile relays, and the items in a rival | the twin's items live for | blocks after the one that shows the twin up |
 | --- | --- | --- | --- |
@@ -29,7 +29,13 @@ The first row in bold is a backlog that [no builder can tell from a flood](bug-1
 Each row is one run. No item with 110 s to live was lost, but the fault model allows 400 hostile relays, and no more than 25 were tried.
 The test has no twin process and no client: it counts a segment as `replicated` once the honest builder stores it as a replica, since the hostile ones can give the other 13 vouchers.
 
-**Tests.** `TestNothingThatWasVouchedForInACutExpiresAmidHonestBlocks` is the second row, and is expected to fail. It has the tag `sweeps`.
+**Fix.** `Will.keptInReach` is deleted. A builder vouches for an excess segment only once a quorum keep it, in a cut as at any other time. So at least 14 honest builders have the segment, where one did.
+
+**Cost.** A busy relay that reaches over a third of the builders, but no quorum, now answers `unconfirmed`: [bug 700](bug-700-a-busy-relay-needs-a-quorum.md).
+
+**Still open** are the rows of the first table. None has been seen to make an item expire, but a short-lived item could by each.
+
+**Tests.** `TestNothingThatWasVouchedForInACutExpiresAmidHonestBlocks` is the second row of the second table. It failed before the fix, and has the tag `sweeps`. `TestAnExcessSegmentsVoucherWaitsForAQuorum` has the rule alone.
 `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` is expected to fail. Three processes with one key have 10,000 items each, and each one's are at one builder.
 
 **Left to try.** Prints in the builders' announcements would show a twin within a tick. A quota at the door for former keys.

@@ -25,11 +25,13 @@ func (w *world) disturbed() bool { return len(w.faults) > 0 || len(w.plan.Hostil
 
 // These violations are open bugs, which a run may meet or not as it happens.
 const (
-	unconfirmedInTrouble = "too many requests ended unconfirmed in repair, under a shortage or a delay, or with their items late"
-	untoldAfterAFault    = "an item from before a cut or a restart was not told as replicated a tick after it was due"
+	unconfirmedInTrouble    = "too many requests ended unconfirmed in repair, under a shortage or a delay, or with their items late"
+	untoldAfterAFault       = "an item from before a cut or a restart was not told as replicated a tick after it was due"
+	unconfirmedWithNoQuorum = "too many requests ended unconfirmed at relays that reached no quorum of the builders"
+	untoldWithNoQuorum      = "an item was not told as replicated a tick after it was due, by a relay that reached no quorum of the builders"
 )
 
-var bugOf = map[string]int{unconfirmedInTrouble: 240, untoldAfterAFault: 241}
+var bugOf = map[string]int{unconfirmedInTrouble: 240, untoldAfterAFault: 241, unconfirmedWithNoQuorum: 700, untoldWithNoQuorum: 700}
 
 // Unexpected lists the violations that none of some open bugs accounts for. The verdict counts them all.
 func (r *Result) Unexpected(knownBugs ...int) []Violation {
@@ -39,13 +41,15 @@ func (r *Result) Unexpected(knownBugs ...int) []Violation {
 	})
 }
 
-// requests counts some requests for `replicated`: those that ended unconfirmed, and of those, the ones in trouble.
-type requests struct{ all, unconfirmed, troubled int }
+// requests counts some requests for `replicated`: those that ended unconfirmed, and of those, the ones in trouble, and the others that had no quorum in reach.
+type requests struct{ all, unconfirmed, troubled, noQuorum int }
 
-func (c *requests) add(s *send, troubled bool) {
+func (c *requests) add(s *send, troubled, noQuorum bool) {
 	if c.all++; s.unconfirmed() {
 		if c.unconfirmed++; troubled {
 			c.troubled++
+		} else if noQuorum {
+			c.noQuorum++
 		}
 	}
 }
@@ -70,7 +74,7 @@ func (a *audit) checkReplicated() {
 		switch {
 		case a.world.onShortMachine(int(s.relay), s.sent, s.told):
 			continue
-		case !a.world.reachesEnough(s):
+		case !a.world.reaches(s, a.world.replicasNeeded):
 			if s.unconfirmed() {
 				r.UnconfirmedApart++
 			}
@@ -82,8 +86,9 @@ func (a *audit) checkReplicated() {
 		}
 		calm := slices.ContainsFunc(settled, func(calm span) bool { return calm.from <= s.sent && s.told < calm.until })
 		troubled := s.unconfirmed() && (!calm || a.world.slowed(s) || !a.reachedEnough(s, s.told-a.tick))
-		if all.add(s, troubled); calm {
-			outsideRepair.add(s, troubled)
+		noQuorum := s.unconfirmed() && !a.world.reaches(s, a.world.quorum)
+		if all.add(s, troubled, noQuorum); calm {
+			outsideRepair.add(s, troubled, noQuorum)
 		}
 	}
 	r.ReplicatedMs, r.UnconfirmedShare, r.UnconfirmedShareOutsideRepair = times.spread(1), all.share(), outsideRepair.share()
@@ -97,6 +102,8 @@ func (a *audit) checkUnconfirmed(c requests, most float64, when string) {
 	what := "too many requests ended unconfirmed " + when
 	if float64(c.unconfirmed-c.troubled) <= most*float64(c.all) {
 		what = unconfirmedInTrouble
+	} else if float64(c.unconfirmed-c.troubled-c.noQuorum) <= most*float64(c.all) {
+		what = unconfirmedWithNoQuorum
 	}
 	if c.share() > most {
 		a.found.add(Bounds, what, "%d of %d %s, %.3g%%, and may be %v%%; %d of those were in trouble", c.unconfirmed, c.all, when, 100*c.share(), 100*most, c.troubled)
@@ -160,8 +167,12 @@ func (a *audit) itemsLeftUnconfirmed() (items int) {
 func (w *world) builders() []node { return w.nodes[w.plan.Network.Relays:] }
 
 // replicasNeeded is the least number of builders that is over a third of those that held their seats from first to last.
-func (w *world) replicasNeeded(first, last record.Time) int {
-	seated := 0
+func (w *world) replicasNeeded(first, last record.Time) int { return w.seated(first, last)/3 + 1 }
+
+// quorum is over two thirds of them.
+func (w *world) quorum(first, last record.Time) int { return 2*w.seated(first, last)/3 + 1 }
+
+func (w *world) seated(first, last record.Time) (seated int) {
 	for _, b := range w.builders() {
 		if !slices.ContainsFunc(b.outages, func(o *scenario.Outage) bool {
 			return o.Change != nil && (spans{spanOf(o, noExcuse)}).touch(first, last)
@@ -169,16 +180,16 @@ func (w *world) replicasNeeded(first, last record.Time) int {
 			seated++
 		}
 	}
-	return seated/3 + 1
+	return seated
 }
 
-// reachesEnough reports whether, throughout a request, over a third of the builders were honest, up and reachable from its relay.
-// If not, the relay owes only `logged`. A builder that can write nothing is not up.
-func (w *world) reachesEnough(s *send) bool {
+// reaches reports whether, throughout a request, so many builders were honest, up and reachable from its relay.
+// With no more than a third, the relay owes only `logged`. A builder that can write nothing is not up.
+func (w *world) reaches(s *send, builders func(first, last record.Time) int) bool {
 	if !w.disturbed() {
 		return true
 	}
-	needed := w.replicasNeeded(s.sent, s.told)
+	needed := builders(s.sent, s.told)
 	return !slices.ContainsFunc(w.epochs, func(e epoch) bool {
 		if e.from > s.told || e.until <= s.sent {
 			return false
@@ -241,6 +252,9 @@ func (a *audit) checkStoryOfReplicas(story record.Story, s *send) {
 		if due++; c.first.why != noExcuse {
 			what = untoldAfterAFault
 		}
+	}
+	if due < a.world.quorum(from, from) {
+		what = untoldWithNoQuorum
 	}
 	if due >= a.world.replicasNeeded(from, from) && a.copyReachedEnough(s, story.Asked-3*a.tick) { // a retry would be held for longer than that
 		a.found.add(Bounds, what, "item %d, accepted by relay %d at %v, asked at %v", s.item, s.relay, s.answered, story.Asked)

@@ -139,6 +139,22 @@ func TestOnlyARelayThatReachesTooFewBuildersOwesNoMoreThanLogged(t *testing.T) {
 	}
 }
 
+func TestOnlyARelayThatReachesNoQuorumShowsBug700(t *testing.T) {
+	six := strings.Replace(testNetwork, "builders = 2", "builders = 6", 1)
+	for away, want := range map[string]bool{`"4-5"`: true, `"5"`: false} {
+		paused := replicating(t, six, fault("pause", "2s", "25s", "builders = "+away)).unconfirm(1, 21*second, 23*second)
+		for i := range paused.Answers {
+			if a := &paused.Answers[i]; a.Outcome == record.Refused {
+				paused.answerLater(a, 1750) // so that its item was not late
+			}
+		}
+		r := paused.check()
+		if r.has(t, "ended unconfirmed"); r.Shows(700) != want {
+			t.Errorf("with builders %s of six away, the violations are %v", away, r.Violations)
+		}
+	}
+}
+
 func TestOnlyALoggedItemsRequestForReplicatedMayTakeFourLongTicks(t *testing.T) {
 	const late = "no answer within"
 	answered := func(r *run, synced, waited record.Time) *run {

@@ -25,13 +25,15 @@ func (r *Result) Shows(bug int) bool {
 }
 
 // Excused lists the bugs that show, and no more than their excuses allow. Bug 240 is measured
-// by the requests for `replicated` that ended unconfirmed, and bug 241 by the stories that were checked.
+// by the requests for `replicated` that ended unconfirmed, and bug 241 by the stories that were checked. Bug 700 shows in both, and goes by the greater.
 func (r *Result) Excused(excuses []Excuse) (bugs []int) {
-	shares := map[int]float64{bugOf[unconfirmedInTrouble]: r.UnconfirmedShare}
+	shares := map[int]float64{}
 	for _, v := range r.Violations {
-		if v.What == untoldAfterAFault {
-			shares[bugOf[v.What]] = float64(v.Count) / float64(r.StoriesChecked)
+		share := r.UnconfirmedShare
+		if v.What == untoldAfterAFault || v.What == untoldWithNoQuorum {
+			share = float64(v.Count) / float64(r.StoriesChecked)
 		}
+		shares[bugOf[v.What]] = max(shares[bugOf[v.What]], share)
 	}
 	for _, e := range excuses {
 		if r.Shows(e.Bug) && 100*shares[e.Bug] <= e.Percent {

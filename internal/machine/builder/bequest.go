@@ -6,7 +6,6 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
-	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -24,17 +23,9 @@ func (b *Builder) tendOrphans() {
 	if b.noteExpired(b.orphans.Tick(b.will.Available(), !b.ration.overdrawn)); b.cfg.Genesis.BlockInterval() > 0 {
 		orphans, lapsed := b.orphans.Estate()
 		b.resubmitter.Tick(lapsed, b.mesh.Roster(), b.mesh.Time())
-		b.will.Hears(b.liveBuilders())
 		b.will.Tick(append(b.estate(orphans), b.probes()...), b.mesh.Roster())
 		b.replicas.Covered(b.will.Released())
 	}
-}
-
-func (b *Builder) liveBuilders() (live set.Bitmap) {
-	for _, p := range b.builders((*peers.Peer).Live) {
-		live.Add(p.Node - len(b.cfg.Genesis.Relays))
-	}
-	return live
 }
 
 func (b *Builder) equivocates(seat genesis.Seat) bool {

@@ -5,8 +5,6 @@ package relay_test
 import (
 	"testing"
 	"time"
-
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 func TestATwinsBundleThatOneBuilderHasIsWithinTwoBlocksAmidABurst(t *testing.T) {
@@ -34,5 +32,7 @@ func TestNothingThatWasVouchedForInACutExpiresAmidHonestBlocks(t *testing.T) {
 			t.Fatal("the blocks ended before the items did")
 		}
 	}
-	knownbug.Expect(t, 520, expired > 0, "%d items expired in no block", expired)
+	if expired > 0 {
+		t.Errorf("%d items expired in no block", expired)
+	}
 }

@@ -1,10 +1,6 @@
 package bequest
 
-import (
-	"slices"
-
-	"github.com/tidewater-chain/tidewater/set"
-)
+import "slices"
 
 // A probe is a live segment of an origin that is not known to make rivals. The builder asks the others whether they hold it,
 // since its voucher waits for that, or since its origin's allowance is running out. Most builders have none.
@@ -18,21 +14,6 @@ const QuestionsInTick = 2
 // IsQuestion reports whether a list is short, and offers nothing.
 func IsQuestion(list []Listed) bool {
 	return len(list) <= mostAwaited && !slices.ContainsFunc(list, func(l Listed) bool { return l.Weight > 0 })
-}
-
-type probes struct {
-	awaited []*entry
-	heard   set.Bitmap
-}
-
-// Hears takes the other builders that are linked and live.
-func (p *probes) Hears(builders set.Bitmap) { p.heard = builders }
-
-// keptInReach reports whether all the builders that are heard keep a probe, but for as many as may be hostile, and over a third do.
-// That is a quorum while all are heard. In a cut fewer must do, since a relay that reaches over a third is owed its vouchers.
-func (w *Will) keptInReach(e *entry) bool {
-	hostile := (w.quorum - 1) / 2
-	return e.keepers.Common(w.heard) >= max(hostile, w.heard.Len()-hostile)
 }
 
 // Wake is for a few times in a tick.

@@ -36,9 +36,9 @@ type Will struct {
 	seated  bool
 	entries map[item.Hash]*entry
 	order   []*entry
-	heirs   []heir // by builder
+	heirs   []heir   // by builder
+	awaited []*entry // see Wake
 	accounts
-	probes
 }
 
 type entry struct {
@@ -281,6 +281,5 @@ func (w *Will) Available() map[item.Hash]bool {
 // available stays true of a segment that the builder has vouched for on a quorum's word, or hostile builders could take theirs back.
 func (w *Will) available(e *entry) bool { return e.released || 1+e.holders.Len() >= w.quorum }
 
-func (w *Will) secured(e *entry) bool {
-	return e.secured || 1+e.keepers.Len() >= w.quorum || e.Probe && w.keptInReach(e)
-}
+// secured takes a quorum even in a cut. Any fewer may be hostile, but for too few honest ones to get the segment into a block.
+func (w *Will) secured(e *entry) bool { return e.secured || 1+e.keepers.Len() >= w.quorum }
