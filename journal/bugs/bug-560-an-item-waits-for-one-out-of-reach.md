@@ -19,4 +19,21 @@ The relay's return ends the wait. It takes over a third of the builders to be ho
 | Voters ignore a link to a segment that they have long lacked | This would keep the row on time, and give up order in this case. But it is a new rule for batches, on which honest voters would differ whenever a hostile builder gave A to a few. Not built. |
 | Link only where a quorum has vouched | The default answer would then promise no order, and more lost disks would bring the same case. |
 
-**Test.** `TestADeliveredItemWaitsForNoSegmentThatEveryHonestBuilderLacks` is expected to fail.
+## No fix keeps both promises
+
+Nobody but its author has attacked this argument yet. Take two runs, in which A lives for 60 s and B for 30. In each the relay and one honest builder fall silent after both answers, and the hostile builder passes on B alone.
+
+1. The two stay away until B has expired.
+2. They were only cut off, and return with A after the second block that owes B.
+
+Both are within the fault model, and the builders that vote see the same in each until that second block. Inclusion in run 1 needs B in that block, so B is in it in run 2 as well.
+When A then returns, a batch either includes A, which breaks order, or never does, which loses a `replicated` item that has time to live. This holds for any rule, format or evidence, since only the absent nodes and the hostile one have A's body.
+
+Only an earlier refusal could rule those runs out: B must not exist until A is at an honest builder of every quorum that could vote. A's vouchers and that quorum must then share more than the hostile third, so `replicated` would take a quorum always.
+That gives up the promise that over a third suffice. And it still fails if those builders lose their disks, which the fault model allows of all but one honest disk.
+
+**What the second option would buy.** The hostile builder can make B expire in any case, by keeping it back. So the rule saves no item from an attacker. It gives the attacker a new power instead: to put B before A, whenever a relay and one builder are cut off for as long as voters wait.
+To meet the two blocks that wait must be about six ticks, which [an ordinary backlog](bug-15-a-backlog-is-no-flood.md) outlasts, so order would also break with no attacker. And a relay that gave each proposer its own version of B could fail its rounds, since the voters would not have waited.
+Today B's client is told the truth, that B has expired, and can send it again. With the rule, a ledger would execute B before A and nobody would be told. So it is still not built.
+
+**Tests.** `TestADeliveredItemWaitsForNoSegmentThatEveryHonestBuilderLacks` is run 1, and is expected to fail. `TestOrderHoldsIfTheEarlierItemReturnsAfterBlocksThatOwedTheLater` begins alike, and then the relay returns. It passes.
