@@ -67,7 +67,7 @@ func (b *Builder) propose(e core.Propose) {
 	limits := chain.LimitsOf(b.cfg.Genesis)
 	ripe := b.cfg.Genesis.Tick().At(b.mesh.Time()) - ripeTicks
 	next := b.mesh.Time().Add(e.Lead + chain.Stride(b.cfg.Genesis))
-	urgent := b.urgent(ripe, next)
+	urgent, overdue := b.urgent(ripe, next), b.lastOwed()
 	live := b.snapshot(func(r *pool.Row) set.Bitmap {
 		switch {
 		case r.ID.Tick <= ripe:
@@ -95,7 +95,7 @@ func (b *Builder) propose(e core.Propose) {
 		for _, o := range orphans {
 			named[o.Name()] = true
 		}
-		left := leftOut(live, gathering.Reaches, ripe+ripeTicks-owedTicks, next)
+		left := leftOut(live, gathering.Reaches, overdue, next)
 		candidates := slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool {
 			return named[s.Name()] || left[s.Name()] || !fits(s.Segment)
 		})

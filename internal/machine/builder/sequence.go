@@ -41,14 +41,23 @@ func (b *Builder) unblocked(q sequence, fits func(*set.Segment) bool) (test func
 // owedTicks is the age at which a block first owes a segment, by promise 3.
 const owedTicks = 6
 
+// lastOwed is the newest row that the last block may have owed, so it is overdue and can't wait for another. A row's first items are logged a tick before it begins.
+func (b *Builder) lastOwed() set.Tick {
+	tip := b.mesh.Chain().Tip()
+	if tip == nil {
+		return 0
+	}
+	return b.cfg.Genesis.Tick().At(tip.Head.Date()) + 1 - owedTicks
+}
+
 // leftOut names the live segments that a proposal's proofs don't reach. Their origins' next segments have no links to them yet.
-// So that those keep their order, it names them too, unless they are of an owed row or have an item that expires before the next block.
-func leftOut(live snapshot, reaches func(set.Name) bool, owed set.Tick, next item.Time) map[set.Name]bool {
+// So that those keep their order, it names them too, unless they are of an overdue row or have an item that expires before the next block.
+func leftOut(live snapshot, reaches func(set.Name) bool, overdue set.Tick, next item.Time) map[set.Name]bool {
 	left, behind := map[set.Name]bool{}, map[genesis.Seat]bool{}
 	for _, r := range live {
 		for _, s := range r.segments {
 			name, seat := s.Name(), genesis.SeatOf(s.Name())
-			if !reaches(name) || name.Tick > owed && behind[seat] && !expiresBy(s, next) {
+			if !reaches(name) || name.Tick > overdue && behind[seat] && !expiresBy(s, next) {
 				left[name], behind[seat] = true, true
 			}
 		}

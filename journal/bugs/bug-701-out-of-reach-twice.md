@@ -1,0 +1,11 @@
+# Bug 701: with a slow prover and many builders, an item can miss its two blocks (open)
+
+**Found by** the simulator, in a search for a case of [bug 535](bug-535-a-logged-item-is-overtaken.md). It showed before that bug's fix too.
+
+**How it shows.** With no fault, 128 relays in 16 shards, 32 builders and the prover `rated*4`, 18 of about 7,200 items miss the second block that owes them. Every builder had them within three ticks, and none expired.
+
+**The likely cause,** by reading; we traced no item. A proposal has room for fewer proofs than there are shards and exports. It takes those that add the most, and each peer's oldest in turn. Nothing prefers a segment that the last block owed too.
+
+**Left to try.** Give some of a proposal's inputs to such segments first. Hostile relays can fill old rows with segments under a proof each, so the origins must share those inputs. More inputs were tried for [bug 15](bug-15-a-backlog-is-no-flood.md), and made blocks late.
+
+**Test.** `scenarios/open/a-slow-prover-among-many-builders.toml`.
