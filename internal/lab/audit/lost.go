@@ -17,7 +17,9 @@ func (b *builderAudit) lostWithDisk(item int32, e *entry, s *send, deadline reco
 	case b.seen.Run.Mode == record.Processes:
 		return !b.presumedHeld(item, s, record.At(outage.From), deadline)
 	}
-	owes := func(holder int, since record.Time) bool { return b.owedBy(holder, since, item, e, s, deadline) }
+	owes := func(holder int, since record.Time) bool {
+		return b.owedBy(holder, since, item, e, s, deadline) != never
+	}
 	return !slices.ContainsFunc(b.seen.Coverage, func(c *record.Coverage) bool { return owes(c.Builder, c.Time(item)) }) &&
 		!slices.ContainsFunc(b.seen.Holdings, func(h record.Holding) bool {
 			_, held := slices.BinarySearch(h.Items, item)
@@ -25,19 +27,36 @@ func (b *builderAudit) lostWithDisk(item int32, e *entry, s *send, deadline reco
 		})
 }
 
-// owedBy reports whether a node that held an item since some time could reach this builder
-// for long enough to pass it on, and did not.
-func (b *builderAudit) owedBy(holder int, since record.Time, item int32, e *entry, s *send, deadline record.Time) bool {
+// checkPassedOn holds the other builders to an item whose relay never comes within reach again, whatever its client was told.
+func (b *builderAudit) checkPassedOn(item int32, e *entry, s *send, t terms) {
+	if b.world.nodes[s.relay].hostile < e.gone() {
+		return
+	}
+	due := never
+	for _, c := range b.seen.Coverage {
+		due = min(due, b.owedBy(c.Builder, c.Time(item), item, e, s, after(s.answered, t.within)))
+	}
+	if due != never {
+		b.reportLate(item, s, due, b.node.covered(item, due))
+	}
+}
+
+// owedBy returns by when a node that held an item since some time should have passed it on to this builder,
+// or never if it did so, or could not reach the builder for long enough.
+func (b *builderAudit) owedBy(holder int, since record.Time, item int32, e *entry, s *send, deadline record.Time) record.Time {
 	if holder == b.builder || since == never {
-		return false
+		return never
 	}
 	from, life := since, b.node.lifeAt(deadline)
 	if life >= 0 {
 		from = max(since, b.node.lives[life].Started)
 	}
 	due := max(deadline, b.obstacles[holder].run(from, b.world.termsOf(s, b.builder).within).deadline)
-	return due < min(e.gone(), b.seen.Machine.End) && b.world.nodes[holder].survives(since, due) &&
-		b.node.lifeAt(due) == life && b.node.covered(item, due) > due
+	if due < min(e.gone(), b.seen.Machine.End) && b.world.nodes[holder].survives(since, due) &&
+		b.node.lifeAt(due) == life && b.node.covered(item, due) > due {
+		return due
+	}
+	return never
 }
 
 // presumedHeld stands in for a look into every pool, which no run on processes can take.

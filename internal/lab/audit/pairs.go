@@ -170,6 +170,8 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 		}
 		if !broken && s.replicated() {
 			b.checkOutlivesRelay(item, e, s, t, c)
+		} else if !broken && c.deadline == never {
+			b.checkPassedOn(item, e, s, t)
 		}
 		switch {
 		case t.during >= 0 && !accepted:
