@@ -16,7 +16,7 @@ Six honest blocks were empty. All 20,800 `replicated` items missed their two blo
 
 **Fix.** The missing invariant: each origin's old cells go from the oldest, and the origins have equal weights in turn (`backfill/choose.go`, `fold.ByUrgency`).
 An ask is bounded by weight, going by each origin's last segments. A want that a shared patch can't hold gets its own. The fewer the builders, the larger a patch, up to a full export; among 40 it is as before.
-A builder's syncs and a relay's export of its own segments had the same order, and now share the new one. The audit holds the vouching builders to six ticks whenever the relay is away.
+A builder's syncs and a relay's export of its own segments had the same order, and now share the new one. The audit holds the vouching builders to six ticks whenever the relay is away, and any builder that has the item if the relay never returns.
 
 | `a-dead-relays-…`, simulated, one run each | expired before | pairs late or never covered before | now |
 | --- | --- | --- | --- |

@@ -156,7 +156,11 @@ func TestPromise3EndsWithTheItemOrItsRelay(t *testing.T) {
 			t.Errorf("want %q, got %v", want, result.Excuses)
 		}
 	}
-	uncovered(flawless(t, "0s", fault("kill", "20s", "", `relays = "2"`)), relayDown)
+	dead := flawless(t, "0s", fault("kill", "20s", "", `relays = "2"`))
+	dead.cover(builder0, dead.accepted(2, 19*second), never)
+	dead.breaks(SixTicks, "never covered") // since the other builder has it
+	dead.cover(builder1, dead.accepted(2, 19*second), never)
+	uncovered(dead, relayDown)
 	uncovered(flawless(t, "0s", "[[hostile]]\nkind = \"withhold\"\nrelays = \"2\"\nfrom = \"20s\""), relayHostile)
 	uncovered(flawless(t, "0s", fault("partition", "20s", "28s", `relays = "2"`)), cutOff)
 
