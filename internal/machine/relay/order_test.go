@@ -202,3 +202,22 @@ func (s *saga) restartOnlyTheRelays() {
 	}
 	s.Ticks(12)
 }
+
+// Only the chain that a fork's cure has discarded had the segment that the checkpoint's links to. A record of the log follows the checkpoint's.
+func TestNewItemsWaitForNoSegmentThatOnlyADiscardedChainHad(t *testing.T) {
+	s := newSaga(t)
+	name := set.Name{Tick: s.Genesis.Tick().At(s.Time())}
+	discarded := set.NewLink(name.Tick, name.Tick-60, s.Time().Add(80*time.Second), s.Genesis.Tick())
+	accept(t, s.Stage, 0, lasting(s.Stage, 100*time.Second))
+	s.Kill(0)
+	disk := &s.Nodes[0].Disk
+	disk.Column = s.Aggregate(fixture.Must(set.NewSegment(name, 0, lasting(s.Stage, 90*time.Second), discarded)))
+	disk.Items[0].Follows = []set.Tick{name.Tick}
+	s.Start(0)
+	s.Ticks(12)
+	body := lasting(s.Stage, 20*time.Second)
+	accept(t, s.Stage, 0, body)
+	if err := s.vote(s.Time().Add(time.Second), s.segmentOf(body)); err != nil {
+		t.Error(err)
+	}
+}

@@ -126,15 +126,28 @@ func (l *linking) inherit(items []core.Log) {
 // followInherited takes those that the checkpoint or the peers have brought back by now. The rest matter until the recovered items are in segments.
 // It passes over a segment that waits for one of the rest, which may be lost. Whatever else a segment links to was in a batch before the crash.
 func (o *Outbox) followInherited() {
-	if !o.backlog {
-		o.linking.inherited = nil
-	}
 	inherited := func(tick set.Tick) bool { return slices.Contains(o.linking.inherited, tick) }
 	for _, tick := range o.linking.inherited {
-		if s := o.mesh.Live(set.Name{Tick: tick, Shard: o.seat.Shard, Origin: o.seat.Origin}); s != nil && !slices.ContainsFunc(o.unfollowed(s), inherited) {
+		if s := o.liveAt(tick); s != nil && !slices.ContainsFunc(o.unfollowed(s), inherited) {
 			o.follow(s)
 		}
 	}
+}
+
+// disinherit is for when the recovered items are all in segments, and before the relay takes new ones. These follow only what
+// builders have vouched for in this life, since an earlier life's vouchers and batches may be those of a chain that was given up.
+func (o *Outbox) disinherit() {
+	followed := o.linking.followed
+	o.linking = linking{}
+	for _, tick := range followed {
+		if s := o.liveAt(tick); s != nil && o.owner.Replicated(s) {
+			o.follow(s)
+		}
+	}
+}
+
+func (o *Outbox) liveAt(tick set.Tick) *set.Segment {
+	return o.mesh.Live(set.Name{Tick: tick, Shard: o.seat.Shard, Origin: o.seat.Origin})
 }
 
 // links returns those of a new segment.

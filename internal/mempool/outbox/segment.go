@@ -175,8 +175,9 @@ func (o *Outbox) fold() {
 	}
 	o.owner.Folding()
 	o.foldAndOffer(o.closeSegment())
-	if len(o.waiting) == 0 {
+	if o.backlog && len(o.waiting) == 0 {
 		o.backlog = false
+		o.disinherit()
 	}
 }
 
