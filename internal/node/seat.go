@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -100,7 +101,23 @@ func (n *node) takeSeat(ctx context.Context) error {
 	case holder.Follows(n.term):
 		n.log.Warn("its key has left the roster, by a batch that it does not know to be witnessed; it waits in case that was replaced", "amendment", holder.Since)
 	}
+	if err := n.holdForProver(r); err != nil {
+		return fmt.Errorf("open %s: %w", n.opts.Dir, err)
+	}
 	return n.awaitSeat(ctx, r)
+}
+
+// holdForProver keeps at hand the amendments that a relay's outside prover asks for after each of its restarts. No accepted item could be proven without them.
+func (n *node) holdForProver(r *roster.Roster) error {
+	switch {
+	case n.roster == nil || n.opts.ProverSocket == "" || !n.opts.Genesis.IsRelay(n.self):
+		return nil
+	case n.opts.ProverFollowsRaises: // a raise is shown by every amendment before it
+		return n.roster.Hold(math.MaxUint32)
+	case n.term > 0:
+		return n.roster.Hold(r.Latest(n.self).Since)
+	}
+	return nil
 }
 
 // mayReturn reports whether a key whose term has ended may have the seat on another branch. Only its peers can show

@@ -73,6 +73,30 @@ func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
 	}
 }
 
+func TestARestartedProverGetsTheTitleThoughItsFileIsDamaged(t *testing.T) {
+	virtual.Exempt() // its prover is behind a socket
+	w := newLoneChain(t)
+	w.start(1, vfs.Default)
+	builder, _ := w.start(theBuilder, vfs.Default, givingUpOn(0))
+	w.awaitHeight(builder, 1)
+	q := w.Request(roster.New(w.Genesis), 0, fixture.Key(100).Relay("new:1"), fixture.Key(0))
+	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		t.Fatal(err)
+	}
+	stopProver := w.serveProver(prover.Titled(w.Genesis, w.Prover))
+	relay, _ := w.start(0, vfs.Default, func(o *Options) { o.Key, o.Join = fixture.Key(100), []string{builder.URL()} })
+	w.eventually("a saved tip, which follows the saved roster", func(context.Context) error {
+		_, err := os.Stat(filepath.Join(w.folder(0), "tip", "value"))
+		return err
+	})
+	if err := os.Truncate(fixture.Must(filepath.Glob(filepath.Join(w.folder(0), "roster", "*.batch")))[0], 10); err != nil {
+		t.Fatal(err)
+	}
+	stopProver()
+	w.serveProver(prover.Titled(w.Genesis, w.Prover))
+	w.submit(relay) // which waits until the builder has it under a proof
+}
+
 func TestACheckpointThatANodeHasPassedDoesNotKeepItDownWhenAnAmendmentIsDamaged(t *testing.T) {
 	w := newLoneChain(t)
 	relay, stop := w.start(1, vfs.Default)

@@ -3,7 +3,7 @@ package roster
 import "sync/atomic"
 
 // A Certificate is the head and the commit of an amendment's block, which is 90 KB with 40 builders.
-// It is in memory only until a disk has it. It is safe for concurrent use.
+// Unless a prover may ask for it, it is in memory only until a disk has it. It is safe for concurrent use.
 type Certificate struct {
 	size  int
 	place atomic.Pointer[place]
@@ -24,6 +24,15 @@ func Hold(encoded []byte) *Certificate {
 
 // Release frees its memory. From now on it is read by the function.
 func (c *Certificate) Release(read func() ([]byte, error)) { c.place.Store(&place{read: read}) }
+
+// Recall undoes Release.
+func (c *Certificate) Recall() error {
+	encoded, err := c.Read()
+	if err == nil {
+		c.place.Store(&place{held: encoded})
+	}
+	return err
+}
 
 // Size is that of its encoding.
 func (c *Certificate) Size() int { return c.size }

@@ -150,14 +150,19 @@ func (c *Client) Bundle(parts []proof.Part) (bundle proof.Part, err error) {
 func (c *Client) Fold(f proof.Fold) (proof.Proof, error) {
 	f = f.Trimmed()
 	p, err := prove(c, c.remote.Fold, encodeFold(c.network, f, &c.bases))
-	raised := f.Own != nil && c.roster != nil && f.Own.Segment.Len() > c.roster().Genesis().SegmentCeiling()
-	if errors.Is(err, errUnknownBase) || raised && proof.Invalid(err) { // it has restarted, or two folds crossed on their way, or it has not heard of a raise
-		c.bases.forget()
-		whole := encodeFold(c.network, f, new(bases))
-		if whole.Own != nil && c.roster != nil {
-			whole.Own.Amendments, _ = roster.Certificates(c.roster().Amendments()) // the store reports damage, and those before it may be enough
-		}
-		p, err = prove(c, c.remote.Fold, whole)
+	amended := f.Own != nil && c.roster != nil && (f.Own.Segment.Term() > 0 || f.Own.Segment.Len() > c.roster().Genesis().SegmentCeiling())
+	if !errors.Is(err, errUnknownBase) && (!amended || !proof.Invalid(err)) {
+		return p, err
+	}
+	// It has restarted, or two folds crossed on their way, or it has not heard of an amendment, or has one that was replaced.
+	c.bases.forget()
+	whole := encodeFold(c.network, f, new(bases))
+	var unread error // those before it may be enough
+	if amended {
+		whole.Own.Amendments, unread = roster.Certificates(c.roster().Amendments())
+	}
+	if p, err = prove(c, c.remote.Fold, whole); err != nil && unread != nil { // a verdict on part of the witness is none on the fold
+		return nil, fmt.Errorf("%s; it was not sent amendment %d: %w", err.Error(), len(whole.Own.Amendments)+1, unread)
 	}
 	return p, err
 }

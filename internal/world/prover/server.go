@@ -129,11 +129,12 @@ func (s *server) Bundle(_ context.Context, r *pb.BundleRequest) (*pb.Answer, err
 
 func (s *server) Fold(_ context.Context, r *pb.FoldRequest) (*pb.Answer, error) {
 	f, err := decodeFold(r, &s.bases)
-	if t, ok := s.system.(*titled); ok && err == nil && f.Own != nil {
-		err = t.learn(f.Own.Segment, r.Own.Amendments)
+	system := s.system
+	if t, ok := system.(*titled); ok && err == nil && f.Own != nil {
+		system, err = t.learn(f.Own.Segment, r.Own.Amendments)
 	}
 	if err != nil {
 		return answer(nil, err)
 	}
-	return answer(s.system.Fold(f))
+	return answer(system.Fold(f))
 }

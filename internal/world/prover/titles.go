@@ -3,10 +3,10 @@ package prover
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/item"
@@ -21,39 +21,39 @@ func (c *Client) Entitle(current func() *roster.Roster) { c.roster = current }
 // titled is a stand-in that checks for itself, from genesis, the amendments that it is sent.
 type titled struct {
 	*proof.StandIn
-	roster   atomic.Pointer[roster.Roster]
 	learning sync.Mutex
+	roster   *roster.Roster
 }
 
 // Titled returns a system with which Serve also serves relays that came after genesis.
 func Titled(g *genesis.Genesis, standIn *proof.StandIn) proof.System {
-	t := new(titled)
-	t.roster.Store(roster.New(g))
-	t.StandIn = standIn.WithTitles(func(relay genesis.Node, term set.Term) item.Hash { return t.roster.Load().Title(relay, term) }).
-		WithCeilings(func(tick set.Tick) int { return t.roster.Load().Ceiling(tick) })
-	return t
+	return &titled{StandIn: standIn, roster: roster.New(g)}
 }
 
-// learn asks for the amendments, with errUnknownBase, if it has none that bear on a segment.
-func (t *titled) learn(s *set.Segment, certificates [][]byte) error {
+// learn returns the system for the fold of a segment. It asks for the amendments, with errUnknownBase, if it has none that bear on the segment.
+// A prover can outlive a branch of the chain, so the amendments that it is sent replace any that they contradict.
+func (t *titled) learn(s *set.Segment, certificates [][]byte) (proof.System, error) {
 	t.learning.Lock()
 	defer t.learning.Unlock()
-	r, name := t.roster.Load(), s.Name()
-	relay := r.Genesis().RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
-	untitled := s.Term() > 0 && r.Title(relay, s.Term()) == item.Hash{}
-	if len(certificates) == 0 && untitled {
-		return errUnknownBase
+	r, g := t.roster, t.roster.Genesis()
+	if len(certificates) == 0 && s.Term() > 0 && r.Title(g.RelayAt(genesis.SeatOf(s.Name())), s.Term()) == (item.Hash{}) {
+		return nil, errUnknownBase
 	}
-	if len(certificates) <= int(r.Number()) {
-		return nil
+	if shared := min(len(certificates), int(r.Number())); shared > 0 { // each amendment's head names the one before
+		if last := codec.NewReader(certificates[shared-1]); chain.ReadHead(&last).Hash() != r.Amendments()[shared-1].Head {
+			r = roster.New(g)
+		}
 	}
-	commits, err := comet.NewVerifier(r.Genesis())
-	if err != nil {
-		return err
+	if len(certificates) > int(r.Number()) {
+		commits, err := comet.NewVerifier(g)
+		if err != nil {
+			return nil, err
+		}
+		r, err = chain.Replay(r, uint32(len(certificates)), commits, func(after uint32) ([][]byte, error) { return certificates[after:], nil })
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", proof.ErrNotOrigin, err)
+		}
+		t.roster = r
 	}
-	r, err = chain.Replay(r, uint32(len(certificates)), commits, func(after uint32) ([][]byte, error) { return certificates[after:], nil })
-	if t.roster.Store(r); err != nil {
-		return fmt.Errorf("%w: %w", proof.ErrNotOrigin, err)
-	}
-	return nil
+	return t.WithTitles(r.Title).WithCeilings(r.Ceiling), nil
 }

@@ -1,11 +1,13 @@
 package prover
 
 import (
+	"io/fs"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet/comettest"
@@ -44,5 +46,55 @@ func TestAProverLearnsOfARaiseAndHoldsEachSegmentToItsOwnTicksCeiling(t *testing
 		if (err == nil) != c.proven || proof.Failed(err) {
 			t.Errorf("%+v: %v", c, err)
 		}
+	}
+}
+
+// rekeyed returns the roster of a chain on which relay 0 has been given some keys in turn.
+func rekeyed(n *fixture.Network, keys ...genesis.Node) *roster.Roster {
+	builders := comettest.Builders{Network: n.ID, Keys: []genesis.Key{fixture.Key(1)}}
+	h := chaintest.NewHistory(n.Genesis, fixture.Now, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return builders.Sign(b) })
+	for _, key := range keys {
+		h.Add(roster.Change{Node: 0, Member: fixture.Key(key).Relay("new:1")})
+	}
+	return h.Roster
+}
+
+// foldAs asks for the fold of a segment by relay 0's last key in a roster.
+func foldAs(n *fixture.Network, client *Client, r *roster.Roster, key genesis.Node) error {
+	term := r.Latest(0).Term
+	s := fixture.Must(set.NewTitledSegment(set.Name{Tick: fixture.Tick}, set.TitleOf(term, r.Title(0, term)), 0, n.Body(0)))
+	own := n.Own(s)
+	own.Signature = proof.NewSigner(n.ID, fixture.Key(key))(s)
+	client.Entitle(func() *roster.Roster { return r })
+	_, err := client.Fold(proof.Fold{Own: own, Output: fixture.Must(set.Of(s)), Cutoff: fixture.Now})
+	return err
+}
+
+func TestAProverThatOutlivesABranchTakesTheAmendmentsThatReplacedIts(t *testing.T) {
+	n := fixture.NewChain(1, 1, time.Second)
+	client := connect(t, n.ID, Titled(n.Genesis, n.Prover), n.Genesis)
+	for _, keys := range [][]genesis.Node{{100}, {101}, {102, 103}, {104}} {
+		if err := foldAs(n, client, rekeyed(n, keys...), keys[len(keys)-1]); err != nil {
+			t.Errorf("on the branch with the keys %v: %v", keys, err)
+		}
+	}
+	if err := foldAs(n, client, rekeyed(n, 104), 100); !proof.Invalid(err) {
+		t.Errorf("a key of a replaced branch gets %v", err)
+	}
+}
+
+// A verdict would end the relay.
+func TestAnAmendmentThatCannotBeReadIsAFailureAndNoVerdict(t *testing.T) {
+	n := fixture.NewChain(1, 1, time.Second)
+	client, r := connect(t, n.ID, Titled(n.Genesis, n.Prover), n.Genesis), rekeyed(n, 100, 101)
+	second := r.Amendments()[1].Certificate
+	encoded := second.Held()
+	second.Release(func() ([]byte, error) { return nil, fs.ErrPermission })
+	if err := foldAs(n, client, r, 101); !proof.Failed(err) {
+		t.Errorf("while it can't be read: %v", err)
+	}
+	second.Release(func() ([]byte, error) { return encoded, nil })
+	if err := foldAs(n, client, r, 101); err != nil {
+		t.Errorf("once it can: %v", err)
 	}
 }

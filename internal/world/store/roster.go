@@ -27,6 +27,7 @@ type Roster struct {
 	files   *Batches
 	current atomic.Pointer[chain.Trust]
 	damaged func(error)
+	held    uint32 // the last amendment whose certificate stays in memory
 
 	writing sync.Mutex
 	saved   atomic.Pointer[chain.Checkpoint]
@@ -100,11 +101,24 @@ func (s *Roster) release(a *roster.Amendment) {
 func (s *Roster) releaseSaved(r *roster.Roster) {
 	saved, own := int(s.saved.Load().Amendments), s.Current().Amendments()
 	for i, a := range slices.Backward(r.Amendments()[:min(saved, len(own), int(r.Number()))]) {
-		if a.Head != own[i].Head || a.Certificate.Held() == nil {
+		if a.Number <= s.held || a.Head != own[i].Head || a.Certificate.Held() == nil {
 			return
 		}
 		s.release(a)
 	}
+}
+
+// Hold keeps the certificates of the amendments up to a number in memory, where no damage to their files can reach them.
+// It must be called before the roster is shared.
+func (s *Roster) Hold(last uint32) error {
+	s.held = last
+	r := s.Current()
+	for _, a := range r.Amendments()[:min(last, r.Number())] {
+		if err := a.Certificate.Recall(); err != nil {
+			return fmt.Errorf("%w: %w", errRosterUnread, err)
+		}
+	}
+	return nil
 }
 
 // Trust returns what is believed.

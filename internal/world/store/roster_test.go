@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -80,5 +81,23 @@ func TestAmendmentsThatAreOnTheDiskLeaveMemory(t *testing.T) {
 	}
 	if got, err := roster.Certificates(s.Current().Amendments()); len(got) != 2 || err == nil || damage != 1 {
 		t.Errorf("with the third file gone it read %d, and reported damage %d times: %v", len(got), damage, err)
+	}
+}
+
+// The first amendment has left memory before the call, and the second comes after it.
+func TestHeldAmendmentsOutliveTheirFiles(t *testing.T) {
+	g, commits, disk := fixture.NewChain(1, 1, time.Second).Genesis, chaintest.Commits{}, vfs.NewMem()
+	h := chaintest.NewHistory(g, fixture.Now, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
+	s := fixture.Must(store.OpenRoster(disk, "/roster", roster.New(g), commits, func(error) {}))
+	amend := func() error {
+		h.Add(roster.Change{Node: 0, Member: fixture.Key(0).Relay(fmt.Sprint("moved:", h.Height))})
+		s.Finalized(h.Notices[h.Height])
+		return s.Sync()
+	}
+	if err := errors.Join(amend(), s.Hold(2), amend(), amend(), disk.RemoveAll("/roster")); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := roster.Certificates(s.Current().Amendments()); len(got) != 2 || err == nil {
+		t.Errorf("it read %d of 3: %v", len(got), err)
 	}
 }

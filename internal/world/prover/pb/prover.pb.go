@@ -957,7 +957,7 @@ type Own struct {
 	PublicKey []byte `protobuf:"bytes,7,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	Signature []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
 	// How many keys the seat has had since genesis. Above 0 the key needs a title, which the
-	// amendments to the roster show. They are sent, from the first on, only after VERDICT_UNKNOWN_BASE.
+	// amendments to the roster show. They are sent, from the first on, only after VERDICT_UNKNOWN_BASE or VERDICT_INVALID.
 	Term       uint32   `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	Amendments [][]byte `protobuf:"bytes,10,rep,name=amendments,proto3" json:"amendments,omitempty"`
 	// Up to 10, of 4 bytes each. They are in the digest. There are none unless genesis has "ordered".
