@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -82,6 +83,54 @@ func TestATwinHandsOnItsItemsWhileTheOtherWantsItsLinks(t *testing.T) {
 			w.awaitSealed(builder, id)
 			if s := fixture.Must(builder.Status(t.Context())); s.Ticks-began > 30 || len(s.Bans) > 0 {
 				t.Errorf("it took %d ticks, and the builder has the bans %v", s.Ticks-began, s.Bans)
+			}
+		})
+	}
+}
+
+// The twin at the address signs every name, so each segment that the other makes may lose its name too.
+func TestADisplacedTwinsItemsGetPastABusyTwin(t *testing.T) {
+	for _, interval := range []time.Duration{0, time.Second} {
+		t.Run(interval.String(), func(t *testing.T) {
+			w := networkOf(t, fixture.NewChain(2, 1, interval))
+			var healed atomic.Bool
+			behindACut := func(o *Options) {
+				o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+					if !healed.Load() && address != w.Genesis.Member(1).Address {
+						return nil, errors.New("it is cut off")
+					}
+					return w.dial(ctx, address)
+				}
+			}
+			home, builderAddress := w.Genesis.Member(0).Address, w.Genesis.Member(theBuilder).Address
+			w.start(1, vfs.NewMem(), behindACut)
+			builder, _ := w.start(theBuilder, vfs.Default, w.reaching(0))
+			busy, _ := w.start(0, vfs.NewMem(), w.routed(map[string]string{home: home, builderAddress: builderAddress}))
+			other, _ := w.start(0, vfs.NewMem(), unlisted, behindACut)
+			var load sync.WaitGroup
+			t.Cleanup(load.Wait)
+			load.Go(func() {
+				for wait.For(t.Context(), 200*time.Millisecond) {
+					_ = w.offer(t.Context(), busy.WithAck(client.AckLogged)) // it may refuse in the other's turns
+				}
+			})
+			w.eventually("readiness", busy.Ready)
+			var ids []item.ID
+			for range 4 {
+				time.Sleep(time.Second + time.Millisecond) // so that no item is one of the load
+				ids = append(ids, w.submit(other.WithAck(client.AckLogged)))
+			}
+			healed.Store(true)
+			began := fixture.Must(builder.Status(t.Context())).Ticks
+			for _, id := range ids {
+				w.eventually("the item's arrival", func(ctx context.Context) error {
+					_, err := builder.Story(ctx, id)
+					return err
+				})
+			}
+			took := fixture.Must(builder.Status(t.Context())).Ticks - began
+			if took > 40 {
+				t.Errorf("it took %d ticks", took)
 			}
 		})
 	}

@@ -77,7 +77,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.timekeeper.Corroborated,
 	})
 	r.ingress.Gate().WarmUp(recovered.Column.Set.Segments())
-	r.custody = custody.New(cfg, custody.Relay{Mesh: r.mesh, Outbox: r.outbox, Status: r.status, Replicated: r.vouchers.Enough, NotReady: r.notReady}, recovered)
+	r.custody = custody.New(cfg, custody.Relay{Mesh: r.mesh, Outbox: r.outbox, Status: r.status, Replicated: r.vouchers.Enough, Refused: r.vouchers.Refused, NotReady: r.notReady}, recovered)
 	return r
 }
 

@@ -71,9 +71,10 @@ type run struct {
 
 type tally struct {
 	builders set.Bitmap
-	askedAt  uint64 // in ticks
-	told     bool   // the clients, that there are enough
-	spoilt   bool   // a builder has sent a voucher that did not count
+	refusers set.Bitmap // the builders that have had another segment of its name
+	askedAt  uint64     // in ticks
+	told     bool       // the clients, that there are enough
+	spoilt   bool       // a builder has sent a voucher that did not count
 }
 
 // NewCollector returns a collector that has no vouchers.
@@ -141,6 +142,7 @@ func (c *Collector) forgetFormerBuilders() {
 		if n := len(c.cfg.Genesis.Relays) + index; was.Latest(n).MemberKey != is.Latest(n).MemberKey {
 			for _, t := range c.tallies {
 				t.builders.Remove(index)
+				t.refusers.Remove(index)
 			}
 		}
 	}
@@ -180,6 +182,7 @@ func (c *Collector) take(from *peers.Peer, v wire.Voucher) {
 	case s == nil || c.tally(s).builders.Has(index):
 	case covers(s.Digest()):
 		c.count(from, index, s)
+	case c.takeShowing(from, v, s):
 	case !from.IsRelay():
 		c.tally(s).spoilt = true
 	}

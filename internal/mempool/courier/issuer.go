@@ -110,20 +110,18 @@ func (is *issuer) heard(from genesis.Node, beat *wire.Beat) {
 	to.answered++
 	run := make([]*set.Segment, 0, 1+wire.RunRows)
 	for _, u := range beat.Unvouched {
-		if run = is.find(run[:0], u); len(run) > 0 {
-			if v, ok := is.voucher(run[0].Name(), vouch.RunDigest(run)); ok {
-				to.unsent = append(to.unsent, v)
-				is.pressing.Add(index)
-			}
+		if !is.cfg.Genesis.IsRelay(u.Relay) {
+			continue
+		}
+		if v, ok := is.answer(u, is.find(run[:0], u)); ok {
+			to.unsent = append(to.unsent, v)
+			is.pressing.Add(index)
 		}
 	}
 }
 
 // find fills an empty list with the segments that are asked about, if all are live and synced. Otherwise it takes only the youngest, if that one is.
 func (is *issuer) find(run []*set.Segment, u wire.Unvouched) []*set.Segment {
-	if !is.cfg.Genesis.IsRelay(u.Relay) {
-		return run
-	}
 	seat := is.cfg.Genesis.Seat(u.Relay)
 	for row := range u.Rows {
 		id := set.RowID{Tick: row, Shard: seat.Shard}

@@ -32,6 +32,8 @@ type Relay struct {
 	Status boundary.Stories
 	// Replicated reports whether enough builders have synced a segment.
 	Replicated func(*set.Segment) bool
+	// Refused reports whether builders have given a live segment's name to another.
+	Refused func(*set.Segment) bool
 	// NotReady says why the relay takes no items, or returns "".
 	NotReady func() string
 }
@@ -44,14 +46,16 @@ type Custody struct {
 	outbox     *outbox.Outbox
 	status     boundary.Stories
 	replicated func(*set.Segment) bool
+	refused    func(*set.Segment) bool
 	notReady   func() string
 	will       *bequest.Will
 	sender     *resubmit.Sender
 
-	stranded []proof.Aggregate // from before the clock was set or a segment was dropped, until a checkpoint has their segments
-	clockSet bool              // since the last fold began
-	revived  bool              // it carries items again whose stories may have given up on them
-	movedUp  map[item.ID]bool  // items of segments that are ahead of the clock, while they wait for an earlier one
+	stranded []proof.Aggregate       // from before the clock was set or a segment was dropped, until a checkpoint has their segments
+	clockSet bool                    // since the last fold began
+	revived  bool                    // it carries items again whose stories may have given up on them
+	movedUp  map[item.ID]bool        // items of segments that are ahead of the clock, while they wait for an earlier one
+	salvaged map[item.Hash]item.Time // the expiries of the segments that lost their names, by digest
 
 	checkpoints
 	lapses
@@ -61,8 +65,8 @@ type Custody struct {
 // New takes what the disk held. Start follows.
 func New(cfg core.Config, rest Relay, disk core.Recovered) *Custody {
 	return &Custody{
-		cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), mesh: rest.Mesh, outbox: rest.Outbox, status: rest.Status, replicated: rest.Replicated, notReady: rest.NotReady,
-		will: bequest.NewWill(cfg, rest.Mesh.Emit), sender: resubmit.New(cfg, rest.Mesh.Emit), recovery: recovery{recovering: &disk},
+		cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), mesh: rest.Mesh, outbox: rest.Outbox, status: rest.Status, replicated: rest.Replicated, refused: rest.Refused, notReady: rest.NotReady,
+		will: bequest.NewWill(cfg, rest.Mesh.Emit), sender: resubmit.New(cfg, rest.Mesh.Emit), recovery: recovery{recovering: &disk}, salvaged: map[item.Hash]item.Time{},
 	}
 }
 
@@ -94,6 +98,7 @@ func (c *Custody) Damage() int { return c.damage }
 // Rescue comes before each tick's fold. It finds another way for the items that the mesh won't carry in their segments.
 func (c *Custody) Rescue() {
 	c.salvageAhead()
+	c.salvageShutOut()
 	good, void := c.estate()
 	c.will.Tick(good, c.mesh.Roster())
 	c.sender.Tick(void, c.mesh.Roster(), c.mesh.Time())

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"maps"
+
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
@@ -34,12 +36,47 @@ func (c *Custody) SalvageRivalled(n *chain.Notice) {
 		if row.Shard != c.seat.Shard || !row.Origins.Has(c.seat.Origin) {
 			continue
 		}
-		s, under := c.ownSegment(row.Cell(c.seat.Origin), n.Settlement.HasRival)
-		if s == nil {
-			continue
+		if s, under := c.ownSegment(row.Cell(c.seat.Origin), n.Settlement.HasRival); s != nil {
+			c.rename(s, under)
 		}
-		c.salvage(s, under, func(_ int, id item.ID, _ item.Body) bool { return c.onlyIn(s, id) })
 	}
+}
+
+// salvageShutOut is for each tick. It finds the segments whose names have gone to rivals that are in no notice.
+func (c *Custody) salvageShutOut() {
+	now := c.mesh.Time()
+	maps.DeleteFunc(c.salvaged, func(_ item.Hash, expiry item.Time) bool { return expiry <= now })
+	if c.mesh.TermIsOver() { // its heirs take them as orphans
+		return
+	}
+	for _, a := range append([]proof.Aggregate{c.saved.Column, c.mesh.Aggregate()}, c.stranded...) {
+		for s := range c.ownIn(a.Set) {
+			if s.Expiry() > now.Add(c.cfg.Genesis.Tick().Length()) && c.shutOut(s) { // or it may be what has expired, by a builder's clock
+				c.rename(s, a.Input())
+			}
+		}
+	}
+}
+
+// shutOut reports whether another segment has had one's name, at this relay or at the builders.
+func (c *Custody) shutOut(s *set.Segment) bool {
+	live := c.mesh.Live(s.Name())
+	if live == nil {
+		return c.mesh.Pool().Expired(s.Name())
+	}
+	return live.Digest() != s.Digest() || c.refused(live)
+}
+
+// rename salvages a segment that has lost its name, once. No builder need vouch for it any more.
+func (c *Custody) rename(s *set.Segment, under proof.Input) {
+	if _, done := c.salvaged[s.Digest()]; done {
+		return
+	}
+	if live := c.mesh.Live(s.Name()); live != nil && live.Digest() == s.Digest() {
+		c.outbox.Abandon(s.Name())
+	}
+	c.salvaged[s.Digest()] = s.Expiry()
+	c.salvage(s, under, func(_ int, id item.ID, _ item.Body) bool { return c.onlyIn(s, id) })
 }
 
 // onlyIn reports whether an item is pending, and in no later segment of the relay's than one.

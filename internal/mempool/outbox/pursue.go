@@ -41,6 +41,11 @@ func (o *Outbox) noteUnvouched(name set.Name, backlog bool) {
 	o.unvouched = append(o.unvouched, unvouched{name, o.mesh.Steady(), backlog})
 }
 
+// Abandon ends the pursuit of a segment whose items have gone into another.
+func (o *Outbox) Abandon(name set.Name) {
+	o.unvouched = slices.DeleteFunc(o.unvouched, func(u unvouched) bool { return u.name == name })
+}
+
 // reviewUnvouched forgets the segments that need no more vouchers. When a relay has been cut off, the others start their wait again, once.
 func (o *Outbox) reviewUnvouched() {
 	now, tick := o.mesh.Steady(), o.cfg.Genesis.Tick()

@@ -219,7 +219,7 @@ func (p *Pool) DropFuture() (dropped []*set.Segment) {
 // Reopen makes every dropped cell unknown again, since a fast clock may be why it was dropped.
 func (p *Pool) Reopen() {
 	for _, r := range p.rows {
-		r.Known = append(r.Known[:0], r.Live...)
+		r.Known, r.expired = append(r.Known[:0], r.Live...), nil
 	}
 }
 
@@ -256,6 +256,11 @@ func (p *Pool) Settle(id set.RowID, origins set.Bitmap, settles func(*set.Segmen
 func (p *Pool) Gone(name set.Name) bool {
 	r := p.Find(name.Row())
 	return r.Known.Has(name.Origin) && !r.Live.Has(name.Origin)
+}
+
+// Expired reports whether a name has left the pool because its segment expired.
+func (p *Pool) Expired(name set.Name) bool {
+	return p.Gone(name) && p.Find(name.Row()).expired.Has(name.Origin)
 }
 
 // DropAll drops the live segments that match.

@@ -17,6 +17,7 @@ type Row struct {
 	Deferred set.Bitmap // proven, but held as a stub until its origin's turn
 
 	Outrivalled set.Bitmap // were live when a batch gave their names to other segments
+	expired     set.Bitmap // were dropped by the clock
 
 	// words is the memory of the first four, for up to 256 origins. A builder under attack looks
 	// at thousands of rows in a tick, and most of that time goes in waiting for memory.
@@ -105,8 +106,9 @@ func (r *Row) Defer(s *set.Segment) {
 	r.Deferred.Add(s.Name().Origin)
 }
 
-// Skip drops a cell that is unknown, without its having been live.
+// Skip drops a cell that is unknown and whose segment has expired, without its having been live.
 func (r *Row) Skip(origin int) {
+	r.expired.Add(origin)
 	r.Deferred.Remove(origin)
 	r.Known.Add(origin)
 }
@@ -133,6 +135,7 @@ func (r *Row) expire(now item.Time, dropped []*set.Segment) []*set.Segment {
 		if expiry := r.cells[origin].Expiry(); expiry > now {
 			r.firstExpiry = min(r.firstExpiry, expiry)
 		} else {
+			r.expired.Add(origin)
 			dropped = append(dropped, r.drop(origin))
 		}
 	}
