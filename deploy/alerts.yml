@@ -9,8 +9,9 @@ groups:
         annotations:
           summary: Prometheus can't reach the node.
 
+      # A node that waits for a seat has no status yet.
       - alert: TidewaterNotReady
-        expr: tidewater_ready == 0
+        expr: tidewater_ready == 0 or (up{job="tidewater"} == 1 unless on (job, instance) tidewater_ready)
         for: 1m
         labels: {severity: page}
         annotations:
@@ -59,6 +60,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No node has seen a batch finalized for four minutes.
+
+      - alert: TidewaterNothingFinal
+        expr: max by (job) (delta(tidewater_chain_final_height[3m])) == 0 and max by (job) (delta(tidewater_height[3m])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Builders decide batches, but none has become final for four minutes.
 
       - alert: TidewaterBuilderNotVoting
         expr: tidewater_chain_not_voting > 0

@@ -365,3 +365,29 @@ tests:
           - exp_labels: {severity: ticket, job: tidewater, peer: relay 2}
             exp_annotations:
               summary: Half of the links with relay 2 are slow, so that node is.
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater", instance="a"}', values: 1x30}
+      - {series: 'tidewater_ready{job="tidewater", instance="a", role="relay"}', values: 1x10 stale}
+    alert_rule_test:
+      - {alertname: TidewaterNotReady, eval_time: 9m}
+      - alertname: TidewaterNotReady
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater, instance: a}
+            exp_annotations:
+              summary: The node neither accepts nor seals.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_height{job="tidewater"}', values: 1+30x30}
+      - {series: 'tidewater_chain_final_height{job="tidewater"}', values: 0+30x10 300x20}
+    alert_rule_test:
+      - {alertname: TidewaterNothingFinal, eval_time: 9m}
+      - alertname: TidewaterNothingFinal
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater}
+            exp_annotations:
+              summary: Builders decide batches, but none has become final for four minutes.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/version"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
@@ -171,7 +172,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "ready", "1 if the node is ready.", prometheus.Labels{"role": s.Role}, oneIf(s.Ready))
 	emit(gauge, "shedding", "1 if the node is a builder that is short of time, and has taken on less. Its status says what.", nil, oneIf(s.Shedding != ""))
 	emit(gauge, "clock_ok", "1 if the clock is steady and peers agree with it.", nil, oneIf(s.Clock == "ok"))
-	emit(gauge, "height", "Height of the last finalized batch that the node knows.", nil, float64(s.Height))
+	emit(gauge, "height", "Height of the last decided batch that the node knows. It may not be final yet.", nil, float64(s.Height))
 	emit(gauge, "pool_items", "Items held.", nil, float64(s.Items))
 	emit(gauge, "pool_segments", "Segments held.", nil, float64(s.Segments))
 	emit(gauge, "pool_bytes", "Bytes of the items held.", nil, float64(s.Bytes))
@@ -195,6 +196,9 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "twins", twins, prometheus.Labels{"of": "self"}, own)
 	emit(gauge, "twins", twins, prometheus.Labels{"of": "peer"}, float64(len(s.Twins))-own)
 	if c := s.Chain; c != nil {
+		var final chain.Checkpoint
+		_ = final.UnmarshalText([]byte(c.Checkpoint)) // there is none until a batch is witnessed
+		emit(gauge, "chain_final_height", "Height of the last batch that the node knows to be witnessed, and so final.", nil, float64(final.Height))
 		emit(gauge, "chain_forked", "1 if the node has seen finalized batches that contradict each other.", nil, oneIf(c.Fork != ""))
 		emit(gauge, "chain_too_far_behind", "1 if the node's trusting period has ended, so that it needs a checkpoint.", nil, oneIf(c.TooFarBehind != ""))
 		emit(gauge, "chain_not_voting", "1 if the node is a builder that stays silent. Its status says why.", nil, oneIf(c.NotVoting != ""))
