@@ -9,6 +9,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 type bid struct {
@@ -78,4 +80,43 @@ func TestARelayGainsNoCreditByItsFees(t *testing.T) {
 	if rich > poor+0.03 || poor < 0.45 {
 		t.Errorf("it took %.3f of its items, and the others %.3f of theirs", rich, poor)
 	}
+}
+
+// ridesOnAFee has relay 0 accept an item with a great fee. It then reports whether a relay takes a bundle of that item and a free one in an overload.
+func ridesOnAFee(t *testing.T, relay int) bool {
+	const relays, rating = 2, 60 // for a tick
+	network := fixture.NewChain(relays, 1, time.Second)
+	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes, network.Genesis.FeeMarket = 2*rating, 4<<10, true
+	s, draw := stage.New(network), rand.New(rand.NewPCG(1, 2))
+	next := newItems(s)
+	paying := func(fee uint64) item.Body {
+		it := next().Decode()
+		it.Fee = fee
+		return fixture.Must(it.Encode())
+	}
+	payer := paying(1e9)
+	accept(t, s, 0, payer)
+	for step := range 300 {
+		for i := range 2 * rating / 10 {
+			if a, _ := s.Submit(i%relays, paying(1+draw.Uint64N(1000))); step > 200 && i%relays == relay && a.Refusal != nil && a.Refusal.Code == core.CodeFeeTooLow {
+				bundle := bundleOf(s, payer, paying(0))
+				bundle.Request, bundle.Ack = 1<<40, core.AckLogged
+				s.Post(relay, bundle)
+				a, _ := s.Await(relay, bundle.Request)
+				return a.Refusal == nil
+			}
+			s.Nodes[i%relays].Effects = nil
+		}
+		s.Pass(s.Genesis.Tick().Length() / 10)
+	}
+	t.Fatal("no fee was too low")
+	return false
+}
+
+func TestAFeeBuysRoomOnce(t *testing.T) {
+	t.Parallel()
+	if ridesOnAFee(t, 0) {
+		t.Error("a free item got in on the fee of one that the relay already had")
+	}
+	knownbug.Expect(t, 753, ridesOnAFee(t, 1), "a free item got in on the fee of one that another relay had accepted")
 }

@@ -215,7 +215,7 @@ func (in *Ingress) take(q *request) {
 	in.window.take(len(q.ids))
 	in.shares.Note(q.Source, len(q.ids), true)
 	if in.cfg.Genesis.FeeMarket {
-		in.paid.note(meanFee(q.Bodies), len(q.ids))
+		in.paid.note(in.meanFee(q), len(q.ids))
 	}
 	seq := in.outbox.Reserve(len(q.ids))
 	in.gate.Holding(in.outbox.Backlog().Unclosed)
@@ -285,7 +285,7 @@ func (in *Ingress) answerOverdue() {
 		switch {
 		case in.mesh.Steady() < q.deadline:
 		case q.obstacle != "":
-			in.answer(q, in.refuse(q.need(), q.obstacle))
+			in.answer(q, in.refuse(in.need(q), q.obstacle))
 		case len(q.resent) > 0:
 			in.answer(q, core.ErrCatchingUp)
 		case q.checked:

@@ -48,7 +48,7 @@ type need struct {
 	lent  bool   // a builder has lent all the credit for it
 }
 
-func (q *request) need() need { return need{q.Source, len(q.ids), meanFee(q.Bodies), q.lent} }
+func (in *Ingress) need(q *request) need { return need{q.Source, len(q.ids), in.meanFee(q), q.lent} }
 
 // hasRoom reports whether a client may have one more of some places. The last quarter is
 // kept from those above their share, so that a greedy one can't shut out the rest.
@@ -87,12 +87,12 @@ func (in *Ingress) admit(q *request) {
 		in.answer(q, core.Refuse(core.CodeNotReady, "this relay had the item, and has just lost it; send it again"))
 		return
 	}
-	obstacle := in.obstacle(q.need())
+	obstacle := in.obstacle(in.need(q))
 	if obstacle == core.CodeProverBusy && in.window.short > 1 { // its fold will be slow too, and needs the rest of the client's time
 		q.waitEnds = min(q.waitEnds, q.came+AnswerWithin/2)
 	}
-	if obstacle != "" && (in.mesh.Steady() >= q.waitEnds || !in.mayWait(q.need(), obstacle)) {
-		in.answer(q, in.turnAway(q.need(), obstacle))
+	if obstacle != "" && (in.mesh.Steady() >= q.waitEnds || !in.mayWait(in.need(q), obstacle)) {
+		in.answer(q, in.turnAway(in.need(q), obstacle))
 		return
 	}
 	if q.undeclared = q.isBundle(); !q.undeclared {
@@ -118,13 +118,13 @@ func (in *Ingress) release() {
 			continue
 		}
 		if q.obstacle = blocked[q.Source]; q.obstacle == "" || q.isBundle() {
-			q.obstacle = in.obstacle(q.need())
+			q.obstacle = in.obstacle(in.need(q))
 		}
 		switch {
 		case q.obstacle == "":
 			in.take(q)
 		case q.obstacle == core.CodeFeeTooLow, q.obstacle == core.CodeOverRating && in.gate.Hopeless(ahead+len(q.ids)-1):
-			in.answer(q, in.refuse(q.need(), q.obstacle))
+			in.answer(q, in.refuse(in.need(q), q.obstacle))
 		case q.isBundle():
 			ahead += len(q.ids)
 		default:

@@ -46,14 +46,20 @@ func (p *paid) at(strain float64) uint64 {
 
 func outbid(fee uint64) uint64 { return max(fee, fee+1) }
 
-// meanFee is what a submission offers for each item.
-func meanFee(bodies []item.Body) uint64 {
-	var high, low, carry uint64
-	for _, body := range bodies {
-		low, carry = bits.Add64(low, body.Fee(), 0)
-		high += carry
+// meanFee is what a submission offers for each item. An item pays once, so a repeat takes room and offers nothing.
+func (in *Ingress) meanFee(q *request) uint64 {
+	if !q.isBundle() || !in.cfg.Genesis.FeeMarket { // a lone repeat takes no room
+		return q.Bodies[0].Fee()
 	}
-	mean, _ := bits.Div64(high, low, uint64(max(1, len(bodies))))
+	var high, low, carry uint64
+	counted := make(map[item.ID]bool, len(q.ids))
+	for i, id := range q.ids {
+		if !counted[id] && !in.beingLogged(id) && !in.status.Standing(id).Saved {
+			low, carry = bits.Add64(low, q.Bodies[i].Fee(), 0)
+			high, counted[id] = high+carry, true
+		}
+	}
+	mean, _ := bits.Div64(high, low, uint64(len(q.ids)))
 	return mean
 }
 

@@ -46,13 +46,13 @@ func (in *Ingress) screen(q *request) *core.Refusal {
 	if in.stalls.stale(q.Sent) {
 		return core.Refuse(core.CodeNotReady, "this relay was not running when the item was sent; try again, or try another")
 	}
-	obstacle := in.obstacle(q.need())
+	obstacle := in.obstacle(in.need(q))
 	if obstacle != core.CodeNotReady { // or else the relay's clock may be wrong
 		if refusal := q.judgeEach(func(i int, body item.Body) *core.Refusal { return in.judge(q.ids[i], body) }); refusal != nil {
 			return refusal
 		}
 	}
-	return in.turnAwayUnlessWaiting(q.need(), obstacle)
+	return in.turnAwayUnlessWaiting(in.need(q), obstacle)
 }
 
 // judgeEach turns a submission down for the first of its items that a rule does.
