@@ -57,6 +57,8 @@ type role interface {
 	amend(*core.Status)
 	// story is api.Node's Story.
 	story(context.Context, item.ID) (core.Story, error)
+	// segment is called on the loop. It returns one that is covered, or nil.
+	segment(set.Name) *set.Segment
 	// drain winds the role's work up while the loop still runs.
 	drain()
 	// close releases the disk after the loop has ended.
@@ -66,7 +68,6 @@ type role interface {
 // protocol is what a relay's machine and a builder's have in common.
 type protocol interface {
 	core.Machine
-	Segment(set.Name) *set.Segment
 	Follower() *follower.Follower
 	Tally() *witness.Tally
 }
@@ -389,14 +390,6 @@ func (n *node) statusWithoutChain() core.Status {
 // Story implements api.Node.
 func (n *node) Story(ctx context.Context, id item.ID) (core.Story, error) {
 	return n.role.story(ctx, id)
-}
-
-// Segment implements api.Node.
-func (n *node) Segment(ctx context.Context, name set.Name) (*set.Segment, error) {
-	return look(ctx, n, func() (*set.Segment, bool) {
-		s := n.protocol.Segment(name)
-		return s, s != nil
-	})
 }
 
 // look runs a lookup on the loop. A miss is api.ErrNotFound only if the node is

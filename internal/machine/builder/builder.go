@@ -249,9 +249,6 @@ func (b *Builder) Equivocators(shard int) set.Bitmap {
 	return slices.Clone(b.mesh.Pool().Shard(shard).Equivocators)
 }
 
-// Pool lists covered segments in order from after a name, until they hold at least limit items.
-func (b *Builder) Pool(after set.Name, limit int) []*set.Segment { return b.mesh.Page(after, limit) }
-
 // role is the builder as its mesh and its exporter see it.
 type role struct{ *Builder }
 

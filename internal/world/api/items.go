@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/world/index"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // fullStory is a story as a builder tells it, with what the item says.
@@ -104,7 +106,7 @@ func (s *Server) findPending(ctx context.Context, id item.ID) (fullStory, error)
 		if err != nil {
 			return fullStory{}, err
 		}
-		segment, err := s.Node.Segment(ctx, story.Segment)
+		segment, err := s.segmentWith(ctx, story)
 		if errors.Is(err, ErrNotFound) && story != gone {
 			gone = story // its segment has just left, and another may have it
 			continue
@@ -119,6 +121,19 @@ func (s *Server) findPending(ctx context.Context, id item.ID) (fullStory, error)
 		}
 		return fullStory{}, ErrNotFound
 	}
+}
+
+// segmentWith goes by the item itself if the segment of that name is a rival of the item's.
+func (s *Server) segmentWith(ctx context.Context, story core.Story) (*set.Segment, error) {
+	segment, err := s.Node.Segment(ctx, story.Segment)
+	if err != nil || slices.Contains(segment.IDs(), story.ID) {
+		return segment, err
+	}
+	coverage, err := s.Builder.Coverage(ctx, story.ID)
+	if err != nil {
+		return nil, err
+	}
+	return coverage.Segment, nil
 }
 
 // filterOf reads the sender or the recipient that a list is for. It returns nil if there is neither.

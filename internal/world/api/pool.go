@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"path"
 	"strconv"
+	"strings"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -95,18 +97,26 @@ func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
 type poolCursor struct {
 	segment  set.Name
 	position int
+	digest   item.Hash // which of the segments with that name
 }
 
-func (c poolCursor) String() string { return fmt.Sprintf("%v/%d", c.segment, c.position) }
+func (c poolCursor) String() string { return fmt.Sprintf("%v/%d.%v", c.segment, c.position, c.digest) }
+
+// passed reports whether an earlier page has dealt with an item.
+func (c poolCursor) passed(s *set.Segment, position int) bool {
+	digest := s.Digest()
+	return s.Name() == c.segment && cmp.Or(bytes.Compare(digest[:], c.digest[:]), cmp.Compare(position, c.position)) < 0
+}
 
 func poolCursorOf(text string) (c poolCursor, err error) {
 	if text == "" {
 		return c, nil
 	}
+	position, digest, _ := strings.Cut(path.Base(text), ".")
 	if c.segment, err = nameOf(path.Dir(text)); err == nil {
-		c.position, err = strconv.Atoi(path.Base(text))
+		c.position, err = strconv.Atoi(position)
 	}
-	if err != nil {
+	if err != nil || c.digest.UnmarshalText([]byte(digest)) != nil {
 		return c, core.Reject(codeBadRequest, "cursor: %.40q is not the next of a page", text)
 	}
 	return c, nil
@@ -132,7 +142,7 @@ func (s *Server) poolPage(ctx context.Context, from poolCursor, filter *index.Qu
 		for _, segment := range segments {
 			after = segment.Name()
 			for position, body := range segment.Items() {
-				if after == from.segment && position < from.position || filter != nil && !filter.Matches(body) {
+				if from.passed(segment, position) || filter != nil && !filter.Matches(body) {
 					continue
 				}
 				switch listed, err := pending(body); {
@@ -144,7 +154,7 @@ func (s *Server) poolPage(ctx context.Context, from poolCursor, filter *index.Qu
 					passed = append(passed, body)
 				}
 				if len(page.Items) == limit {
-					page.Next = poolCursor{after, position + 1}.String()
+					page.Next = poolCursor{after, position + 1, segment.Digest()}.String()
 					return page, settled()
 				}
 			}
