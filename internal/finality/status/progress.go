@@ -41,6 +41,15 @@ func (t *Tracker) Replicated(ids []item.ID) {
 	}
 }
 
+// Tied notes that all that the relay logs from now on waits for a replicated segment.
+func (t *Tracker) Tied(segment *set.Segment) {
+	for _, id := range segment.IDs() {
+		if s := t.stories.byID[id]; s != nil {
+			s.tiedIn = segment.Name()
+		}
+	}
+}
+
 // Lost notes that no batch will take some items' segment.
 func (t *Tracker) Lost(ids []item.ID) {
 	for _, id := range ids {

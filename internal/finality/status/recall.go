@@ -39,6 +39,8 @@ type recall struct {
 	searched    []item.ID // in the last search
 	earliest    item.Time // the least expiry that it was for
 	turn        uint64    // the tick from which it searches for stories that no client has asked about
+	// A search that finds all its items brings no quorum's word of what is witnessed. If the relay needs that, an empty search comes next.
+	ungathered bool
 	tracing
 	begun int // stories, by searches
 }
@@ -83,6 +85,12 @@ func (t *Tracker) search() {
 	}
 	ids := t.unrecalled(chain.MaxInquiry)
 	t.sift(len(ids) == chain.MaxInquiry)
+	if t.ungathered && len(t.searched) > 0 && t.tally.Unfed() {
+		if t.follower.Asker().Search(nil, t.mempool.Time(), false) {
+			t.searched = nil
+		}
+		return
+	}
 	if traced := t.trace(); len(traced) > 0 {
 		ids = traced
 	}
@@ -145,7 +153,7 @@ func (t *Tracker) unrecalled(most int) (ids []item.ID) {
 }
 
 func (t *Tracker) recalled(f *chain.Findings) {
-	if f.Current {
+	if t.ungathered = !f.Current && len(f.Included)+len(f.Unplaced) > 0; f.Current {
 		t.notePeak(f.Through)
 	}
 	t.endTraced(f)

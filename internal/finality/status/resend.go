@@ -133,19 +133,14 @@ func (ss *stories) awaitsPlacing(id item.ID) bool {
 // receipt is the story in the answer to a submission.
 func (ss *stories) receipt(id item.ID) core.Story {
 	if s := ss.byID[id]; s != nil && s.inherited && s.doubted && s.seemsPending() {
-		receipt := s.undecided()
-		if s.unlikely {
-			story, _ := ss.retell(id)
-			receipt.Replicated = story.Replicated
-		}
-		return receipt
+		return s.undecided()
 	}
 	story, _ := ss.retell(id)
 	return story
 }
 
 func (s *story) undecided() core.Story {
-	return core.Story{ID: s.ID, State: core.StateUndecided, Expiry: s.Expiry}
+	return core.Story{ID: s.ID, State: core.StateUndecided, Expiry: s.Expiry, Replicated: s.unlikely && !s.untold && s.replicated()}
 }
 
 // tagged is for a task, since a horizon has 20 MB of tags at rated load.

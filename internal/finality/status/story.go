@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // stories is what became of each item that the relay accepted. An ending is
@@ -42,6 +43,8 @@ type story struct {
 	dirty      bool
 	onDisk     bool // the ending is
 
+	endedAt   item.Time     // by the first sweep since
+	tiedIn    set.Name      // its last replicated segment that later ones wait for. It may have come again, in another
 	decidedBy *chain.Notice // says that it is included, and is not witnessed yet
 	decidedAt uint64        // the Height that it was last said to be included at, though it may be undecided again
 }
@@ -85,7 +88,7 @@ func (ss *stories) sweep(now, forgetBy item.Time, atExpiry event) {
 		}
 		switch {
 		case s.Final:
-			ss.ended = append(ss.ended, s)
+			s.endedAt, ss.ended = now, append(ss.ended, s)
 			return true
 		case ss.due(s):
 			ss.shelve(s, now)

@@ -34,6 +34,8 @@ func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refu
 		s.asked, refusal = true, core.ErrCatchingUp
 	case t.stories.withheld(id):
 		refusal = errUntold
+	case s.Final && s.seemsPending() && s.endedAt != 0 && t.mempool.Time().Sub(s.endedAt) > t.cadence.Of(saveWithin):
+		refusal = errUnsaved
 	case !s.inherited || s.Final:
 	case s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided):
 		return s.undecided(), true, nil
@@ -45,6 +47,12 @@ func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refu
 	}
 	story, known := t.stories.retell(id)
 	return story, known, nil
+}
+
+// IsTied reports whether an item is still in a segment that was Tied, or has gone from there into a batch.
+func (t *Tracker) IsTied(id item.ID) bool {
+	s := t.stories.byID[id]
+	return s != nil && s.tiedIn != set.Name{} && (s.State == core.StateIncluded || t.mempool.Live(s.tiedIn) != nil)
 }
 
 // Story is what the relay has on an item, for its own use. Final there means that the ending is on the disk.
@@ -93,6 +101,11 @@ func (ss *stories) public(told core.Story) core.Story {
 	}
 	return told
 }
+
+// saveWithin is for how long a witnessed item may seem pending, while its ending is on its way to the disk.
+const saveWithin set.Ticks = 4
+
+var errUnsaved = core.Refuse(core.CodeNotReady, "this relay's disk has not taken the end of the item's story; ask /v1/fates, or another node")
 
 var errRemoved = core.Refuse(core.CodeRemoved, "this relay's key has left the roster, so it can't tell whether the item is carried or included; send the same bytes to another relay, or ask a builder, and sign no other in its place")
 

@@ -135,7 +135,9 @@ func (r clients) isIn(s *set.Segment) func(item.ID) bool {
 
 func (r clients) Vouched(s *set.Segment) {
 	r.outbox.Replicated(s, r.ingress.AwaitsFirst(r.isIn(s)))
-	r.status.Replicated(s.IDs())
+	if r.status.Replicated(s.IDs()); r.outbox.Follows(s.Name()) {
+		r.status.Tied(s)
+	}
 	r.ingress.Confirm()
 }
 
@@ -182,7 +184,7 @@ func (r *Relay) Story(id item.ID) (core.Story, bool) { return r.status.Story(id)
 // Tell is Story for clients. It returns core.ErrCatchingUp until it can vouch for the answer, and sets about that.
 func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	story, known, refusal := r.status.Tell(id)
-	story.Followed = story.Replicated && r.outbox.Follows(story.Segment)
+	story.Followed = story.Replicated && (r.status.IsTied(id) || story.Segment != set.Name{} && r.outbox.Follows(story.Segment))
 	return story, known, refusal
 }
 

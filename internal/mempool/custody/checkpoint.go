@@ -20,6 +20,7 @@ const (
 type checkpoints struct {
 	saved   core.Checkpoint
 	saving  *core.Checkpoint
+	proving *core.Checkpoint // the next, until it has its proof and the disk is free. Endings don't wait for a prover
 	savedAt uint64
 }
 
@@ -40,7 +41,7 @@ func (c *Custody) Checkpoint() {
 	if c.recovering != nil || c.saving != nil {
 		return
 	}
-	if c.mesh.Ticks()-c.savedAt < period {
+	if c.proving != nil || c.mesh.Ticks()-c.savedAt < period {
 		c.saveEndings()
 		return
 	}
@@ -53,14 +54,15 @@ func (c *Custody) Checkpoint() {
 	if !grown && !emptied && next.Through == c.saved.Through && !c.status.Changed() && !c.owesLapses() {
 		return
 	}
-	c.beginSave(next)
 	if c.savedAt = c.mesh.Ticks(); !grown {
+		c.beginSave(next)
 		c.saveOldColumn()
 		return
 	}
-	c.saving.Column = proof.Aggregate{Set: column, Cutoff: c.mesh.Aggregate().Cutoff}
-	c.saving.Lapsed = c.lapsesOf(column)
-	witness := proof.Fold{Inputs: []proof.Input{c.mesh.Aggregate().Input()}, Output: column, Cutoff: c.saving.Column.Cutoff}
+	c.proving = &next
+	next.Column = proof.Aggregate{Set: column, Cutoff: c.mesh.Aggregate().Cutoff}
+	next.Lapsed = c.lapsesOf(column)
+	witness := proof.Fold{Inputs: []proof.Input{c.mesh.Aggregate().Input()}, Output: column, Cutoff: next.Column.Cutoff}
 	if last := c.saved.Column; last.Proof != nil { // its rows are whole, so only the new ones need opening
 		witness.Inputs = append(witness.Inputs, last.Input())
 	}
@@ -119,8 +121,16 @@ func (c *Custody) column() (column set.Set, grown bool) {
 }
 
 func (c *Custody) columnProven(e columnProven) {
-	c.saving.Column.Proof = e.proof
-	c.mesh.Emit(*c.saving)
+	c.proving.Column.Proof = e.proof
+	c.saveProven()
+}
+
+func (c *Custody) saveProven() {
+	if c.saving == nil && c.proving != nil && c.proving.Column.Proof != nil {
+		c.beginSave(*c.proving)
+		c.proving = nil
+		c.mesh.Emit(*c.saving)
+	}
 }
 
 func (c *Custody) checkpointed(e core.Checkpointed) {
@@ -129,4 +139,5 @@ func (c *Custody) checkpointed(e core.Checkpointed) {
 		c.saved = core.Checkpoint{Column: c.saving.Column, Through: c.saving.Through, Names: c.saving.Names, Lapsed: c.saving.Lapsed}
 	}
 	c.saving = nil
+	c.saveProven()
 }

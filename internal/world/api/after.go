@@ -38,7 +38,7 @@ func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 	case story.State == core.StateCovered && story.Segment == set.Name{}: // by builders, from another relay
 	case story.State == core.StateIncluded:
 		return nil
-	case story.State == core.StateAccepted, story.State == core.StateCovered:
+	case story.State == core.StateAccepted, story.State == core.StateCovered, story.State == core.StateUndecided && story.Replicated:
 		if !s.Genesis.Ordered {
 			return core.Refuse(codeOutOfOrder, "item %v is pending, and this network's genesis promises no order; send this again once that item is final", after)
 		}

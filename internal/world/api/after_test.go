@@ -51,6 +51,14 @@ func TestASubmissionIsTakenOnlyAfterTheItemThatItNames(t *testing.T) {
 	wantAnswer(t, resp, answer, 400, codeBadRequest)
 }
 
+func TestASubmissionMayComeAfterAnUndecidedItemThatIsReplicated(t *testing.T) {
+	r, earlier, later := newRig(t), newBody().ID(), newBody()
+	r.change(func() {
+		r.stories[earlier] = core.Story{ID: earlier, State: core.StateUndecided, Replicated: true, Followed: true}
+	})
+	must(r.client.After(earlier).Submit(t.Context(), later, proofOf(later)))(t)
+}
+
 func TestWithNoPromiseOfOrderASubmissionWaitsForTheEarlierItemsBatch(t *testing.T) {
 	unordered := *testGenesis()
 	unordered.Ordered = false

@@ -29,7 +29,9 @@ type goal func(core.Story) bool
 
 var goals = map[string]goal{
 	"accepted": nil, // the answer to any submission has come that far
-	"covered":  func(s core.Story) bool { return s.State != core.StateAccepted },
+	"covered": func(s core.Story) bool {
+		return s.Final || s.State != core.StateAccepted && s.State != core.StateUndecided
+	},
 	"included": func(s core.Story) bool { return s.Final },
 }
 
@@ -79,9 +81,7 @@ func (s *Server) await(w http.ResponseWriter, r *http.Request, stories []core.St
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(maxWait + writeTimeout)) // fails only if the client has gone
 	waited := false
 	for i, receipt := range stories {
-		arrived := func() bool { // an undecided receipt says only that the relay has yet to find out
-			return reached(stories[i]) && (stories[i] != receipt || receipt.State != core.StateUndecided)
-		}
+		arrived := func() bool { return reached(stories[i]) }
 		if waited && !arrived() { // for an earlier item of the bundle, with which this one travels
 			if news, err := s.Node.Story(ctx, receipt.ID); err == nil {
 				stories[i] = news

@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -75,6 +76,20 @@ func TestAWaitThatIsCutShortStillSaysAccepted(t *testing.T) {
 	}
 	if evicted.State != client.StateAccepted || stopped.State != client.StateAccepted {
 		t.Errorf("got %+v on losing the slot, and %+v when the relay stopped", evicted, stopped)
+	}
+}
+
+func TestAnUndecidedStoryEndsNoWaitForCovered(t *testing.T) {
+	r, body := newRig(t), newBody()
+	r.change(func() {
+		r.onLogged = func(context.Context) error {
+			r.move(body.ID(), core.StateUndecided, false)
+			time.AfterFunc(3*lookInterval, func() { r.move(body.ID(), core.StateCovered, false) })
+			return nil
+		}
+	})
+	if _, answer := r.send("POST", "/v1/items?wait=covered", bytes.NewReader(slices.Concat(body, item.Body(proofOf(body))))); !bytes.Contains(answer, []byte(`"covered"`)) {
+		t.Errorf("the answer is %s", answer)
 	}
 }
 
