@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/machine/builder"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -115,4 +116,13 @@ func TestForgedVouchersHaveNoItemSentTwice(t *testing.T) {
 	if s.Ticks(30); s.Relay(0).Status().Segments != 1 {
 		t.Errorf("the relay has made %d segments for one item", s.Relay(0).Status().Segments)
 	}
+}
+
+func TestWithNoChainATwinsReplicatedItemReachesEveryBuilder(t *testing.T) {
+	s := contest{stage.New(fixture.NewChain(3, 4, 0))}
+	s.signRivals(90*time.Second, contestBuilders[2:]...)
+	body := lasting(s.Stage, time.Minute)
+	confirm(t, s.Stage, 0, body)
+	s.Ticks(30)
+	knownbug.Expect(t, 710, s.buildersWithout(body) != nil, "the builders %v lack the item", s.buildersWithout(body))
 }
