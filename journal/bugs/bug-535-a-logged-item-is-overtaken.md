@@ -8,7 +8,7 @@ Four runs of under half a minute had 10 to 108 such items. The simulator shows t
 **Cause.** A segment links only to earlier ones that were replicated, so these two have no link. A proposal's proofs may not reach the first, when the mesh lags and the builder's aggregate lacks it.
 The proposer held the second back only while it was under six ticks old (`leftOut`). But an item is owed within two blocks, not within one.
 
-**Fix.** The second now waits unless the last block may have owed it too, or one of its items would expire before the next. In that scenario no item overtakes, and as many miss their two blocks as before.
+**Fix.** The second now waits unless the last block may have owed it too, or one of its items would expire before the next. In that scenario no item overtakes, and as many miss their two blocks as before. With seed 2, two still overtake, and with seed 3 none.
 The runs on real machines were not repeated, and none of their items was traced.
 
 **Cost.** Such an item is one block later than it was. If that block is full, the item has no second chance within the promise.

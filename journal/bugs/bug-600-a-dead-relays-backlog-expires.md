@@ -29,6 +29,7 @@ A builder's syncs and a relay's export of its own segments had the same order, a
 | `backlog-among-squatters` | 0 | 36,641 | 18,479 pairs late, by about two ticks |
 
 On real processes the first case had every item at the builder that was watched within 0.7 s, and in the first block after the heal.
+Since the fix that [bug 700](bug-700-a-busy-relay-needs-a-quorum.md) came with, only 1,100 of that case's 25,000 items are `replicated`. In one more run, all 25,000 were in the first two blocks.
 
 **Tests.** Those scenarios, `TestABacklogIsAskedForFromTheOldestAndByWeight`, `TestASmallBacklogWaitsForNoLargeOnes` and `TestAPatchBringsTheOldestOfABacklogAndMoreThanASharedOneHolds`.
 

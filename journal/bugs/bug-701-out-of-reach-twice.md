@@ -6,6 +6,8 @@
 
 **The likely cause,** by reading; we traced no item. A proposal has room for fewer proofs than there are shards and exports. It takes those that add the most, and each peer's oldest in turn. Nothing prefers a segment that the last block owed too.
 
+**Tried, and not kept.** A proposal gave its turns first to the peers with the oldest unfolded proofs. With seeds 1 to 3, the items that missed went from 18, 9 and 1 to 3, 1 and 8. That is no cure, and hostile peers could then have every turn.
+
 **Left to try.** Give some of a proposal's inputs to such segments first. Hostile relays can fill old rows with segments under a proof each, so the origins must share those inputs. More inputs were tried for [bug 15](bug-15-a-backlog-is-no-flood.md), and made blocks late.
 
 **Test.** `scenarios/open/a-slow-prover-among-many-builders.toml`.
