@@ -4,10 +4,10 @@ package node
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -18,10 +18,20 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
-// isSetAside reports whether a batch or a notice waits under another name: to be read again, or since a power cut has undone its renaming.
-func isSetAside(disk vfs.FS, path string) bool {
-	height, isBatch := strings.CutSuffix(filepath.Base(path), ".batch")
-	return isBatch && slices.ContainsFunc(fixture.Must(disk.List(filepath.Dir(path))), func(name string) bool { return strings.Contains(name, height) })
+// bytesAt is empty for a folder, or a file that is gone.
+func bytesAt(disk vfs.FS, path string) []byte {
+	file, err := disk.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(file)
+	return data
+}
+
+// hasUnderSomeName is for a batch or a notice, which a start may publish or set aside, and a power cut may name back.
+func hasUnderSomeName(disk vfs.FS, dir string, data []byte) bool {
+	return slices.ContainsFunc(fixture.Must(disk.List(dir)), func(name string) bool { return slices.Equal(bytesAt(disk, filepath.Join(dir, name)), data) })
 }
 
 // lastOfEachKind lists the files under a folder that have contents, but of those with one extension only the last. An index is made again, so it has none.
@@ -55,7 +65,11 @@ func TestNoStartLosesAFileThatItCannotRead(t *testing.T) {
 		if err := w.tryDisk(n, disks[n]); err != nil { // which gives fresh files their names
 			t.Fatal(err)
 		}
-		for _, path := range lastOfEachKind(disks[n], w.folder(n)) {
+		paths, had := lastOfEachKind(disks[n], w.folder(n)), map[string][]byte{}
+		for _, path := range paths {
+			had[path] = bytesAt(disks[n], path)
+		}
+		for _, path := range paths {
 			for _, opens := range []bool{false, true} {
 				bad := unopenable(disks[n], path)
 				if opens {
@@ -64,7 +78,7 @@ func TestNoStartLosesAFileThatItCannotRead(t *testing.T) {
 				if err := w.tryDisk(n, bad); err != nil && !errors.Is(err, syscall.EIO) && !store.IsUnread(err) {
 					t.Errorf("with no way to read %s, the start gives %v", path, err)
 				}
-				if _, err := disks[n].Stat(path); errors.Is(err, fs.ErrNotExist) && !isSetAside(disks[n], path) {
+				if _, err := disks[n].Stat(path); errors.Is(err, fs.ErrNotExist) && !hasUnderSomeName(disks[n], filepath.Dir(path), had[path]) {
 					t.Errorf("%s is gone", path)
 				}
 				disks[n] = disks[n].CrashClone(vfs.CrashCloneCfg{})
