@@ -12,4 +12,4 @@ Its note of what it has served now ends with the height that it has pruned to, w
 
 **Tests.** `TestBuildersOnOldDisksMakeNobodyMissAPrunedBatch` and `TestABuilderThatIsSetToKeepMoreDoesNotMissWhatItHasPruned` failed without the fix. On real processes the third builder now passes `/syncz`.
 
-**Cost.** One more write when a builder that prunes is stopped. The note is otherwise saved once a minute. So a builder whose setting is raised straight after a kill, or together with the upgrade, still misses what the note doesn't have.
+**Cost.** See [bug 735](bug-735-pruned-just-before-a-kill.md), since at first the note was saved only once a minute and at a stop.

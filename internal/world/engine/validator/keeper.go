@@ -40,7 +40,6 @@ type keeper struct {
 // It skips a batch that a quorum lack: see loss.go.
 func (v *Validator) Run(ctx context.Context) {
 	v.loadServings()
-	defer v.savePruned()
 	v.tendServings() // a disk that is full takes no batch until it is pruned
 	step := servingStep
 	if v.Keep > 0 && v.keeper.resumed > uint64(v.Keep) {

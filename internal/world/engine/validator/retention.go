@@ -46,8 +46,12 @@ func (v *Validator) prune(last chain.Head) {
 	v.mu.Lock()
 	v.retention.storied = max(v.retention.storied, storied)
 	oldest := min(v.retention.oldestByDate(v.Keep, last.Height)-1, v.retention.served.long) + 1
+	unnoted := oldest > max(1, v.retention.pruned, v.retention.prunedBefore)
 	v.retention.pruned = max(v.retention.pruned, oldest) // first, so that no reader takes a pruned file for a lost one
 	v.mu.Unlock()
+	if unnoted { // nor the next life, which may be set to keep more
+		v.saveServings()
+	}
 	v.Batches.Prune(oldest)
 	if heights := v.Notices.Heights(); len(heights) > 0 && heights[0] < oldest {
 		if v.walkTo(heights[0]); v.Heads.SyncBelow(oldest) == nil {

@@ -78,3 +78,19 @@ func TestAReadErrorThatPassesDoesNotCostABatchsOnlyCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestABuilderThatIsKilledAsItPrunesDoesNotMissThoseBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.store(t, r.chain[1:]...)
+		r.join(t, 1)
+		r.v.retention.served.long = tipHeight
+		r.v.saveServings()
+		r.v.prune(r.chain[tipHeight].Head) // as each block does
+		r.join(t, 1000)
+		defer r.run(t)()
+		if time.Sleep(time.Minute); r.v.Batches.Has(1) || r.v.Missing(0) != 0 || r.v.History().Hole() != 0 {
+			t.Errorf("it lacks %d batches, and has %+v", r.v.Missing(0), r.v.History())
+		}
+	})
+}

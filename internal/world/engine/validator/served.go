@@ -130,13 +130,6 @@ func (v *Validator) saveServings() {
 	_ = v.Notices.PutNote(w.Buffer()) // an older one only puts pruning off
 }
 
-// savePruned is for the end of a life, since the next may be set to keep more.
-func (v *Validator) savePruned() {
-	if v.wasPruned(1) {
-		v.saveServings()
-	}
-}
-
 func (v *Validator) loadServings() {
 	note, err := v.Notices.Note()
 	if _, corrupt := errors.AsType[*store.CorruptError](err); corrupt {
