@@ -66,7 +66,7 @@ func (c *column) prune(kept set.Set, reprieved func(name string) bool) error {
 	}
 	present, err := c.dir.list("")
 	for _, name := range present {
-		if (strings.HasSuffix(name, segmentsSuffix) || strings.HasSuffix(name, asideSuffix)) && !needed[name] && !reprieved(name) {
+		if (strings.HasSuffix(name, segmentsSuffix) || isAside(name)) && !needed[name] && !reprieved(name) {
 			err = errors.Join(err, c.dir.remove(name))
 		}
 	}

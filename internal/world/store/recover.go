@@ -118,6 +118,9 @@ func (r *recovery) lackSegments(missing int) {
 func (r *recovery) readAsides() error {
 	names, err := r.dir.list(asideSuffix)
 	for _, name := range names {
+		if !isAside(name) {
+			continue
+		}
 		switch c, missing, err := r.loadCheckpoint(name); {
 		case err == nil:
 			if r.reprieve.keeps(name) {

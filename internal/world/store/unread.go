@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -20,6 +21,9 @@ const (
 	// asideSuffix is that of a checkpoint which a start could not read whole, and which another has since replaced.
 	asideSuffix = ".checkpoint"
 )
+
+// isAside takes only the names that makeWay gives, and so no file of the operator's.
+var isAside = regexp.MustCompile(`^[A-Z2-7]{26,}` + regexp.QuoteMeta(asideSuffix) + `$`).MatchString
 
 // An era is the high bits of the log's numbers. Each start that finds damage begins one.
 //
