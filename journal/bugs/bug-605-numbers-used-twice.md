@@ -19,5 +19,5 @@ Deleting the unreadable checkpoint before the first append would have been short
 **Tests.** `TestACheckpointThatComesBackHidesNoLaterItem`, `TestAReadErrorThatPassesLosesNoItem` (every kind of file, with a crash before and after a checkpoint), `TestAReadErrorThatPassesLosesNoReplica`
 and `TestAFileOfReplicasThatComesBackHidesNoLaterOneThoughTheManifestWasLost` each failed without the fix. On real processes the first case's item is now included.
 
-**Cost.** After damage each record has five more bytes. After a read error a relay keeps up to twice its stories, and a builder two minutes of replicas. Older programs still read the folder.
-A running node does not try such a file again. Until it restarts, it reports the damage, and a relay says `lost` of the file's items.
+**Cost.** After damage each record has five more bytes. After a read error a relay keeps up to twice its stories, and a builder two minutes of replicas. The data format [had to rise](bug-731-an-old-release-passes-over-items.md).
+A running node does not try such a file again, which is [bug 734](bug-734-a-file-is-tried-only-at-a-start.md). Until it restarts, it reports the damage, and a relay says `lost` of the file's items.

@@ -12,4 +12,4 @@ A file that the builder is itself deleting is no longer reported as gone.
 **Test.** `TestABuilderIsNotSyncedOnceABatchsFileIsGoneOrChanged` failed without the fix. On real processes the probe no longer passes without the files, and they come back.
 
 **Cost.** One `stat` for each file in each review. Reviews take at most a fiftieth of the time, so a probe may go by one that is 50 times as old as it took.
-Reading every file was not tried, since a builder may have 60 GB. So a bit that flips with no change to a file's size or date, or while the builder is down, is still found only when the file is read.
+Reading every file was not tried, since a builder may have 60 GB. So a bit that flips with no change to a file's size or date, or while the builder is down, is still found only when the file is read. That is [bug 733](bug-733-syncz-misses-a-flipped-bit.md).

@@ -5,21 +5,30 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 // restartUnable restarts every node. Relay 0 can't read some of its files for this one life.
 func (d *onFiles) restartUnable(suffixes ...string) {
+	d.restartOn(fixture.Unreadable(d.files, suffixes...))
+}
+
+func (d *onFiles) restartOn(disk vfs.FS) {
 	restartAll(d.Stage, func() {
 		d.log.Close()
 		var err error
-		if d.log, d.Nodes[0].Disk, err = store.OpenLog(fixture.Unreadable(d.files, suffixes...), folder, d.ID, slog.New(slog.DiscardHandler)); err != nil {
+		if d.log, d.Nodes[0].Disk, err = store.OpenLog(disk, folder, d.ID, slog.New(slog.DiscardHandler)); err != nil {
 			d.t.Fatal(err)
 		}
 	})
@@ -106,4 +115,22 @@ func TestACheckpointThatComesBackHidesNoLaterItem(t *testing.T) {
 	if d.Ticks(6); !d.Covered(body) {
 		t.Error("the item is lost")
 	}
+}
+
+func TestARunningRelayTakesUpAFileWhoseReadErrorHasPassed(t *testing.T) {
+	d, _, _, logged := withEveryKindOfFile(t)
+	bad := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && strings.HasSuffix(op.Path, ".items") {
+			return syscall.EIO
+		}
+		return nil
+	})}
+	bad.On()
+	d.restartOn(errorfs.Wrap(d.files, bad))
+	if d.Ticks(4); d.Relay(0).Status().Damage == 0 {
+		t.Fatal("it reports no damage")
+	}
+	bad.Off()
+	d.Ticks(60)
+	knownbug.Expect(t, 734, !d.Covered(logged), "the item is whole on the disk, and is not carried")
 }
