@@ -39,6 +39,7 @@ type Result struct {
 	Target     scenario.Target `json:"target,omitempty"`
 	Verdict    string          `json:"verdict"` // Pass, Fail or Void
 	Violations []Violation     `json:"violations"`
+	SafetyOnly bool            `json:"safety_only,omitempty"` // see CheckSafety
 	// KnownBug is the scenario's mark. It changes no verdict.
 	KnownBug *knownbug.Mark `json:"known_bug,omitempty"`
 	// Warnings do not fail a run, but qualify its figures.

@@ -36,8 +36,11 @@ var (
 // leastAccepted is the share of the valid items below which a run was too idle to show that it is safe.
 const leastAccepted = 0.1
 
+// OfSafety reports whether CheckSafety judges a subject, but for its deadlines.
+func (s Subject) OfSafety() bool { return slices.Contains(safetySubjects, s) }
+
 func (v Violation) ofSafety() bool {
-	return slices.Contains(alsoSafety, v.What) || slices.Contains(safetySubjects, v.Subject) && !slices.Contains(alsoTiming, v.What)
+	return slices.Contains(alsoSafety, v.What) || v.Subject.OfSafety() && !slices.Contains(alsoTiming, v.What)
 }
 
 // CheckSafety is like Check, but gives only the safety verdicts, and fails a run that gave them too little to judge.
@@ -60,7 +63,7 @@ func CheckSafety(records []*record.Record) (*Result, error) {
 			r.Accepted, r.Sent, r.Included, r.BatchesVerified, r.StoriesChecked)
 	}
 	r.warn("only safety was judged: no deadline, rate or bound")
-	r.KnownBug, r.ShortMachines.Void = nil, ""
+	r.SafetyOnly, r.KnownBug, r.ShortMachines.Void = true, nil, ""
 	r.conclude(found)
 	return r, nil
 }

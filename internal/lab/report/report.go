@@ -45,11 +45,7 @@ func WriteTable(w io.Writer, r *audit.Result) error {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %s\n\n", r.Scenario, setting(r))
 	for _, row := range promiseRows(r) {
-		state := "kept  "
-		if len(row.Violations) > 0 {
-			state = "BROKEN"
-		}
-		fmt.Fprintln(&b, strings.TrimRight(fmt.Sprintf("  %s  %-45s %s", state, row.Subject, row.Evidence), " "))
+		fmt.Fprintln(&b, strings.TrimRight(fmt.Sprintf("  %-6s  %-45s %s", row.State, row.Subject, row.Evidence), " "))
 		for _, v := range row.Violations {
 			example, _, _ := strings.Cut(v.Examples[0], "\n") // a crash's stack is for the JSON
 			fmt.Fprintf(&b, "          - %s (%s), such as:\n            %s\n", v.What, count(v.Count), example)
@@ -86,6 +82,7 @@ func setting(r *audit.Result) string {
 // promiseRow is one subject, how much was checked for it, and what was found.
 type promiseRow struct {
 	Subject    audit.Subject
+	State      string
 	Evidence   string
 	Violations []audit.Violation
 }
@@ -101,10 +98,15 @@ func promiseRows(r *audit.Result) []promiseRow {
 	}
 	var rows []promiseRow
 	for _, subject := range audit.Subjects {
-		row := promiseRow{Subject: subject, Evidence: evidence[subject]}
+		row := promiseRow{Subject: subject, State: "kept", Evidence: evidence[subject]}
+		if r.SafetyOnly && subject.OfSafety() {
+			row.State = "safe"
+		} else if r.SafetyOnly {
+			row.State, row.Evidence = "-", "not judged"
+		}
 		for _, v := range r.Violations {
 			if v.Subject == subject {
-				row.Violations = append(row.Violations, v)
+				row.State, row.Violations = "BROKEN", append(row.Violations, v)
 			}
 		}
 		rows = append(rows, row)

@@ -80,3 +80,11 @@ func TestThePageStandsAloneAndMarksFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatJudgedOnlySafetyCallsNoPromiseKept(t *testing.T) {
+	r := &audit.Result{Verdict: audit.Pass, SafetyOnly: true}
+	table, page := written(t, WriteTable, r), written(t, WriteHTML, r)
+	if wantAll(t, table, "safe    promise 1", "-       promise 3"); strings.Contains(table, "kept ") || strings.Contains(page, ">kept<") {
+		t.Errorf("it says:\n%s", table)
+	}
+}
