@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -236,5 +237,20 @@ func TestTheDefaultsServeALineAsSlowAsARelayDoes(t *testing.T) {
 		if _, err := w.Submit(t.Context(), s); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestWalletsThatShareNothingMakeDifferentItemsOfEqualPayments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ids [2]item.ID
+		for i := range ids {
+			w, _ := walletOf(t)
+			s, err := w.Prove(item.Item{Amount: 5})
+			if err != nil {
+				t.Fatal(err)
+			}
+			ids[i] = s.Body.ID()
+		}
+		knownbug.Expect(t, 742, ids[0] == ids[1], "both made item %v", ids[0])
 	})
 }

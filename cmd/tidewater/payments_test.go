@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/alecthomas/kong"
 
@@ -125,4 +126,18 @@ func TestAnUnknownFateCanBeFoundOut(t *testing.T) {
 			t.Errorf("%s --wait printed %q: %v", mode, out, err)
 		}
 	}
+}
+
+func TestCommandsThatShareAKeyFileMakeDifferentItemsOfEqualPayments(t *testing.T) {
+	inPayersFolder(t)
+	mustExecute(t, "keygen", "sender")
+	synctest.Test(t, func(t *testing.T) {
+		made := make(chan string)
+		for range 2 {
+			go func() { made <- fixture.Must(execute(t, "prove", "--sender", "sender.key", "--amount", "5")) }()
+		}
+		if first, second := <-made, <-made; first[:item.HeaderSize] == second[:item.HeaderSize] {
+			t.Error("they made one item")
+		}
+	})
 }

@@ -128,7 +128,7 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 		return err
 	}
 	if !c.Stdin {
-		s, err := c.prove(wallet)
+		s, err := c.proveAlone(wallet, c.itemFields)
 		if err != nil {
 			return err
 		}

@@ -10,4 +10,4 @@
 
 **Cost.** One more hash for each item. The last of 1,000 equal payments lives up to a second longer.
 
-**Considered.** Refusing all equal lines would have broken a documented use. A random nonce would also part two processes that sign one payment in the same millisecond, but the default nonce is documented as 0, and applications read it. Both such processes print the same ID.
+**Considered.** Refusing all equal lines would have broken a documented use. Separate signers are [bug 742](bug-742-separate-signers-make-one-item.md).

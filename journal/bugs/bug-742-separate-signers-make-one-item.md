@@ -1,0 +1,13 @@
+# Bug 742: separate signers make one item of equal payments (open)
+
+**Found** by a trial of the fix of [bug 610](bug-610-equal-payments-are-paid-once.md), on real processes. Of 90 runs of `submit`, six at a time, with one key, one payment and no nonce, all succeeded and 89 were paid.
+
+**Cause.** Only the expiry tells such payments apart, and two processes read the clock in the same millisecond. Both print the same ID.
+
+**What is fixed.** `submit` and `prove` of a single item read the clock in turn, under a lock on the sender's key file. `TestCommandsThatShareAKeyFileMakeDifferentItemsOfEqualPayments` failed without that. It costs each command a millisecond.
+
+**What is left.** Signers that share no key file, or no locks: separate Go wallets, Python processes, and other machines. Also `--bundle` and `--stdin` in separate processes, which would hold the lock for most of their lives, so that a suspended one would stop every payer.
+
+**Why.** Signers that share nothing, with the same input and the same time, can differ only by chance. A random part of the expiry has too few values, and would make payments collide that are now apart. The nonce has enough, but its default is documented as 0, applications read it, and the clients' types can't tell a nonce of 0 from none. A relay can't help, since a second signer looks like a retry.
+
+**Test.** `TestWalletsThatShareNothingMakeDifferentItemsOfEqualPayments` is expected to fail. Different nonces avoid the bug.
