@@ -305,7 +305,7 @@ func (g *Genesis) Tick() set.Cadence {
 	return cmp.Or(set.Cadence(time.Duration(g.TickMs)*time.Millisecond), set.DefaultCadence)
 }
 
-// MinLifetime is the least time that an item must have left when it is submitted: that of
+// MinLifetime is the least time to live with which an item is accepted whenever it is submitted: that of
 // its delivery, and of a block interval too, if so short a life could fit between two blocks.
 func (g *Genesis) MinLifetime() time.Duration {
 	delivery := g.Tick().Of(Delivery)

@@ -51,6 +51,8 @@ type Chain interface {
 
 	// BearsOutClock reports whether a quorum of the builders have shown a relay's time to be right.
 	BearsOutClock() bool
+	// AgreedTime is the range in which their answers put the true time, or zeros if no quorum has answered.
+	AgreedTime() (earliest, latest item.Time)
 	// RosterAsOf is a date of the chain's at which Roster had every amendment, or 0.
 	RosterAsOf() item.Time
 }

@@ -27,6 +27,7 @@ func (noChain) Deferring() []*chain.Notice          { return nil }
 func (noChain) Witnessed() *chain.Notice            { return nil }
 func (noChain) Firm(*chain.Notice) bool             { return false }
 func (noChain) FirmEpoch() roster.Epoch             { return roster.Epoch{} }
+func (noChain) AgreedTime() (_, _ item.Time)        { return 0, 0 }
 func (noChain) BearsOutClock() bool                 { return false }
 func (noChain) RosterAsOf() item.Time               { return 0 }
 

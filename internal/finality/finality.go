@@ -75,6 +75,7 @@ func (c side) Deferring() []*chain.Notice            { return c.Follower.Deferri
 func (c side) Witnessed() *chain.Notice              { return c.Tally.Witnessed() }
 func (c side) Firm(n *chain.Notice) bool             { return c.Tally.Firm(n) }
 func (c side) FirmEpoch() roster.Epoch               { return c.Tally.FirmEpoch() }
+func (c side) AgreedTime() (_, _ item.Time)          { return c.Tally.AgreedTime() }
 func (c side) BearsOutClock() bool                   { return c.Tally.BearsOutClock() }
 func (c side) RosterAsOf() item.Time                 { return c.Follower.RosterAsOf() }
 

@@ -29,7 +29,21 @@ Its proposer waits until the block is due, unless it holds an item that can't wa
 With 1, 1.5 and 2 s none of those lives expired before either. `TestABlockComesEarlyOnlyForAnItemThatCannotWait` shows it in the real engine.
 The cost is that any client can have half as many blocks again at those intervals. An item of the least life still can't outlast a failed round, or a way of all six ticks; no promise says that it does.
 
-**Still open.** With longer intervals valid items are rejected. And an embedding chain's engine keeps its own pace.
+**Judged by the next block.** With longer intervals, a relay gave 422 to every item that lived under six ticks and an interval, though the next block would have taken many. It now goes by when that block is due (`ingress/lifetime.go`).
+
+| such an item | answer |
+| --- | --- |
+| has six ticks to reach that block, and lives until six ticks after it is due | accepted |
+| expires before the block is due | 422 `expires_too_soon` |
+| any other; or there is no block yet, or the last was so full that the next follows at once | 503 `not_ready` |
+
+An item that is so accepted has an expiry which was accepted before too, had it come at the last block's date. `TestAShortLifeIsJudgedByWhenTheNextBlockIsDue` failed before.
+In the scenario, simulated, all 3,014 items were rejected. Now 332 are accepted and all of those included, 1,611 are refused, and 1,071 rejected.
+`TestAnItemMustLiveThroughItsDeliveryAndALongBlockInterval` sends its item before any block, so it now wants the 503.
+The cost: an item that is so accepted expires if that one block is over six ticks late, or its proposer is hostile. And a client that retries the 503 spends a few tries before it gets a 422.
+
+**Still open.** With longer intervals, items of 3 s and more are still turned down, and the audit fails those that are rejected. And an embedding chain's engine keeps its own pace.
+By reading, a 422 can still be of an item that a block would have taken, if that block comes before it is due: in such an engine, or after a block that was full of copies or expired items, which its notice doesn't count.
 
 While blocks keep their interval, no rule can avoid both. Send an item that lives less than an interval and its way, so that it reaches the proposer just after a block. No block includes it, so it is either rejected or expires.
 Nor can a relay reject just those: it must answer before it knows how long the way and the next round will take.

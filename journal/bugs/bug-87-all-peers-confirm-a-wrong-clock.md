@@ -47,4 +47,11 @@ With room for them all for 2 s, it never believed the wrong time in `TestNorCanT
 It would take the same 14 handshakes, where [the dials of many relays are a bug already](bug-95-a-storm-of-dials.md).
 
 **No more false rejections.** Such a relay answered 422 `expires_too_soon` for valid items. With a chain, it now blames an item's expiry only if a batch's date, or a third of the builders, have agreed with its time since that was set; otherwise it says `not_ready`. `TestARelayThatOnlyLiarsAnswerRejectsNoValidItem` failed before.
-The cost is a 503 for a bad expiry between a start and the next batch, where a relay hears under a third of the builders. A slow clock passes the date of an old batch, so liars who also hold back every notice by as much can still have it say `expires_too_late`.
+The cost is a 503 for a bad expiry between a start and the next batch, where a relay hears under a third of the builders. A slow clock passed the date of an old batch too, so since [bug 280](bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md) only a quorum's answers bear a clock out.
+
+**A clock that is slightly off** was found by reading that fix. Those answers bear out a clock that is up to four ticks wrong, and the relay then judged expiries by it to the millisecond.
+Among liars, a relay that was 1.4 s slow said `expires_too_late` of an item with 119.2 s to live, and one that was 1.4 s fast said `expires_too_soon` of one with 3.8 s.
+A relay now rejects an item only if, at every time that the quorum's answers allow, the item is past a limit or within a tick of it. `TestAClockThatIsSlightlyOffRejectsNoValidItem` failed on both sides before, in virtual time.
+The cost is a short wait, or a 503, for an expiry that is up to three ticks out of range.
+
+One false 422 is left, which bug 280's page argues no relay can avoid: its machine is suspended with both clocks standing still, after the answers came, and then all its links lie.

@@ -70,6 +70,20 @@ func (t *Tally) Latest(steady time.Duration) item.Time {
 	return max(most, zero(t.clock)).Add(steady + (t.clock.Steady()-steady)/driftParts)
 }
 
+// AgreedTime is the range in which a quorum's answers to a relay put the true time, or zeros if it has no such answers.
+func (t *Tally) AgreedTime() (earliest, latest item.Time) {
+	var answers []item.Time
+	for b := range t.brackets {
+		answers = append(answers, b.least)
+	}
+	spare := len(answers) - t.quorumOfBuilders()
+	if spare < 0 {
+		return 0, 0
+	}
+	slices.Sort(answers)
+	return answers[spare].Add(t.clock.Steady()), t.Latest(t.clock.Steady())
+}
+
 // BearsOutClock reports whether a quorum of the builders have shown a relay's time to be right.
 func (t *Tally) BearsOutClock() bool {
 	own, within, count := zero(t.clock), t.g.Tick().Of(borneOutWithin), 0

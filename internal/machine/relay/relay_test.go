@@ -260,7 +260,7 @@ func TestARelayThatHasYetToReadItsCheckpointHasNotHandedOn(t *testing.T) {
 func TestAnItemMustLiveThroughItsDeliveryAndALongBlockInterval(t *testing.T) {
 	s := stage.New(fixture.NewChain(3, 1, 12*time.Second))
 	s.Ticks(4)
-	if code := answer(t)(s.Submit(0, lasting(s, 14*time.Second))); code != core.CodeExpiresSoon {
+	if code := answer(t)(s.Submit(0, lasting(s, 14*time.Second))); code != core.CodeNotReady {
 		t.Errorf("an item that may expire between two blocks got %q", code)
 	}
 	accept(t, s, 0, lasting(s, 16*time.Second))

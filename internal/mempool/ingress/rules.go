@@ -2,14 +2,13 @@ package ingress
 
 import (
 	"math"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// The rules of admission are all here. One that goes by the item alone belongs in judge, and one that goes
+// The rules of admission all start here. One that goes by the item alone belongs in judge, and one that goes
 // by what the relay can carry in obstacle. A rule of an adopter's own needs no change here: see docs/adopting.md.
 
 // Screen says whether a submission would be turned down whatever its proof is, so
@@ -74,34 +73,14 @@ func (in *Ingress) turnAwayUnlessWaiting(n need, obstacle core.Code) *core.Refus
 
 // judge applies the rules for an item that is to be logged. What the relay has already is never judged again, so that sending it twice is safe.
 func (in *Ingress) judge(id item.ID, body item.Body) *core.Refusal {
-	if in.status.Standing(id).Saved && body.Expiry() <= in.mesh.Time().Add(item.MaxLifetime) { // one that a fast clock took would hold up its bundle
+	standing := in.status.Standing(id)
+	if standing.Saved && body.Expiry() <= in.mesh.Time().Add(item.MaxLifetime) { // one that a fast clock took would hold up its bundle
 		return nil
 	}
-	if refusal := in.judgeLifetime(body.Expiry()); refusal != nil {
+	if refusal := in.judgeLifetime(body.Expiry(), standing.Known); refusal != nil {
 		return refusal
 	}
 	return in.status.RulesOut(body.Expiry())
-}
-
-func (in *Ingress) judgeLifetime(expiry item.Time) *core.Refusal {
-	rejection := checkLifetime(expiry, in.mesh.Time(), in.cfg.Genesis.MinLifetime())
-	if rejection == nil && in.mesh.OnTrial() {
-		rejection = checkLifetime(expiry, in.mesh.Now().Wall, in.cfg.Genesis.MinLifetime())
-	}
-	if rejection != nil && (in.mesh.InDoubt() || !in.corroborated()) {
-		return core.ErrClockInDoubt
-	}
-	return rejection
-}
-
-func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
-	switch {
-	case expiry < now.Add(least):
-		return core.Reject(core.CodeExpiresSoon, "the item's expiry is %d, and it is %d; a relay takes only those with %v to live. %s", expiry, now, least, core.MayBeIncluded)
-	case expiry > now.Add(item.MaxLifetime):
-		return core.Reject(core.CodeExpiresLate, "the item's expiry is %d, and it is %d; a relay takes only those with at most %v to live. %s", expiry, now, item.MaxLifetime, core.MayBeIncluded)
-	}
-	return nil
 }
 
 // obstacle says what keeps the relay from taking a submission now, or returns "". It is not ready, it has nowhere

@@ -1,0 +1,81 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// Invariant: an item is rejected for its expiry only if the relay is sure that the item is at fault. In any doubt it is refused.
+
+var errAcceptedBefore = core.Refuse(core.CodeNotReady, "this relay accepted the item before, and it is too near its expiry to be carried again; ask for it by ID, and sign no other in its place until it has ended")
+
+// judgeLifetime is told whether the relay has accepted the item before.
+func (in *Ingress) judgeLifetime(expiry item.Time, accepted bool) *core.Refusal {
+	refusal := in.judgeRange(expiry)
+	if refusal == nil {
+		refusal = in.judgeWait(expiry)
+	}
+	if refusal != nil && refusal.Code == core.CodeExpiresSoon && accepted && expiry > in.mesh.Time() {
+		return errAcceptedBefore
+	}
+	return refusal
+}
+
+// judgeRange requires an item to outlive its delivery, and to live no longer than any may.
+func (in *Ingress) judgeRange(expiry item.Time) *core.Refusal {
+	rejection := checkLifetime(expiry, in.mesh.Time(), in.delivery())
+	if rejection == nil && in.mesh.OnTrial() {
+		rejection = checkLifetime(expiry, in.mesh.Now().Wall, in.delivery())
+	}
+	if rejection != nil && (in.mesh.InDoubt() || !in.corroborated() || in.mayBeInRange(expiry)) {
+		return core.ErrClockInDoubt
+	}
+	return rejection
+}
+
+// mayBeInRange reports whether, by some time that the builders' answers allow, an expiry is over a tick inside both limits.
+func (in *Ingress) mayBeInRange(expiry item.Time) bool {
+	earliest, latest := in.mesh.Chain().AgreedTime()
+	tick := in.cfg.Genesis.Tick().Length()
+	return earliest.Add(in.delivery()+tick) <= expiry && expiry <= latest.Add(item.MaxLifetime-tick)
+}
+
+// judgeWait is for an item that can't wait out a long block interval. That is taken only for the very next block: it must
+// be delivered before that is due, and live as long as if it had come with the least lifetime at the date of the last.
+func (in *Ingress) judgeWait(expiry item.Time) *core.Refusal {
+	g, now, tip := in.cfg.Genesis, in.mesh.Time(), in.mesh.Chain().Tip()
+	if in.mesh.OnTrial() {
+		now = max(now, in.mesh.Now().Wall)
+	}
+	if expiry >= now.Add(g.MinLifetime()) {
+		return nil
+	}
+	if in.mesh.InDoubt() || !in.corroborated() {
+		return core.ErrClockInDoubt
+	}
+	if tip != nil && chain.Interval(g, tip, nil) != 0 {
+		switch due := tip.Head.Date().Add(g.BlockInterval()); {
+		case expiry < due:
+			return core.Reject(core.CodeExpiresSoon, "the item's expiry is %d, and no block is due before %d; give an item at least %v to live. %s", expiry, due, g.MinLifetime(), core.MayBeIncluded)
+		case now.Add(in.delivery()) <= due && due.Add(in.delivery()) <= expiry:
+			return nil
+		}
+	}
+	return core.Refuse(core.CodeNotReady, "this relay can't tell whether a block will take the item before its expiry, %d; give an item at least %v to live. %s", expiry, g.MinLifetime(), core.MayBeIncluded)
+}
+
+func (in *Ingress) delivery() time.Duration { return in.cfg.Genesis.Tick().Of(genesis.Delivery) }
+
+func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
+	switch {
+	case expiry < now.Add(least):
+		return core.Reject(core.CodeExpiresSoon, "the item's expiry is %d, and it is %d; a relay takes only those with %v to live. %s", expiry, now, least, core.MayBeIncluded)
+	case expiry > now.Add(item.MaxLifetime):
+		return core.Reject(core.CodeExpiresLate, "the item's expiry is %d, and it is %d; a relay takes only those with at most %v to live. %s", expiry, now, item.MaxLifetime, core.MayBeIncluded)
+	}
+	return nil
+}
