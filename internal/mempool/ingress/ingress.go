@@ -132,7 +132,9 @@ func (in *Ingress) Tick(builders int, undelivered bool) {
 	in.terms.builders = builders
 	in.borrower.reviewLenders()
 	in.gate.Tick(in.mesh.Steady())
-	in.window.tick(in.shortage(undelivered))
+	if in.window.tick(in.shortage(undelivered)); in.mesh.Peers().Choked() {
+		in.window.limit = 0 // a proof is as large for one item as for many
+	}
 	in.shares.Tick(in.perTick())
 }
 

@@ -54,7 +54,7 @@ func (o *Outbox) WatchBuilders() (undelivered bool) {
 	o.fed = slices.ContainsFunc(builders, func(p *peers.Peer) bool {
 		return o.current(p, p.Beat.Report.Reached, p.Beat.Time) || !overdue && o.outrun(p)
 	})
-	if o.undelivered = len(builders) > 0 && !o.fed && !o.peersHave(); !o.undelivered {
+	if o.undelivered = len(builders) > 0 && !o.fed && !o.peersHave() || o.mesh.Peers().Choked(); !o.undelivered {
 		o.undeliveredFor = 0
 	}
 	o.undeliveredFor++

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -84,9 +85,11 @@ type Link struct {
 
 	ProofsIn, ProofsOut uint64
 
+	proofs passage
+
 	dialled   bool // by this node
 	heardAt   time.Duration
-	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over SilentAfter
+	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over SilentAfter, and our own line is not to blame
 	behind    bool // when it was last judged
 	poorUntil time.Duration
 	needy     bool // it came in need, and this builder is still its home
@@ -129,7 +132,7 @@ func (p *Peer) young() bool { return p.table.now-p.Since < p.table.cadence.Of(po
 func (p *Peer) Chosen() bool { return p.Rank.Detour == 0 || p.dial.wanted }
 
 // Wanted reports whether this node needs the link.
-func (p *Peer) Wanted() bool { return p.dial.wanted || p.Needed() }
+func (p *Peer) Wanted() bool { return p.dial.wanted || p.Needed() || p.hasLine() }
 
 // IsRelay tells a relay from a builder.
 func (p *Peer) IsRelay() bool { return p.table.g.IsRelay(p.Node) }
@@ -171,7 +174,12 @@ func (p *Peer) Serves() bool { return p.Live() && p.Beat.Subscribed && !p.Doubte
 
 // Send sends a message, and counts its set encoding against the peer's Room.
 func (p *Peer) Send(m wire.Message) {
-	if _, isProof := m.(*wire.Proof); isProof {
+	switch m.(type) {
+	case *wire.Offer:
+		p.proofs.sentAt = p.table.sendingTime()
+	case *wire.Proof:
+		p.proofs.sentAt = p.table.sendingTime()
+		p.proofs.firstAt = cmp.Or(p.proofs.firstAt, p.proofs.sentAt)
 		p.ProofsOut++
 	}
 	p.setBytes += wire.Split(m).Set
@@ -236,7 +244,8 @@ func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
 	if echoes {
 		p.Out.note(max(0, p.RoundTrip-p.In.Wait), b.Sure)
 	}
-	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)
+	p.notePassage()
+	p.lagging = !p.table.thin() && (b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late))
 	if p.dial.failed, p.dial.refusals = false, 0; p == p.table.tries.builder && b.Subscribed {
 		p.table.tries.served = true
 	}

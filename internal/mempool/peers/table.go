@@ -56,6 +56,7 @@ type Table struct {
 	shunned []*Peer                // oldest first
 	tries   tries
 	far     farDials
+	uplink  uplink
 	feeds   int // see UsualFeeds; 0 until they are counted
 
 	pairUntil time.Duration // until then a relay wants two builders
@@ -184,8 +185,8 @@ func (t *Table) class(p *Peer) (rivals []*Peer, room int) {
 
 // byClaim puts last the link that should go first.
 func byClaim(a, b *Peer) int {
-	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b), falseFirst(a.Doubted(), b.Doubted()), falseFirst(b.held(), a.held()),
-		falseFirst(b.Chosen(), a.Chosen()), byVisit(a, b), a.Rank.Compare(b.Rank))
+	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b), falseFirst(b.hasLine(), a.hasLine()), falseFirst(a.Doubted(), b.Doubted()),
+		falseFirst(b.held(), a.held()), falseFirst(b.Chosen(), a.Chosen()), byVisit(a, b), a.Rank.Compare(b.Rank))
 }
 
 func falseFirst(a, b bool) int {
@@ -239,6 +240,7 @@ func (t *Table) unlink(p *Peer) {
 	} else if p.Beat != nil {
 		p.shortLinks++
 	}
+	p.noteEnd()
 	p.Link, p.dial.failed, p.partedAt = nil, true, t.now
 	t.unlinked(p)
 }
@@ -246,6 +248,9 @@ func (t *Table) unlink(p *Peer) {
 // Tick begins a tick's budgets, and ends dead links. A link that lagged before it
 // fell silent has seconds of old messages ahead of any new one, so it is as good as dead.
 func (t *Table) Tick() {
+	if t.g.IsRelay(t.self) {
+		t.judgeUplink()
+	}
 	for _, p := range t.known {
 		if p.Link == nil || !t.PacesFeeds || !p.IsRelay() {
 			p.Renew()

@@ -73,6 +73,9 @@ func (t *Table) trying(patience set.Ticks) bool {
 	if p == nil || p.Link == nil {
 		return p != nil && p.awaited()
 	}
+	if t.thin() {
+		patience += roundOfTurns
+	}
 	return p.Health() != Silent && !p.Doubted() && t.now-max(p.Met, t.tries.at) < t.cadence.Of(patience)
 }
 

@@ -135,7 +135,7 @@ func (p *Publisher) Heard(peer *peers.Peer, timeLeft bool) {
 
 func (p *Publisher) offer(peer *peers.Peer, own *set.Segment) {
 	o, a := p.outlet(peer), p.current
-	if peer.Beat == nil || !peer.Beat.Subscribed || o.round == p.round || o.lags(peer) {
+	if peer.Beat == nil || !peer.Beat.Subscribed || o.round == p.round || o.lags(peer) || !peer.HasTurn() {
 		return
 	}
 	if !peer.IsRelay() && p.g.Tick().Of(set.Ticks(p.round-o.round-1)) < peer.Pause() {

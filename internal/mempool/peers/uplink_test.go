@@ -1,0 +1,84 @@
+package peers_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// sender is a relay that has a new proof in every tick.
+type sender struct {
+	*node
+	stuckAt map[*peers.Link]time.Duration // since when nothing has passed on a link
+}
+
+func newSender() *sender { return &sender{newNode(), map[*peers.Link]time.Duration{}} }
+
+// run returns the fewest and the most proofs of some ticks. A peer whose proof gets stuck hangs up when the link is dead, and links again.
+func (s *sender) run(ticks int, sticks func(*peers.Peer) bool) (fewest, most int) {
+	sent := make([]int, ticks)
+	for i := range sent {
+		s.now += set.DefaultTick
+		s.Advance(s.now, 0)
+		for _, p := range s.Linked() {
+			heard, stuck := s.stuckAt[p.Link]
+			if stuck && s.now-heard > set.DefaultCadence.Of(peers.DeadAfter) {
+				s.connect(p.Node)
+				stuck = false
+			}
+			if !stuck {
+				heard = s.now
+			}
+			s.beat(p, &wire.Beat{Time: fixture.Now.Add(s.now), Echo: fixture.Now.Add(heard), Held: s.now - heard, Sure: true, Wanted: true, Subscribed: true})
+		}
+		s.Tick()
+		for _, p := range s.Linked() {
+			if !p.HasTurn() {
+				continue
+			}
+			p.Send(&wire.Proof{})
+			if sent[i]++; sticks(p) && s.stuckAt[p.Link] == 0 {
+				s.stuckAt[p.Link] = s.now
+			}
+		}
+	}
+	return slices.Min(sent), slices.Max(sent)
+}
+
+func everywhere(*peers.Peer) bool { return true }
+
+func TestALineThatCarriesNoProofIsChokedUntilOneArrives(t *testing.T) {
+	s := newSender()
+	s.run(12, everywhere)
+	for tick := range 100 {
+		if _, sent := s.run(1, everywhere); !s.Choked() || sent > 1 {
+			t.Fatalf("in tick %d choked is %v, and %d proofs are sent", tick, s.Choked(), sent)
+		}
+	}
+	liar := s.Linked()[len(s.Linked())-1]
+	atLiar := func(p *peers.Peer) bool { return p == liar }
+	s.run(50, atLiar)
+	if sent, _ := s.run(50, atLiar); s.Choked() || sent < len(s.Linked()) {
+		t.Errorf("one builder keeps the line thin: choked is %v, and %d proofs are sent in a tick", s.Choked(), sent)
+	}
+}
+
+func TestALineIsNotThinWhileOnePeerGetsItsProofs(t *testing.T) {
+	s := newSender()
+	honest := s.Linked()[0]
+	if sent, _ := s.run(100, func(p *peers.Peer) bool { return p != honest }); s.Choked() || sent < len(s.Linked()) {
+		t.Errorf("choked is %v, and %d proofs are sent in a tick", s.Choked(), sent)
+	}
+}
+
+func TestAOneWayCutIsNoThinLine(t *testing.T) {
+	s := newSender()
+	if sent, _ := s.run(int(peers.DeadAfter)+2, everywhere); s.Choked() || sent < len(s.Linked()) {
+		t.Errorf("choked is %v, and %d proofs are sent in a tick", s.Choked(), sent)
+	}
+}
