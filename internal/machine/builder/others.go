@@ -32,7 +32,9 @@ func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 }
 
 func (b *Builder) ask() {
-	b.backfill.Ask(b.builders((*peers.Peer).Live), backfill.Pace{Exports: b.exports(), Patient: b.relief.shed > 0})
+	pace := backfill.Pace{Exports: b.exports(), Patient: b.relief.shed > 0}
+	b.backfill.Ask(b.builders((*peers.Peer).Live), pace)
+	b.backfill.AskFar(b.builders(func(p *peers.Peer) bool { return p.Heard() && !p.Live() }), pace)
 }
 
 // serveWants doesn't wait for an export where there will be none.

@@ -65,7 +65,7 @@ func (b *Backfill) announcesAt() set.Ticks {
 	return announceAge
 }
 
-// prune forgets what a builder has announced that is no longer news. Asking does that too, but one that lags is never asked.
+// prune forgets what a builder has announced that is no longer news. Asking does that too, but one that is not heard is never asked.
 func (b *Backfill) prune(m *member) {
 	for _, has := range []cells{m.fresh, m.old} {
 		maps.DeleteFunc(has, func(id set.RowID, origins set.Bitmap) bool { return b.news(id, origins) == nil })

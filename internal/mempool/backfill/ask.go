@@ -190,16 +190,23 @@ func (b *Backfill) release(a ask, forGood bool) {
 	}
 }
 
-// dueFresh lists the fresh cells that a builder has, and that we should have by now.
-func (b *Backfill) dueFresh(m *member) []wire.Cells {
-	due := cells{}
+// age keeps among a builder's fresh cells only the rows that are still fresh, and still have news.
+func (b *Backfill) age(m *member) {
 	for id, origins := range m.fresh {
-		switch news := b.news(id, origins); {
-		case news == nil || !b.pool.Fresh(id):
+		if news := b.news(id, origins); news == nil || !b.pool.Fresh(id) {
 			delete(m.fresh, id)
 			m.old.add(id, news)
-		case b.Older(id, DueAge):
-			due.put(id, b.carried(id, news).Minus(b.unpaid[id]))
+		}
+	}
+}
+
+// dueFresh lists the fresh cells that a builder has, and that we should have by now.
+func (b *Backfill) dueFresh(m *member) []wire.Cells {
+	b.age(m)
+	due := cells{}
+	for id, origins := range m.fresh {
+		if b.Older(id, DueAge) {
+			due.put(id, b.carried(id, origins).Minus(b.unpaid[id]))
 		}
 	}
 	return due.sorted()
