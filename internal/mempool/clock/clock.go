@@ -45,6 +45,8 @@ type Clock struct {
 	jumped    bool // the wall clock has left it
 	learnt    bool // it is from peers
 
+	margin time.Duration // see Bound; 0 if there is none
+
 	// Provisional is for the owner to set while all who have confirmed the time may be hostile, or share its error.
 	Provisional bool
 
@@ -83,7 +85,7 @@ func (c *Clock) Learnable() bool {
 // Overruled reports whether the time was learnt from peers, and the wall clock still says another.
 func (c *Clock) Overruled() bool { return c.learnt && c.jumped }
 
-// Confirmed reports whether the time is good enough to name segments by.
+// Confirmed reports whether the time is good enough to name segments by, with no Margin.
 func (c *Clock) Confirmed() bool { return c.confirmed }
 
 // Trusted reports whether the time is good enough to accept, seal and drop by.
@@ -152,6 +154,28 @@ func confirmed(opinions []Opinion, offset item.Time) bool {
 	return 2*count(opinions, Opinion.confirms, offset) >= max(len(opinions), 1)
 }
 
+// Bound finds how far the time can be from that of half of some peers, none of which denies it. They may be too slow to confirm it.
+func (c *Clock) Bound(opinions []Opinion) {
+	var margins []time.Duration
+	for _, o := range opinions {
+		if !o.denies(c.offset) {
+			margins = append(margins, max(maxError, c.offset.Sub(o.least), o.most.Sub(c.offset)))
+		}
+	}
+	slices.Sort(margins)
+	if c.margin = 0; 2*len(margins) >= max(len(opinions), 1) {
+		c.margin = margins[(len(opinions)-1)/2]
+	}
+}
+
+// Margin is how much error to allow for, beyond that of a confirmed time, if any is known to be enough.
+func (c *Clock) Margin() (_ time.Duration, known bool) {
+	if c.confirmed {
+		return 0, true
+	}
+	return c.margin, c.margin > 0 && !c.disputed
+}
+
 // DecidedBy reports whether most of some opinions confirm the time, or most deny it. One alone can't deny it.
 func (c *Clock) DecidedBy(opinions []Opinion) bool {
 	return 2*count(opinions, Opinion.confirms, c.offset) > len(opinions) ||
@@ -169,7 +193,21 @@ func (c *Clock) Learn(steady time.Duration, groups ...[]Opinion) {
 		if !slices.ContainsFunc(groups, func(g []Opinion) bool {
 			return 2*count(g, Opinion.confirms, c.offset) >= len(g) || 3*count(g, Opinion.pins, offset) <= 2*len(g)
 		}) {
-			c.offset, c.setAt, c.learnt = offset, steady, true
+			c.offset, c.setAt, c.learnt, c.margin = offset, steady, true, 0
+			return
+		}
+	}
+}
+
+// Guess sets a clock that was never confirmed to a time that enough peers allow, all of which deny its own. Slow peers will do,
+// since a guess is worth no more than a wall clock: it has a Margin until it is confirmed.
+func (c *Clock) Guess(steady time.Duration, opinions []Opinion, enough int) {
+	allows := func(o Opinion, offset item.Time) bool {
+		return o.denies(c.offset) && o.least <= offset && offset <= o.most
+	}
+	for _, o := range opinions {
+		if !c.confirmed && count(opinions, allows, o.middle()) >= enough {
+			c.offset, c.setAt, c.learnt, c.disputed, c.margin = o.middle(), steady, true, false, 0
 			return
 		}
 	}
@@ -193,7 +231,7 @@ func (c *Clock) Followed(now core.Now, opinions []Opinion) bool {
 
 // Follow sets the time by the wall clock.
 func (c *Clock) Follow(now core.Now) {
-	c.offset, c.jumped, c.learnt, c.setAt = New(now).offset, false, false, now.Steady
+	c.offset, c.jumped, c.learnt, c.setAt, c.margin = New(now).offset, false, false, now.Steady, 0
 }
 
 // Review weighs the wall clock and the opinions of the live peers.

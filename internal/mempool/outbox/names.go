@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -28,10 +29,13 @@ type names struct {
 }
 
 // freshName returns a name for this tick's segment that no life of the relay has used, if there is one.
+// Peers may be too far away to confirm the clock, and the log's items must go all the same. Their row is then one that has surely begun, and surely after the start.
 func (o *Outbox) freshName() (set.Name, bool) {
-	row, used := o.mesh.Row(), max(o.lastName, o.startRow()+restartGap)
+	margin, known := o.mesh.Clock().Margin()
+	doubt := set.Tick(math.Ceil(margin.Seconds() / o.cfg.Genesis.Tick().Length().Seconds()))
+	row, used := o.mesh.Row()-doubt, max(o.lastName, o.startRow()+doubt+restartGap)
 	name := set.Name{Tick: max(row, used+1), Shard: o.seat.Shard, Origin: o.seat.Origin}
-	timely := o.mesh.Clock().Confirmed() || o.mesh.TermIsOver() // a removed relay has no peer to confirm its clock, and its segments take no names
+	timely := known || o.mesh.TermIsOver() // a removed relay has no peer to confirm its clock, and its segments take no names
 	return name, timely && used <= row && !o.spanned(name.Tick) && !o.owner.BehindTheChain()
 }
 

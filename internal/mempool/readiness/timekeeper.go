@@ -42,6 +42,9 @@ func (k *Timekeeper) Review(o mesh.Opinions) {
 		k.mesh.FollowWallClock()
 		return
 	}
+	if !c.Confirmed() && !k.mesh.AwaitsDenials() {
+		c.Bound(k.bestHeard(o))
+	}
 	if !c.Confirmed() && k.hearsTooFew(o) {
 		o.All = slices.Concat(slices.DeleteFunc(o.Relays, c.ConfirmedBy), o.Builders)
 		o.Relays = nil
@@ -88,10 +91,24 @@ func (k *Timekeeper) Review(o mesh.Opinions) {
 	default:
 		c.Learn(k.mesh.Steady(), o.SureBuilders, o.SureRelays)
 	}
+	if !k.mesh.AwaitsDenials() && k.logAtStake() {
+		c.Guess(k.mesh.Steady(), o.SureBuilders, (builders+2)/3)
+	}
 	if c.DecidedBy(o.SureBuilders) {
 		o.All = o.SureBuilders
 	}
 	c.Review(k.mesh.Now(), o.All)
+}
+
+// bestHeard returns the opinions that would decide on the time, if they came soon enough.
+func (k *Timekeeper) bestHeard(o mesh.Opinions) []clock.Opinion {
+	switch {
+	case len(o.SureBuilders) > 0:
+		return o.SureBuilders
+	case k.hearsTooFew(o):
+		return slices.Concat(o.SureRelays, o.Builders)
+	}
+	return o.All
 }
 
 // taught reports whether a third of the builders have overruled the relay's wall clock. No fewer may lead it back there.
