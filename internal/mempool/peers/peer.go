@@ -57,17 +57,19 @@ type Peer struct {
 	partedAt time.Duration
 	dial     dialling
 
-	shortLinks           int // in a row, on which it was heard
-	bannedUntil          time.Duration
-	offence              string        // for which it was
-	nextNeed             time.Duration // when its need may be believed again
-	nextVisit            time.Duration // and when it may be a guest again
-	beats, offers, pulls Bucket
-	exports, haves, asks Bucket
-	changes              Bucket // of our subscription
-	doubtedUntil         time.Duration
-	setBytes             int // sent in this tick
+	shortLinks   int // in a row, on which it was heard
+	bannedUntil  time.Duration
+	offence      string        // for which it was
+	nextNeed     time.Duration // when its need may be believed again
+	nextVisit    time.Duration // and when it may be a guest again
+	may          buckets
+	changes      Bucket // of our subscription
+	doubtedUntil time.Duration
+	setBytes     int // sent in this tick
 }
+
+// buckets bound how often a peer sends each kind of message.
+type buckets struct{ beats, offers, pulls, exports, haves, asks Bucket }
 
 // Link is one connection.
 type Link struct {
@@ -203,17 +205,17 @@ func (p *Peer) Hear(m wire.Message) error {
 	p.heardAt = now
 	switch m.(type) {
 	case *wire.Beat, *wire.Want:
-		within = p.beats.Take(tick, now, beatsPerTick, beatBurst)
+		within = p.may.beats.Take(tick, now, beatsPerTick, beatBurst)
 	case *wire.Offer:
-		within = p.offers.Take(tick, now, 1.1, 4*wire.MaxUnheardOffers)
+		within = p.may.offers.Take(tick, now, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Export:
-		within = p.exports.Take(tick, now, 1.1, 4*wire.MaxUnheardOffers)
+		within = p.may.exports.Take(tick, now, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Have:
-		within = p.haves.Take(tick, now, 1.1, 4*wire.MaxUnheardOffers)
+		within = p.may.haves.Take(tick, now, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Pull:
-		within = p.pulls.Take(tick, now, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
+		within = p.may.pulls.Take(tick, now, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
 	case *wire.Ask, *wire.Loan:
-		within = p.asks.Take(tick, now, 1.1*wire.AsksPerTick, 512)
+		within = p.may.asks.Take(tick, now, 1.1*wire.AsksPerTick, 512)
 	case *wire.Proof:
 		p.ProofsIn++
 	}
