@@ -14,6 +14,8 @@ import (
 const (
 	// thinAfter is more ticks with a jam on one link than a one-way cut can show, or the start of a delay: the peers hang up before that.
 	thinAfter = DeadAfter + 1
+	// relinkedWithin is how long a jam is remembered. On a full line, all links may end, and their handshakes take seconds.
+	relinkedWithin set.Ticks = 20
 	// turnsFor is time for a proof to be sent, to hold up beats for over a tick, and for the peer's beat to say so.
 	turnsFor set.Ticks = 4
 	// roundOfTurns is the longest that both of a relay's builders can take over theirs.
@@ -105,10 +107,10 @@ func (t *Table) judgeUplink() {
 	}
 }
 
-// jamLasts reports whether all who take the relay's proofs show a jam, which is neither a cut nor the start of a delay.
+// jamLasts reports whether all who hear the relay and take its proofs show a jam, which is neither a cut nor the start of a delay.
 func (t *Table) jamLasts() bool {
 	u, all, lasts := &t.uplink, true, false
-	if !t.within(u.jamAt, DeadAfter) {
+	if !t.within(u.jamAt, relinkedWithin) {
 		*u = uplink{}
 	}
 	began := u.jamSince
@@ -121,7 +123,8 @@ func (t *Table) jamLasts() bool {
 			p.proofs.jams++
 			u.jamSince, lasts = cmp.Or(began, t.now), lasts || again || p.proofs.jams >= thinAfter
 		}
-		if p.takesProofs() && !t.within(p.Since, SilentAfter) && !t.within(p.proofs.jamAt, DeadAfter) {
+		hearsUs := !t.within(p.Since, SilentAfter) && t.within(p.proofs.heardTo, DeadAfter)
+		if hearsUs && p.takesProofs() && !t.within(p.proofs.jamAt, DeadAfter) {
 			all = false
 		}
 	}
