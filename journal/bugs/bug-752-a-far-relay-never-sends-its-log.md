@@ -11,6 +11,8 @@ So neither an earlier life nor a later one has that name. The clock stays unconf
 
 The test showed the same loss if the clock is wrong at the restart, since slow peers teach no time. A relay with items in its log now guesses a time that a third of the builders allow. The guess has the standing of a wall clock.
 
+A builder made the same mistake: it read its replicas back only by a confirmed clock. A bounded one now does. `TestABuilderThatRestartsFarAwayPassesItsReplicasOn` shows it.
+
 **Tests.** `TestARelayThatRestartsFarAwaySendsItsLogUnderANameOfThisLife`, with errors that the delay hides and errors of an hour, and `TestOneBuilderOfFourCannotSetAFarRelaysClock`. On real processes, the first case now loses none.
 
 **Cost.** None where clocks are confirmed. The log's items wait 7 s, so that every usual way to a confirmed time comes first.

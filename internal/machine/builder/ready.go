@@ -23,6 +23,9 @@ func (b role) ReviewClock(o mesh.Opinions) {
 		b.mesh.FollowWallClock()
 		return
 	}
+	if !c.Confirmed() && !b.mesh.AwaitsDenials() {
+		c.Bound(o.All)
+	}
 	switch {
 	case !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.AwaitsBuilders():
 		return

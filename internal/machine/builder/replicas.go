@@ -23,5 +23,6 @@ func (b *Builder) tendReplicas() {
 func (b *Builder) current() bool {
 	_, behind := b.mesh.Behind()
 	ahead := b.builders(func(p *peers.Peer) bool { return p.Live() && p.Beat.Height > b.mesh.Chain().Tip().Height() })
-	return !behind && b.mesh.Clock().Confirmed() && 3*len(ahead) <= b.mesh.Roster().Builders()
+	_, timed := b.mesh.Clock().Margin() // its peers may be too far away to confirm the time
+	return !behind && timed && 3*len(ahead) <= b.mesh.Roster().Builders()
 }

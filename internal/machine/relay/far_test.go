@@ -126,3 +126,28 @@ func TestOneBuilderOfFourCannotSetAFarRelaysClock(t *testing.T) {
 		t.Errorf("its clock is %v wrong, and covered is %v", wrong, s.Covered(body))
 	}
 }
+
+func TestABuilderThatRestartsFarAwayPassesItsReplicasOn(t *testing.T) {
+	const holder, other = 2, 3
+	s := stage.NewWith(fixture.NewChain(2, 2, time.Second), func(n genesis.Node) bool { return n != other })
+	s.RestoresReplicas = true
+	s.Ticks(12)
+	body := lasting(s, time.Minute)
+	accept(t, s, 0, body)
+	s.Ticks(8)
+	for n := range other {
+		s.Kill(n)
+	}
+	delay(s, func(from, to genesis.Node) time.Duration {
+		if from == holder || to == holder {
+			return time.Second / 2
+		}
+		return 0
+	})
+	s.Start(1)
+	s.Start(holder)
+	s.Start(other)
+	if s.Ticks(40); !s.Covered(body) {
+		t.Errorf("the item is only on the disk of a builder that is not ready: %s", s.Nodes[holder].Status().NotReady)
+	}
+}
