@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 )
 
@@ -59,15 +58,6 @@ func TestTheKnownIssuesAreTheBugsThatAreExpectedToFail(t *testing.T) {
 		if _, err := os.Stat(filepath.Join("..", journal)); err != nil {
 			t.Errorf("bug %s: %v", bug, err)
 		}
-	}
-	guarantees, err := os.ReadFile("guarantees.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, edges, _ := strings.Cut(string(guarantees), "\n### Why the edges are where they are\n")
-	edges, _, _ = strings.Cut(edges, "\n#")
-	for _, edge := range regexp.MustCompile(`journal/bugs/bug-(\d+)-`).FindAllStringSubmatch(edges, -1) {
-		delete(unlisted, edge[1]) // its mark is the test of what happens beyond the fault model
 	}
 	for bug, path := range unlisted {
 		t.Errorf("%s expects bug %s, which is not among the known issues", path, bug)

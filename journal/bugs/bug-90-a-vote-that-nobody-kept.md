@@ -30,3 +30,12 @@ But every builder must then move to those rounds, which CometBFT enters only by 
 
 **Left to try.** Nothing that ends it: the first argument holds for any design. Each way to narrow it stops the chain under faults that it must outlive, and neither was built.
 With rounds numbered by lives, one hostile builder could keep the others moving to new rounds, and the second batch would still be made. With votes and batches at relays, the chain stands whenever 45% of them are away.
+
+**Rounds numbered by lives would not end it.** This is an argument; nothing was built, and nobody has attacked it yet.
+
+- The Go test wipes every node that runs, so no number of a life is left. The second launch has the same inputs as the first, but for the clock and chance. Only something outside every disk, such as an operator's word, can tell them apart.
+- The outside check keeps the relays' disks, so there the numbers would survive. But two builders on old disks that don't show can't tell their start from any other, so every start of a builder would have to move all builders to a new band of rounds.
+  The others would have to follow one builder there, since they may need its vote. A hostile builder can start as often as it likes. To follow it each time halts the chain within the fault model, and not to follow halts it after an honest restart.
+  A limit on how often one builder is followed might get between those. It would narrow the bug to where relays lose their disks too, and would not end it.
+
+To stop instead of voting is no way out where the disks are old and don't show it. A builder would have to stop after every restart of a quorum, since a power cut looks the same.

@@ -6,10 +6,34 @@
 
 **Cause.** The order of turns follows from the height and the seats alone, so anybody can work it out ahead: see [bug 22](bug-22-turns-in-a-row.md).
 
-**Fix.** None was built, so there is no cost to record. Nothing that heads have now can seed the order. A proposer can try as many dates, orders and sets as it likes for a hash that suits it, and
+**Fix.** None was kept, so there is no cost to record. Nothing that heads have now can seed the order. A proposer can try as many dates, orders and sets as it likes for a hash that suits it, and
 so make rows at every height; and commits differ from builder to builder.
 
-**Left to try:** each builder commits to a hash chain in the roster, and opens one link in each block that it proposes. The order is drawn from those, so a proposer's only choice is to lose its turn. That changes genesis, the roster and the head.
-It would not help against somebody who can stop builders within a block, once the order is known.
+**Tried,** in the simulator's model of consensus, with one run of each case. Neither trial was built in the real engine.
 
-**Attacked,** by reading. Someone who did not write this found no way round it: with any order that is known ahead, whoever picks the faulty seats can fail as many rounds as there are of them.
+1. **Turns from a hash chain.** Each builder has a secret hash chain, and opens one link in each block of its own. A height's order is drawn from all the links that were opened before it.
+2. **No growth in the first third of a height's rounds.** All of those may be hostile, so their failure need not show a slow network.
+
+| case | items | expired today | with 1 | with 2 |
+| --- | --- | --- | --- | --- |
+| The scenario as it is | 503 | 149 | 0 | 0 |
+| The same, with the seats picked from the order that trial 1 had drawn before they turn hostile | 503 | | **149** | |
+| 13 picked builders of 40, blocks 10 s apart, lives of 30 to 110 s | 289 | 113 | | 1, and the chain still stands for over 30 s |
+| The scenario with no hostile node, and half of the builders delayed by 1.2 s | 503 | 1 | | **70** |
+
+Trial 1 passes the scenario only because its list of seats was picked for another order. Height 3's order is known once block 2 is decided, and the scenario's builders turn hostile after that.
+So it would change genesis, the roster and the head, and leave this very case as it is. It would only stop somebody who must pick the seats over a block ahead.
+
+Trial 2 mends most of the attack, but on a slow network every height then loses a third's rounds before any timeout grows. It trades a loss under attack for a loss under an ordinary fault.
+
+**Why no way of drawing the order ends it.** This is an argument, and nobody has attacked step 3 yet.
+
+1. A round has one proposer, and voters can't tell a silent proposer from a slow one before the round's timeout. So k faulty proposers in a row cost k timeouts.
+2. If voters know a round's proposer before that builder proposes, so does a hostile voter. The fault model lets any builder fail at any time, so each proposer can fail just before its turn, until a third have.
+3. Suppose that nobody knows the order ahead. The faulty builders then come in a row by chance. With 13 of 40, the first five turns are theirs at one height in 511, and the first seven at one in 10,865.
+   With blocks 10 s apart that is every 85 minutes, and every 30 hours. Five lost turns already pass the audit's bound.
+
+**Left to try.** Only what makes a lost turn cheap, or has several builders propose at once, which CometBFT can't do. Trial 2 might be kept if voters measured the network's delay apart from any proposer, and let that alone lengthen the early rounds.
+They can't so measure a proposer that is short of cores.
+
+**Attacked,** by reading. Someone who did not write the cause above found no way round it: with any order that is known ahead, whoever picks the faulty seats can fail as many rounds as there are of them.

@@ -1,0 +1,18 @@
+# Bug 791: behind a proxy that retries, an accepted item is told as not accepted (open)
+
+**Found by** an independent inventory of the known bugs, by reading.
+
+**How it shows.** A proxy passes a submission to one relay, which accepts it. The answer is lost, and the proxy sends the request to a second relay, which turns it down.
+The wallet takes that for the only answer, and says that no relay got the item. A user who then signs another pays twice.
+`TestAnItemThatAProxySentTwiceIsNotToldAsNotAccepted` is expected to fail. The API's page forbids such a proxy, and the shipped nginx and HAProxy files never resend a submission.
+
+**Cause.** A refusal is one relay's word about one request, and the wallet counts on each request reaching one relay.
+
+**Why neither side can tell.** This is an argument; nothing was built, and nobody has attacked it yet.
+Take two histories. In one the proxy tries the first relay, which logs the item and is killed. In the other that relay was killed a moment sooner.
+The wallet, the second relay and every running node get the same bytes in both, so they say the same. The item is included in the first history once its relay restarts. So "not accepted" is either false in the first, or never said in the second.
+
+| left to try | what it would cost |
+| --- | --- |
+| Wallets never say "not accepted" of a valid item, and wait for `never`. | After any refusal, a user must wait out the item's life before signing another. That ends raising a fee after `fee_too_low`, for users with no proxy too. |
+| A request names the one relay that may take it, and any other relay's refusal is not conclusive. | A new part of the API, in all three wallets. Behind a balancer that doesn't keep a client at one relay, most requests would reach the wrong one. |
