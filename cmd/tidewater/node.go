@@ -66,7 +66,7 @@ type nodeFlags struct {
 // options checks the settings and reads the files that they name. It also sets
 // the Go runtime up for a node, so the process should run one node and no more.
 func (f *nodeFlags) options(role string, log *slog.Logger) (node.Options, error) {
-	opts := node.Options{Role: role, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, ProverFollowsRaises: f.ProverFollowsRaises, AppSocket: f.AppSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: log}
+	opts := node.Options{Role: role, KeyFile: f.Key, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, ProverFollowsRaises: f.ProverFollowsRaises, AppSocket: f.AppSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: log}
 	err := f.check()
 	if err != nil {
 		return opts, err

@@ -279,6 +279,8 @@ async def another_history(n):
     await n.kill(n.nodes)
     for builder in n.builders:
         shutil.copytree(builder.disk, builder.disk.with_suffix(".rival"))
+        for mark in builder.key.parent.glob(f"{builder.key.name}.*.launched"):
+            mark.unlink()
     await n.wipe(n.nodes)
     n.record.lives.clear()
     for node in n.nodes:

@@ -42,6 +42,7 @@ type chainSeat struct {
 	censuses censuses
 	signed   *store.Cell
 	wal      *store.WAL
+	memory   *memoryFile
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 
@@ -78,6 +79,9 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	}
 	if c.heads, err = b.openHeads("chain"); err != nil {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
+	}
+	if c.memory, err = openMemory(b.node, c.signed); err != nil {
+		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close(), c.heads.Close())
 	}
 	c.censuses.unsaved = make(chan unsavedCensus, maxUnsavedCensuses)
 	if c.censuses.files, err = store.OpenBatches(b.opts.FS, filepath.Join(dir, "censuses")); err != nil {
@@ -155,7 +159,9 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	}
 	doubtful, tells := c.engine.(interface{ Forgetful() bool })
 	c.outlived = c.outlived || c.sealedSinceStart(f.Tip())
-	tally.NoteForgetful(!c.outlived && (c.startedEmpty || tells && doubtful.Forgetful()))
+	doubted := tells && doubtful.Forgetful()
+	tally.NoteForgetful(!c.outlived && (c.startedEmpty || doubted))
+	tally.NoteMemory(c.memory.review(c.outlived, doubted))
 	tally.NoteUnlinked(c.app.Severed(c.firm.saved.Load().Height))
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
 	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed(), StartedBy: cmp.Or(c.opts.StartedBy, tally.Latest(0))})
@@ -209,7 +215,7 @@ func (c *chainSeat) leave() {
 
 func (c *chainSeat) closeFiles() error {
 	c.dealer.Close()
-	return errors.Join(c.notices.Close(), c.heads.Close(), c.censuses.close(), c.signed.Close(), c.wal.Close())
+	return errors.Join(c.notices.Close(), c.heads.Close(), c.censuses.close(), c.memory.close(), c.signed.Close(), c.wal.Close())
 }
 
 // Aggregate implements validator.Pool.

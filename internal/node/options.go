@@ -27,6 +27,8 @@ type Options struct {
 	Genesis *genesis.Genesis
 	// Key finds the node's place in the roster, and so its role.
 	Key genesis.Key
+	// KeyFile, if set, is where Key is kept. A builder notes beside it that the network has launched, so that it takes no wiped folder for a new one.
+	KeyFile string
 	// Role, if set, is the only one that the key may have: "relay" or "builder".
 	Role string
 	// Join lists the API addresses of nodes to ask, at the start, for the roster's amendments.

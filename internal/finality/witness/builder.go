@@ -30,6 +30,7 @@ type counting struct {
 
 	forgetful bool // see NoteForgetful
 	unlinked  bool // see NoteUnlinked
+	memory    Memory
 
 	unwitnessed []sighting // oldest first
 	juryAt      uint64     // when a quorum of the jury last spoke: see echo
@@ -199,7 +200,7 @@ func (t *Tally) Unsurveyed() string {
 		}
 	}
 	if absent == nil {
-		return ""
+		return t.unvouched(all - blank)
 	}
 	if t.forgetful {
 		blank++

@@ -11,7 +11,7 @@ import (
 )
 
 // Two quorums of witnesses may share one relay, which must then refuse the second branch. It can't if it has lost its disk.
-// Nor can any node tell a launch from the loss of every disk that is in reach.
+// Nor does a folder tell a launch from the loss of every disk that is in reach: see memory.go.
 //
 // Invariant: a node that may have forgotten counts only once the chain has gone on without it, or every juror and every builder
 // has answered or is given up by an operator. Such a relay is *unsure*, and says so under its tag. It is sure again once a batch
@@ -47,6 +47,7 @@ func (t *Tally) RecallSureAt(height uint64) {
 // An assent is what another builder has said that it has.
 type assent struct {
 	answered bool      // it knows of nothing that it has lost
+	surveyed bool      // it has ended its survey, and names a witnessed batch
 	tip      uint64    // as it claims
 	agreed   uint64    // it has applied this node's chain up to here, so it has served no rival, and won't
 	early    wire.Mark // came before its notice did
@@ -70,6 +71,7 @@ func (t *Tally) applied() *wire.Mark {
 }
 
 func (t *Tally) noteAssent(a *assent, b *wire.Beat) {
+	a.surveyed = !b.Surveying && b.Witnessed.Height > 0
 	if a.answered, a.tip = b.Applied != nil, b.Height; !a.answered {
 		return
 	}

@@ -1,0 +1,48 @@
+package witness
+
+import "fmt"
+
+// That every node has answered shows only that no node has a later batch. If all of them may have forgotten one, clients may still have it as final.
+//
+// Invariant: a builder that knows that it has lost a part of the past ends its survey only on the word of nodes that have not, or of its operator.
+
+// Memory is what a builder's own disk is worth.
+type Memory int
+
+const (
+	// Intact is a disk that shows no loss, or one for which the operator has vouched.
+	Intact Memory = iota
+	// Empty has no record of votes, as at a launch.
+	Empty
+	// Wiped is Empty, of a builder that is known to have seen a final batch.
+	Wiped
+	// Copied is a copy of a folder, of any age.
+	Copied
+)
+
+// NoteMemory says what a builder's disk is worth, until the chain has gone on since its start.
+func (t *Tally) NoteMemory(m Memory) { t.memory = m }
+
+// unvouched says why the answers of all the nodes do not end a survey, or returns "". So many jurors are not blank, or are given up.
+func (t *Tally) unvouched(jurors int) string {
+	tip := t.chain.Tip().Height()
+	if t.surveyEnded || t.memory == Intact || t.memory == Empty && tip == 0 {
+		return ""
+	}
+	builders := 0
+	for _, a := range t.assents {
+		if a.surveyed {
+			builders++
+		}
+	}
+	// One disk may be all that is left of a final batch, and empty builders must go on from it.
+	enough, disk := jurors+builders > 0, "has lost its record of votes"
+	if t.memory == Copied {
+		enough, disk = jurors >= inEveryQuorum(len(t.latest.relays)) || builders > len(t.builders())-t.quorumOfBuilders(), "is a copy"
+	}
+	if enough {
+		return ""
+	}
+	return fmt.Sprintf("its folder %s, and too few nodes have their own disks to rule out a final batch above %d; start a node that has the later batches, "+
+		"or if there are none, restart the builders with the --checkpoint that `tidewater checkpoint --renew` prints", disk, tip)
+}

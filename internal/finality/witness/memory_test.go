@@ -1,0 +1,57 @@
+package witness_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+)
+
+// A loss is of the disks of all but the first so many of four relays and four builders. Every node is up, with the same tip.
+type loss struct {
+	memory           witness.Memory
+	tip              uint64
+	relays, builders int
+}
+
+// survey returns what the last builder waits for.
+func (l loss) survey() string {
+	c := newCourt(4, 4)
+	c.wipe(c.relays[l.relays:]...)
+	for _, builder := range c.builders[l.builders:] {
+		c.wipe(builder)
+		c.nodes[builder].NoteMemory(l.memory)
+	}
+	if l.tip > 0 {
+		c.give(notice(l.tip), c.all()...)
+	}
+	c.tick(3 * roundTicks)
+	return c.nodes[c.builders[3]].Unsurveyed()
+}
+
+func TestNodesThatMayAllHaveForgottenWaitForAnOperator(t *testing.T) {
+	for l, waits := range map[loss]bool{
+		{memory: witness.Empty}:                       false, // a launch
+		{memory: witness.Wiped}:                       true,
+		{memory: witness.Wiped, builders: 1}:          true, // which takes it for a launch
+		{memory: witness.Empty, tip: 1}:               true,
+		{memory: witness.Empty, tip: 1, builders: 1}:  false,
+		{memory: witness.Copied}:                      true,
+		{memory: witness.Copied, tip: 1}:              true,
+		{memory: witness.Copied, tip: 1, relays: 1}:   true, // the other three may have witnessed more
+		{memory: witness.Copied, tip: 1, relays: 2}:   false,
+		{memory: witness.Copied, tip: 1, builders: 1}: true,
+		{memory: witness.Copied, tip: 1, builders: 2}: false,
+		{memory: witness.Intact, tip: 1}:              false,
+	} {
+		if why := l.survey(); waits && !strings.Contains(why, "--renew") || !waits && why != "" {
+			t.Errorf("%+v: it says %q", l, why)
+		}
+	}
+}
+
+// The relay that kept its disk may have been away while the others witnessed batch 2.
+func TestEmptyBuildersGoByNoRelayThatMayHaveBeenAway(t *testing.T) {
+	knownbug.Expect(t, 720, loss{memory: witness.Wiped, tip: 1, relays: 1}.survey() == "", "one relay of four has ended the survey")
+}

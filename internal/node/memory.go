@@ -1,0 +1,142 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// memoryFile is how a builder tells that its folder is a copy or was wiped, and whether its operator has spoken since.
+//
+// Invariant: an operator's word works once. It is a checkpoint that is dated after the start which met the loss, so none that stays in the settings excuses the next.
+type memoryFile struct {
+	*node
+	cell    *store.Cell
+	writer  sync.WaitGroup
+	writing atomic.Bool
+	saved   atomic.Pointer[origin]
+
+	// These belong to the loop.
+	found    origin
+	birth    uint64
+	voteless bool // it started with no record of votes, and none of a witnessed batch
+	launched bool // see launchMark
+}
+
+// An origin is the folder in which a builder last saw the chain go on, and its first start since then in the folder that it has now.
+type origin struct {
+	sureIn    uint64   // see store.Birth
+	term      set.Term // of the key that the record of votes was then for
+	startedIn uint64
+	startedAt item.Time
+}
+
+// unknownBirth is no folder's.
+const unknownBirth = 1
+
+func openMemory(n *node, signed *store.Cell) (*memoryFile, error) {
+	path := filepath.Join(n.opts.Dir, "chain", "origin")
+	cell, err := store.OpenCell(n.opts.FS, path)
+	if err != nil {
+		return nil, err
+	}
+	votes, _ := signed.Load() // the engine reports damage
+	f := &memoryFile{node: n, cell: cell, birth: store.Birth(n.opts.FS, path), voteless: votes == nil && n.firm.saved.Load().Height == 0}
+	text, err := cell.Load()
+	if f.found = (origin{sureIn: f.birth, term: n.term}); text != nil {
+		_, err = fmt.Sscan(string(text), &f.found.sureIn, &f.found.term, &f.found.startedIn, &f.found.startedAt)
+	}
+	if err != nil {
+		n.noteDamage("the folder's origin", err)
+		f.found = origin{sureIn: unknownBirth, term: n.term}
+	}
+	if f.saved.Store(new(f.found)); votes == nil {
+		f.found.term = n.term
+	}
+	if f.found.startedAt == 0 || f.found.startedIn != f.birth {
+		f.found.startedIn, f.found.startedAt = f.birth, item.TimeOf(n.opts.Wall())
+	}
+	if f.copied() {
+		n.log.Warn("this builder's folder may be a copy, so it may have forgotten final batches")
+	}
+	if n.opts.KeyFile != "" {
+		_, err := n.opts.FS.Stat(f.launchMark())
+		f.launched = !errors.Is(err, fs.ErrNotExist)
+	}
+	return f, nil
+}
+
+func (f *memoryFile) copied() bool {
+	return f.birth != 0 && f.found.sureIn != 0 && f.found.sureIn != f.birth
+}
+
+// launchMark is an empty file that says that the network has had a final batch. It lies beside the key, which outlives the folder.
+func (f *memoryFile) launchMark() string {
+	return fmt.Sprintf("%s.%v.launched", f.opts.KeyFile, f.owner.Network)
+}
+
+// review is called on the loop, again and again, and starts the writes that are due. It is told whether the chain has gone on
+// since the builder's start, and whether the engine doubts its record of votes.
+func (f *memoryFile) review(outlived, doubted bool) witness.Memory {
+	if !f.launched && f.opts.KeyFile != "" && f.firm.saved.Load().Height > 0 {
+		f.launched = true
+		f.writer.Go(f.markLaunch)
+	}
+	if outlived {
+		f.save(origin{sureIn: f.birth, term: f.term})
+		return witness.Intact
+	}
+	switch f.save(f.found); {
+	case f.opts.Checkpoint.AsOf > f.found.startedAt:
+		return witness.Intact
+	case f.copied():
+		return witness.Copied
+	case !f.voteless && (!doubted || f.found.term != f.term): // the engine doubts the last key's record too
+		return witness.Intact
+	case f.launched:
+		return witness.Wiped
+	}
+	return witness.Empty
+}
+
+func (f *memoryFile) save(o origin) {
+	if o != *f.saved.Load() && !f.writing.Swap(true) {
+		f.writer.Go(func() {
+			defer f.writing.Store(false)
+			if f.noteWrite(f.cell.Save(fmt.Append(nil, o.sureIn, o.term, o.startedIn, int64(o.startedAt)))) == nil {
+				f.saved.Store(&o)
+			}
+		})
+	}
+}
+
+func (f *memoryFile) markLaunch() {
+	synced := func(file vfs.File, err error) error {
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	}
+	err := synced(f.opts.FS.Create(f.launchMark(), vfs.WriteCategoryUnspecified))
+	if err == nil {
+		err = synced(f.opts.FS.OpenDir(filepath.Dir(f.launchMark())))
+	}
+	if err != nil {
+		f.log.Warn("cannot note the launch beside the key; make this empty file, or the loss of every node's folder would pass for a launch", "file", f.launchMark(), "err", err)
+	}
+}
+
+func (f *memoryFile) close() error {
+	f.writer.Wait()
+	return f.cell.Close()
+}
