@@ -11,7 +11,7 @@ With no live builder the relay took this for a cut, in which it must go on accep
 If even a single proof is lost with its link, the relay refuses everything until one arrives.
 
 **Tests.** `regressions/a-relay-on-a-thin-uplink`, in which 164 of 176 items expired, and the three tests in `peers/uplink_test.go`.
-On real processes, in one run each at 0.5, 1 and 2 Mbit/s, nothing was lost, and 50%, 24% and 11% of the items were refused. At 25 Mbit/s none was refused.
+On real processes nothing was lost at 1 Mbit/s in four runs, which refused 24% to 54% of the items, or in one run each at 0.5 and 2 Mbit/s, which refused 50% and 11%. At 25 Mbit/s none was refused.
 
 **Cost.** A relay on a thin line passes little on to other relays, and takes about 8 s to return to all its links once the line is wide. A line that is short but used to get by may now refuse:
 with ten links at 8 Mbit/s, 15 of 176 items, simulated. The items of the first seconds took up to 19 s at 1 Mbit/s, simulated. A line that is too thin for one proof is [bug 770](bug-770-a-line-too-thin-for-one-proof.md).
