@@ -16,13 +16,15 @@ UPLOAD_BYTES, STORY_BYTES, BUILDER_DISK_PER_S = 132e3, 1e3, 7e6
 RELAY_DISK_FIXED = 20e6  # its log is deleted by whole files of 8 MiB
 PIECES_BYTES = 64 << 20  # of old batches
 PIECES_MS = 600_000  # of blocks, whose pieces stay beyond that
+WITH_NOTICE = 1.25  # a batch is dealt with its notice, which has 17 bytes for a segment's 80
 
 
 def recent_pieces(j: Any) -> float:
     """The most that a relay is dealt in PIECES_MS of the run's blocks, if each builder deals to it. A third of a group rebuild a batch."""
     blocks = min(len(j.heard), 3 * PIECES_MS // (2 * max(1, j.interval)))  # a block may be a third early
-    largest: int = max(map(len, j.r.files.values()), default=0)
-    return float(blocks * largest * len(j.builders) / ceil(min(16, len(j.relays)) / 3))
+    sizes = sorted((len(j.r.files[key]) for key in {a.said for a in j.ok("file")}), reverse=True)
+    unseen = sizes[:1] * len(j.unseen)  # each is taken to be as large as the largest
+    return float(WITH_NOTICE * sum((unseen + sizes)[:blocks]) * len(j.builders) / ceil(min(16, len(j.relays)) / 3))
 
 
 def nodes(j):
@@ -115,7 +117,7 @@ def bounds(j):
     uploads = group(j.taken.values(), lambda s: s.node)
     for node, samples in group(getattr(j.r, "disks", ()), lambda sample: sample[0]).items():
         _, at, peak, *_ = max(samples, key=lambda sample: sample[2])
-        if (pieces := max(sum(sample[3:]) for sample in samples)) > PIECES_BYTES + recent_pieces(j):
+        if (pieces := max(sum(sample[3:]) for sample in samples)) > max(PIECES_BYTES, recent_pieces(j)):
             yield Miss(19, "pieces", f"{j.name(node)} had {pieces / 1e6:.0f} MB of them")
         times = sorted(s.sent for s in uploads[node])
         busiest = max((bisect_left(times, time + 10_000) - i for i, time in enumerate(times)), default=0)
