@@ -36,6 +36,9 @@ func (b *Backfill) Have(peer *peers.Peer, have *wire.Have) (overdue bool) {
 	m := b.member(peer)
 	m.described = have.Described
 	for _, row := range have.Rows {
+		if row.Origins.End() > b.g.ShardSize(row.Shard) { // a message is held only to the largest shard's size
+			continue
+		}
 		if news := b.news(row.RowID, row.Origins); b.pool.Fresh(row.RowID) {
 			m.fresh.add(row.RowID, news)
 			overdue = overdue || b.carried(row.RowID, news) != nil && b.Older(row.RowID, DueAge)

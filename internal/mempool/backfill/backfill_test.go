@@ -51,8 +51,10 @@ func (c *credit) Order(set.Tick, int) bool {
 	return paid
 }
 
-func newBuilder(index int) *builder {
-	g, b := network.Genesis, &builder{pool: pool.New(network.Genesis)}
+func newBuilder(index int) *builder { return newBuilderOf(network.Genesis, index) }
+
+func newBuilderOf(g *genesis.Genesis, index int) *builder {
+	b := &builder{pool: pool.New(g)}
 	b.Backfill = backfill.New(g, relays+index, b.pool, func(int) backfill.Credit { return b })
 	b.table = peers.NewTable(g, overlay.NewLayout(g), relays+index, func(e core.Effect) { b.sent = append(b.sent, e.(core.Send)) }, b.Unlinked)
 	b.wake()

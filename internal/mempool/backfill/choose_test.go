@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/mempool/backfill"
@@ -75,5 +76,20 @@ func TestASmallBacklogWaitsForNoLargeOnes(t *testing.T) {
 	})...)
 	if before := slices.IndexFunc(got, func(s *set.Segment) bool { return s.Name() == youngest }); before > len(backlog)/3 {
 		t.Errorf("the small backlog's last segment came after %d of %d", before, len(backlog))
+	}
+}
+
+// A message may name any origin of the largest shard, in any shard.
+func TestOnlyTheCellsOfSeatsAreAskedFor(t *testing.T) {
+	g := network.With(func(g *genesis.Genesis) { g.Shards = 3 }).Genesis
+	const origin = relays / 3 // which one shard lacks
+	for _, age := range []set.Tick{3, 100} {
+		for shard := range g.ShardCount() {
+			b := newBuilderOf(g, 0)
+			b.hear(b.link(1), have(set.Name{Tick: fixture.Tick - age, Shard: shard, Origin: origin}))
+			if asked := len(take[*wire.Want](b)) > 0; asked != (origin < g.ShardSize(shard)) {
+				t.Errorf("origin %d of a shard of %d, %d ticks old: asked is %v", origin, g.ShardSize(shard), age, asked)
+			}
+		}
 	}
 }
