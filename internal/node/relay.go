@@ -105,6 +105,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 // follow saves a notice only after the roster, without which it may not verify.
 func (r *relayRole) follow(f *follower.Follower) {
 	r.notices.save(f)
+	r.vault.Witnessed(r.firm.saved.Load().Height)
 	tally := r.relay.Tally()
 	if tip := f.Tip(); tip != nil && r.roster.Synced() && tally.MayPledge(tip) {
 		r.tip.save(tip, r.sealedSinceStart(tip), tally.SureAt(tip))

@@ -44,6 +44,8 @@ type Vault struct {
 	end   context.CancelFunc
 	rated atomic.Pointer[genesis.Genesis]
 
+	replaced replaced
+
 	mu      sync.Mutex
 	shelves map[genesis.Node]*shelf
 }
@@ -71,7 +73,9 @@ type shelf struct {
 //
 // Invariant: it never has more than its room. Within that, it keeps each piece until its clock has run for keptFor, and older ones while they fit in spare.
 type rack struct {
+	name        string // of its folder
 	files       *store.Batches
+	replaced    *replaced
 	room, spare int
 	clock       clock
 	held        []stored // oldest first; a start goes by their heights
@@ -100,6 +104,7 @@ func (c *clock) advance() {
 func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(genesis.Node) bool, heads chain.Heads, disk vfs.FS, path string) (*Vault, error) {
 	v := &Vault{grouping: grouping{g, seated}, self: self, heads: heads, disk: disk, path: path, shelves: map[genesis.Node]*shelf{}}
 	v.life, v.end = context.WithCancel(context.Background())
+	v.replaced.disk, v.replaced.path = disk, disk.PathJoin(path, replacedFolder)
 	v.Rate(g)
 	dealers := overlay.Dealers(g, self)
 	for _, dealer := range dealers {
@@ -153,16 +158,17 @@ func (v *Vault) open(dealer genesis.Node, among int) error {
 	s := &shelf{grouping: v.grouping, dealer: dealer, rated: &v.rated, among: among, heads: v.heads, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
 	s.allowed, s.partsAllowed = rate.NewLimiter(vaultBytesPerS, vaultBytes), rate.NewLimiter(vaultBytesPerS, vaultBytes)
 	s.resize()
-	path := v.disk.PathJoin(v.path, strconv.Itoa(dealer-len(v.g.Relays)))
-	if err := errors.Join(s.open(v.disk, path), s.parts.open(v.disk, path+"-parts")); err != nil {
+	name := strconv.Itoa(dealer - len(v.g.Relays))
+	if err := errors.Join(s.open(v, name), s.parts.open(v, name+"-parts")); err != nil {
 		return errors.Join(err, s.close())
 	}
 	v.shelves[dealer] = s
 	return nil
 }
 
-func (r *rack) open(disk vfs.FS, path string) (err error) {
-	if r.files, err = store.OpenBatches(disk, path); err != nil {
+func (r *rack) open(v *Vault, name string) (err error) {
+	r.name, r.replaced = name, &v.replaced
+	if r.files, err = store.OpenBatches(v.disk, v.disk.PathJoin(v.path, name)); err != nil {
 		return err
 	}
 	for _, height := range r.files.Heights() {
@@ -265,6 +271,9 @@ func (r *rack) place(height uint64) int {
 }
 
 func (r *rack) put(f frame) error {
+	if err := r.replaced.keep(r, f.height); err != nil {
+		return err
+	}
 	if err := r.files.Put(f.height, f.piece); err != nil {
 		return err
 	}
