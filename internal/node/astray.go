@@ -87,26 +87,30 @@ func (n *node) takeBack() error {
 // dropRival is for a start, before the roster is open. A builder that was stopped while it had two branches has the one that
 // it took up last on top. It would start from that, and teach it to others, so it goes back to where its own ends.
 func (n *node) dropRival(commits chain.Verifier) error {
-	last, found, err := n.endOfOwnBranch()
+	last, found, err := n.endOfOwnBranch(filepath.Join(n.opts.Dir, "chain", "notices"))
 	if !found || err != nil {
 		return err
 	}
 	n.log.Warn("it has batches of another branch above its own, and sets them aside", "above", last.Height)
-	seats, err := store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(n.opts.Genesis), commits, func(error) {})
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(seats.TakeBack(last), seats.Close()); err != nil { // first, since only the notices show that it is due
+	if err := n.takeBackSeats(last, commits); err != nil { // first, since only the notices show that it is due
 		return err
 	}
 	return n.takeBackBatches(last.Height)
 }
 
-// endOfOwnBranch finds the lowest batch, from the witnessed one up, that the next notice on the disk does not name.
-func (n *node) endOfOwnBranch() (last chain.Checkpoint, found bool, _ error) {
-	path := filepath.Join(n.opts.Dir, "chain", "notices")
+// takeBackSeats is for a start, before the roster is open.
+func (n *node) takeBackSeats(to chain.Checkpoint, commits chain.Verifier) error {
+	seats, err := store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(n.opts.Genesis), commits, func(error) {})
+	if err != nil {
+		return err
+	}
+	return errors.Join(seats.TakeBack(to), seats.Close())
+}
+
+// endOfOwnBranch finds the lowest batch, from the witnessed one up, that the next notice in a folder does not name. It is found only if there is a next notice.
+func (n *node) endOfOwnBranch(path string) (last chain.Checkpoint, found bool, _ error) {
 	if _, err := n.opts.FS.Stat(path); err != nil {
-		return last, false, nil // it is a relay, or new
+		return *n.firm.saved.Load(), false, nil // it has the other role, or is new
 	}
 	notices, err := store.OpenBatches(n.opts.FS, path)
 	if err != nil {

@@ -54,9 +54,9 @@ func (n *node) openHeads(folder string) (*store.Heads, error) {
 	return store.OpenHeads(n.opts.FS, filepath.Join(n.opts.Dir, folder, "heads"), func(err error) { n.noteDamage("some of the chain's heads", err) })
 }
 
-// save is called on the loop, again and again, and starts to write any that are new.
+// save is called on the loop, again and again, and starts to write any that are new. In a fork it stops, or the rival's would push out the relay's own.
 func (s *noticeFiles) save(f *follower.Follower) {
-	if s.writing.Load() {
+	if s.writing.Load() || f.Forked() != "" {
 		return
 	}
 	for _, head := range f.TakeTraced() {

@@ -73,7 +73,7 @@ func (n *node) takeSeat(ctx context.Context) error {
 			return err
 		}
 		if err = n.openFirm(); err == nil {
-			err = n.dropRival(commits)
+			err = errors.Join(n.dropRival(commits), n.unleap(commits))
 		}
 		if err != nil {
 			return fmt.Errorf("open %s: %w", n.opts.Dir, err)

@@ -170,7 +170,7 @@ func (n *node) watchChain() {
 	n.witnessed.Store(n.protocol.Tally().Witnessed())
 	n.saveRoster()
 	n.saveFork(follower.Forked())
-	if witnessed := n.witnessed.Load(); witnessed != nil && n.roster.Synced() && n.passedFirm(witnessed.Height()) {
+	if witnessed := n.witnessed.Load(); witnessed != nil && follower.Forked() == "" && n.roster.Synced() && n.passedFirm(witnessed.Height()) {
 		n.saveFirm(witnessed.Head.Checkpoint())
 	}
 	n.role.follow(follower)
@@ -201,6 +201,9 @@ func (n *node) chainStatus() *core.ChainStatus {
 	// After a start the first word of witnesses may be of relays that were away, and so be lower than what an earlier life knew.
 	if witnessed := n.witnessed.Load(); witnessed != nil && witnessed.Height() >= n.firm.saved.Load().Height {
 		status.Checkpoint = witnessed.Head.Checkpoint().Of(n.owner.Network).String()
+	}
+	if firm := n.firm.saved.Load(); f.Forked() != "" && firm.Height > 0 { // the node may have leapt to the rival since
+		status.Checkpoint = firm.Of(n.owner.Network).String()
 	}
 	if tip := f.Tip(); tip != nil {
 		status.LostHeight, status.LostUntil = tip.Head.Lost.Height, tip.Head.Barred.Until
