@@ -94,7 +94,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		if r.notices, err = openNotices(n, r.relay.Follower()); err != nil {
 			return nil, nil, errors.Join(err, file.close(), disk.Close())
 		}
-		if r.vault, err = deposit.OpenVault(cfg.Genesis, n.self, n.host, n.seated, r.notices.heads.Get, n.opts.FS, filepath.Join(n.opts.Dir, "pieces")); err != nil {
+		if r.vault, err = deposit.OpenVault(cfg.Genesis, n.self, n.host, n.seated, r.notices.heads.Get, n.opts.FS, filepath.Join(n.opts.Dir, "pieces"), n.log); err != nil {
 			return nil, nil, errors.Join(err, r.notices.close(), file.close(), disk.Close())
 		}
 		n.rating.size(r.vault.Rate)

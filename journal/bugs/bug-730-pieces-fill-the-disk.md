@@ -1,4 +1,4 @@
-# Bug 730: pieces filled a small relay's disk, and `final` stopped for good (open)
+# Bug 730: pieces filled a small relay's disk, and `final` stopped for good (closed)
 
 **Found** by [an independent test of the fixes to storage](../reviews/review-of-storage.md), on real processes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The fix of [bug 602](bug-602-pieces-last-a-minute.md) sized the room for pieces without regard to the disk. And a relay deleted old pieces only after it had written a new one.
 
-**Tried.** Pieces leave 64 MiB of the disk free, each dealer has an equal share of the rest, and a relay makes room before it writes. That passed on real processes, with disks of 130 and 170 MB. It is not merged yet.
+**Fix.** Pieces leave 64 MiB of the disk free. Each dealer has an equal share of the rest, so a hostile one crowds no other out. A relay makes room before it writes, and warns when a piece goes early.
+It never keeps less than 594437d did, so it still needs the disk that that release needed.
 
-**Test.** None yet. The tests come with the fix.
+**Tests.** `TestPiecesLeaveASmallDiskRoomForTheLogAndForOtherDealers` and `TestAFullDiskTakesANewPieceInPlaceOfTheOldest` failed without the fix. On real processes, with disks of 130 and 170 MB, no relay now says `disk_failing`, and `final` goes on.
+
+**Cost.** One `statfs` for each piece. A disk that can't hold eight minutes of pieces keeps fewer. Refusing new pieces instead would stop `final` until an operator came.

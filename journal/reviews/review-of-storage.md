@@ -6,7 +6,7 @@ It covered bugs 470, 602, 605, 606, 620, 623, 624, 625, 634, 635, 641 and 642. I
 
 | bug | shown | state |
 | --- | --- | --- |
-| [730](../bugs/bug-730-pieces-fill-the-disk.md): pieces fill a small disk, and `final` stops for good | on real processes | open |
+| [730](../bugs/bug-730-pieces-fill-the-disk.md): pieces fill a small disk, and `final` stops for good | on real processes | fixed |
 | [731](../bugs/bug-731-an-old-release-passes-over-items.md): the last release loses a new folder's items | on real processes | fixed by data format 6 |
 | [732](../bugs/bug-732-a-file-named-checkpoint.md): a relay deletes an operator's file | on real processes | fixed |
 | [733](../bugs/bug-733-syncz-misses-a-flipped-bit.md): `/syncz` misses a flipped bit | on real processes | open |
@@ -24,7 +24,7 @@ The fixes of bugs 470, 606, 623, 625 and 641 were only read. The tests that the 
 | test | verdict |
 | --- | --- |
 | the outside check's bound on pieces | Too loose. It added the two allowances, and took every batch to be the largest. It now takes the greater, and the batches' own sizes. In one run that came to 12.2 MB, and the relays had 9.2. |
-| four tests of hostile dealers | They still test what is pushed out, but they set the room themselves, and passed with one 100 times too large. A test that fails then comes with the fix of bug 730. |
+| four tests of hostile dealers | They still test what is pushed out, but they set the room themselves, and passed with one 100 times too large. `TestAHostileDealerGetsNoMoreDiskThanTheRatingNeeds` now fails then. |
 | those of the shelf and of format marks | As strict as before. |
 
 ## Not followed up

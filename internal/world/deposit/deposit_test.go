@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -23,6 +24,8 @@ import (
 const relays, dealerNode = 14, 32
 
 var network = fixture.NewChain(dealerNode, 2, time.Second)
+
+var quiet = slog.New(slog.DiscardHandler)
 
 func seated(r genesis.Node) bool { return r < relays }
 
@@ -65,7 +68,7 @@ func inBank(t *testing.T, test func(*bank)) {
 
 func (b *bank) start(relay genesis.Node, disk vfs.FS) {
 	b.stop(relay)
-	b.disks[relay], b.vaults[relay] = disk, fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, seated, noHeads, disk, "/"))
+	b.disks[relay], b.vaults[relay] = disk, fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, seated, noHeads, disk, "/", quiet))
 }
 
 func (b *bank) stop(relay genesis.Node) {
@@ -170,7 +173,7 @@ func TestWhereGroupsOverlapAThirdOfOneRebuildABatch(t *testing.T) {
 	inBank(t, func(b *bank) {
 		start := func(relay genesis.Node) {
 			b.stop(relay)
-			b.vaults[relay] = fixture.Must(OpenVault(g, relay, plug{b, relay}, seated, noHeads, vfs.NewMem(), "/"))
+			b.vaults[relay] = fixture.Must(OpenVault(g, relay, plug{b, relay}, seated, noHeads, vfs.NewMem(), "/", quiet))
 		}
 		for relay := range few {
 			start(relay)
@@ -256,7 +259,7 @@ func TestABuilderWithNoRelayOfItsOwnDealsAsAGuest(t *testing.T) {
 		start := func() {
 			for relay := 0; relay < relays; relay += 2 {
 				b.stop(relay)
-				b.vaults[relay] = fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, even, noHeads, b.disks[relay], "/"))
+				b.vaults[relay] = fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, even, noHeads, b.disks[relay], "/", quiet))
 			}
 		}
 		d := NewDealer(network.Genesis, dealerNode+1, plug{b, dealerNode + 1}, even)
@@ -349,7 +352,7 @@ func TestWhatAFormerDealerLeftCannotCrowdOutNewPieces(t *testing.T) {
 
 func TestOneDealerCannotSpoilOrCrowdOutAnothersPieces(t *testing.T) {
 	few := fixture.NewChain(2, 2, time.Second).Genesis
-	v := fixture.Must(OpenVault(few, 0, plug{new(bank), 0}, seated, noHeads, vfs.NewMem(), "/"))
+	v := fixture.Must(OpenVault(few, 0, plug{new(bank), 0}, seated, noHeads, vfs.NewMem(), "/", quiet))
 	defer v.Close()
 	honest, hostile := v.shelves[2], v.shelves[3]
 	hostile.room = vaultBytes / 2

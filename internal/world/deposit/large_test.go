@@ -17,7 +17,7 @@ func TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt(t *testing.T) {
 		few := func(r genesis.Node) bool { return r < 6 }
 		start := func(relay genesis.Node, disk vfs.FS) {
 			b.stop(relay)
-			b.vaults[relay] = fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, few, noHeads, disk, "/"))
+			b.vaults[relay] = fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, few, noHeads, disk, "/", quiet))
 		}
 		d := NewDealer(network.Genesis, dealerNode, plug{b, dealerNode}, few)
 		defer d.Close()

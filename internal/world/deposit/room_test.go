@@ -19,7 +19,7 @@ func TestASmallNetworkKeepsPiecesForEightMinutesAtItsRating(t *testing.T) {
 	g := fixture.NewChain(few, few, interval).With(func(g *genesis.Genesis) { g.RatedItemsPerS = rating }).Genesis
 	piece := fixture.Must(cut(1, make([]byte, 30<<10), make([]byte, 2*rating*item.MaxSize+proof.Size), few, true))[0]
 	synctest.Test(t, func(t *testing.T) {
-		v := fixture.Must(OpenVault(g, 0, plug{new(bank), 0}, seated, noHeads, vfs.NewMem(), "/"))
+		v := fixture.Must(OpenVault(g, 0, plug{new(bank), 0}, seated, noHeads, vfs.NewMem(), "/", quiet))
 		defer v.Close()
 		s := v.shelves[few]
 		for height := uint64(1); height <= kept+10; height++ {

@@ -3,6 +3,7 @@ package deposit
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"slices"
 	"strconv"
@@ -40,6 +41,7 @@ type Vault struct {
 	heads chain.Heads
 	disk  vfs.FS
 	path  string
+	space *space
 	life  context.Context
 	end   context.CancelFunc
 	rated atomic.Pointer[genesis.Genesis]
@@ -71,12 +73,14 @@ type shelf struct {
 
 // A rack drops first what came first. So no heights that a former holder of the dealer's seat made up can keep out its successor's.
 //
-// Invariant: it never has more than its room. Within that, it keeps each piece until its clock has run for keptFor, and older ones while they fit in spare.
+// Invariant: it never has more than its room, nor more than spare unless the disk has that left. Within that, it keeps each piece until its clock has run for keptFor, and older ones while they fit in spare.
 type rack struct {
 	name        string // of its folder
 	files       *store.Batches
 	replaced    *replaced
 	room, spare int
+	space       *space
+	left        func() int // of its shelf's share of that
 	clock       clock
 	held        []stored // oldest first; a start goes by their heights
 	bytes       int      // of those
@@ -101,8 +105,9 @@ func (c *clock) advance() {
 }
 
 // OpenVault serves a folder, for the relay that is node self, until it is closed.
-func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(genesis.Node) bool, heads chain.Heads, disk vfs.FS, path string) (*Vault, error) {
+func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(genesis.Node) bool, heads chain.Heads, disk vfs.FS, path string, log *slog.Logger) (*Vault, error) {
 	v := &Vault{grouping: grouping{g, seated}, self: self, heads: heads, disk: disk, path: path, shelves: map[genesis.Node]*shelf{}}
+	v.space = &space{disk: disk, path: path, log: log, warning: rate.Sometimes{Interval: keptFor}}
 	v.life, v.end = context.WithCancel(context.Background())
 	v.replaced.disk, v.replaced.path = disk, disk.PathJoin(path, replacedFolder)
 	v.Rate(g)
@@ -158,11 +163,15 @@ func (v *Vault) open(dealer genesis.Node, among int) error {
 	s := &shelf{grouping: v.grouping, dealer: dealer, rated: &v.rated, among: among, heads: v.heads, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
 	s.allowed, s.partsAllowed = rate.NewLimiter(vaultBytesPerS, vaultBytes), rate.NewLimiter(vaultBytesPerS, vaultBytes)
 	s.resize()
+	s.space, s.parts.space = v.space, v.space
+	s.left = func() int { return v.space.share() - s.parts.bytes }
+	s.parts.left = func() int { return v.space.share() - max(s.bytes, s.spare) }
 	name := strconv.Itoa(dealer - len(v.g.Relays))
 	if err := errors.Join(s.open(v, name), s.parts.open(v, name+"-parts")); err != nil {
 		return errors.Join(err, s.close())
 	}
 	v.shelves[dealer] = s
+	v.space.shelves.Add(1)
 	return nil
 }
 
@@ -271,6 +280,8 @@ func (r *rack) place(height uint64) int {
 }
 
 func (r *rack) put(f frame) error {
+	room := min(r.room, max(r.spare, r.left()))
+	r.trim(room) // or else a full disk would stay so
 	if err := r.replaced.keep(r, f.height); err != nil {
 		return err
 	}
@@ -278,7 +289,7 @@ func (r *rack) put(f frame) error {
 		return err
 	}
 	if i := r.place(f.height); i >= 0 {
-		r.bytes -= r.held[i].bytes
+		r.count(-r.held[i].bytes)
 		r.held = slices.Delete(r.held, i, i+1)
 	}
 	if !f.wanted {
@@ -288,14 +299,30 @@ func (r *rack) put(f frame) error {
 	for i := len(r.held) - 1; f.wanted && i > 0 && r.held[i-1].height > f.height; i-- { // as if it had come in its turn
 		r.held[i-1], r.held[i] = r.held[i], r.held[i-1]
 	}
-	for ; len(r.held) > 1 && (r.bytes > r.room || r.bytes > r.spare && r.clock.now-r.held[0].came > keptFor); r.held = r.held[1:] {
-		r.bytes -= r.held[0].bytes
+	r.trim(room)
+	return nil
+}
+
+func (r *rack) trim(room int) {
+	for ; len(r.held) > 1; r.held = r.held[1:] {
+		young := r.clock.now-r.held[0].came <= keptFor
+		if r.bytes <= room && (young || r.bytes <= r.spare) {
+			return
+		} else if young && r.bytes <= r.room {
+			r.space.warn()
+		}
+		r.count(-r.held[0].bytes)
 		r.files.Discard(r.held[0].height)
 	}
-	return nil
+}
+
+func (r *rack) count(bytes int) {
+	r.bytes += bytes
+	r.space.bytes.Add(int64(bytes))
 }
 
 func (r *rack) hold(height uint64) {
 	h := stored{height: height, came: r.clock.now, bytes: max(leastBytes, r.files.Size(height))}
-	r.held, r.bytes = append(r.held, h), r.bytes+h.bytes
+	r.held = append(r.held, h)
+	r.count(h.bytes)
 }
