@@ -26,8 +26,9 @@ KNOWN_BUGS = {
 
 ANY = float("inf")
 GOING_OVER = {"20: a late answer": ANY, "23: `not_ready`": ANY, "38: wait=included": ANY}  # a node restarts to leave a replaced branch
+HANDING_OVER = {"23: too many `unconfirmed` in all, while every builder's key changes": 25, "23: too many `unconfirmed` outside repair, while every builder's key changes": 12}
 
-# These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576 and 577 has a certain test elsewhere.
+# These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576, 577, 711 and 722 has a certain test elsewhere.
 # A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
 # Beside it is the most misses that it excuses. docs/results/outside-10.txt says how many were seen.
 BY_CHANCE = {
@@ -47,6 +48,9 @@ BY_CHANCE = {
     "exit-queue-in-churn": {476: {"33: still 503": 40}},
     "chained-with-after": {575: {"23: too many `unconfirmed` in all, at a restarted relay with no quorum": 30}, 577: {"23: too many `unconfirmed` outside repair, for a copy": 2}},
     "only-a-new-builder-in-reach": {711: {"23: too many `unconfirmed`": 20}},
+    "the-only-builder-is-replaced": {722: {**HANDING_OVER}},
+    "a-new-key-loses-its-disk": {722: {**HANDING_OVER}},
+    "every-builder-is-replaced": {722: {**HANDING_OVER}},
     "fates-in-churn": {55: {"41: the chain stands still": 2}},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},

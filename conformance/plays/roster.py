@@ -31,12 +31,14 @@ async def hand_over(n, request):
     asked = now()
     code, _, complaint = await n.command("roster", "submit", request, "--timeout", "60s", *api(n.builders[0]))
     n.expect(46, not code or "start the next builders" in complaint, f"submit says {complaint}")
-    n.expect(46, now() - asked < 30_000, f"the operator waited {now() - asked:.0f} ms")
     await n.stop(n.builders)
     for builder in n.builders:
         builder.take_next_key(api(n.relays[0])[1])
     n.start(n.builders)
+    await n.ready(n.builders)
+    n.record.handovers.append((asked, now()))
     await ask(n, "roster", "submit", request, "--timeout", "60s", node=n.relays[0])
+    n.expect(46, now() - asked < 30_000, f"the operator waited {now() - asked:.0f} ms")
 
 
 async def draft(n, change, *signers):

@@ -61,4 +61,6 @@ def unconfirmed(j):
             unsearched = j.r.start < j.life(s.node, s.sent).start > s.sent - HORIZON and 3 * sum(able(s, b) for b in j.builders) <= 2 * len(j.builders)
             copy = j.sent[s.id][0].answered < s.sent < j.final_since(s.id) and j.heard.get(j.included.get(s.id), NEVER) < s.answered
             why = ", at a restarted relay with no quorum" if unsearched else ", for a copy of what is just decided" * copy
+            if any(asked < s.answered and s.sent < ready + SIX for asked, ready in getattr(j.r, "handovers", ())):
+                why = ", while every builder's key changes"
             yield Miss(23, f"too many `unconfirmed` {kind}{why}", f"{j.where(s)}, of {len(requests)} requests", j.starved(s.sent - SIX, s.answered))
