@@ -117,6 +117,10 @@ func (v *vectors) addSecret() {
 	tag, _ := keys.VoucherTag(0, v.a.Digest())
 	v.add("digest of A", "%v", v.a.Digest())
 	v.addMessages(&wire.Vouchers{List: []wire.Voucher{{Builder: builder, Row: v.a.Name().Tick, Tag: tag}}})
+	live, _ := keys.ShowingTag(0, v.a.Name().Tick, keys.VersionOf(0, v.a))
+	expired, _ := keys.ShowingTag(0, v.a.Name().Tick, vouch.Version{})
+	v.add("answer for an old A", "%x", live[:])
+	v.add("answer for an expired A", "%x", expired[:])
 }
 
 func (v *vectors) offer() *wire.Offer {

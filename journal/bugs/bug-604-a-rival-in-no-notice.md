@@ -17,6 +17,6 @@ It also salvages a saved segment whose name is another's in its own pool. No mes
 **Tests.** `TestAnItemReachesTheBuildersThoughItsRivalIsInNoNotice` and `TestARestartedRelayCarriesASavedSegmentWhoseRivalCameBackFirst` fail without the fix, and `TestADisplacedTwinsItemsGetPastABusyTwin` with the trial. `TestForgedVouchersHaveNoItemSentTwice` is for those who pass answers on.
 The first case was played again on real processes, with a chain and without. All four items arrived in each.
 
-**Cost.** Such an item is about 12 ticks late. These answers have a MAC of 8 bytes and not 16. A relay of an earlier release doesn't count them, so beside new builders it may not call a backlog `replicated` before that is included.
+**Cost.** Such an item is about 12 ticks late. These answers have a MAC of 8 bytes and not 16, which led to [bug 716](bug-716-rivals-can-share-a-version.md). A relay of an earlier release doesn't count them, so beside new builders it may not call a backlog `replicated` before that is included.
 
 **Left open.** [Bug 710](bug-710-twins-split-the-builders.md).

@@ -18,7 +18,7 @@ func (is *issuer) answer(u wire.Unvouched, run []*set.Segment) (v wire.Voucher, 
 	var version vouch.Version
 	switch {
 	case len(run) == 1 && !pool.Fresh(name.Row()):
-		version = vouch.VersionOf(run[0])
+		version = is.keys.VersionOf(u.Relay, run[0])
 	case len(run) > 0:
 		return is.voucher(name, vouch.RunDigest(run))
 	case !pool.Expired(name):
@@ -35,7 +35,7 @@ func (c *Collector) takeShowing(from *peers.Peer, v wire.Voucher, s *set.Segment
 	if !ok || c.keys.MemberKey(v.Builder) != c.mesh.Roster().Latest(v.Builder).MemberKey {
 		return false
 	}
-	if index := v.Builder - len(c.cfg.Genesis.Relays); version == vouch.VersionOf(s) {
+	if index := v.Builder - len(c.cfg.Genesis.Relays); version == c.keys.VersionOf(v.Builder, s) {
 		c.count(from, index, s)
 	} else {
 		c.tally(s).refusers.Add(index)

@@ -12,13 +12,14 @@ import (
 
 // An ordinary voucher for a twin's segment looks to the relay like a forgery. A showing one says which version the builder has.
 
-// A Version is the start of a segment's digest. It is zeros for a name whose segment has expired.
+// A Version is the start of a segment's ordinary tag. It is zeros for a name whose segment has expired.
+// The start of the digest would not do: with 2^32 hashes, a client could find items that give twins' segments the same one.
 type Version [8]byte
 
-// VersionOf returns that of a segment.
-func VersionOf(s *set.Segment) Version {
-	digest := s.Digest()
-	return Version(digest[:])
+// VersionOf returns that of a segment, to or from a node. It means nothing unless ShowingTag has a tag for that node.
+func (k *Keys) VersionOf(n genesis.Node, s *set.Segment) Version {
+	tag, _ := k.VoucherTag(n, s.Digest())
+	return Version(tag[:])
 }
 
 // ShowingTag returns the version, and then a MAC of it and of its row.
