@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -67,9 +65,8 @@ func (n *node) askIfRemoved(peer genesis.Node) {
 			if n.removed() { // another peer was quicker
 				return nil, nil
 			}
-			certificate, err := n.host.Farewell(peer, after)
-			_, refused := errors.AsType[p2p.Refusal](err)
-			reached = err == nil || refused
+			certificate, answered, err := n.host.Farewell(peer, after)
+			reached = reached || answered
 			return certificate, err
 		})
 		if t.Roster.Latest(n.self).Follows(n.term) || t.Roster.Latest(peer).Follows(dialled) {

@@ -62,16 +62,19 @@ func (h *Host) giveAmendment(c *conn, least uint32) (after uint32, _ error) {
 }
 
 // Farewell asks a node that refuses this one's key for the amendment after so many. It waits, and what it returns is unchecked, or empty.
-func (h *Host) Farewell(peer genesis.Node, after uint32) (certificate []byte, _ error) {
+// Reached says that the node answered the hello, whatever it did next.
+func (h *Host) Farewell(peer genesis.Node, after uint32) (certificate []byte, reached bool, _ error) {
 	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
 	defer cancel()
 	c, err := h.connect(ctx, peer, farewellService, wire.Column{})
 	if err != nil {
-		return nil, err
+		_, refused := errors.AsType[Refusal](err)
+		return nil, refused, err
 	}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
-	return h.askAmendment(c, after)
+	certificate, err = h.askAmendment(c, after)
+	return certificate, true, err
 }
 
 func (h *Host) askAmendment(c *conn, after uint32) (certificate []byte, err error) {
