@@ -74,7 +74,7 @@ var marks = map[string]string{
 	"full-segments": "own items",
 	"full-rivals":   "rivals",
 
-	"repeated-pulls": "pull: sent more often",
+	"repeated-pulls": "blameless: pull: sent more often",
 	"malformed":      "malformed",
 	"oversized":      "malformed",
 	"too-often":      "more often than",
@@ -116,7 +116,7 @@ func (w *witness) step(now time.Duration, node genesis.Node, event core.Event, e
 			} else if e.Guilty {
 				w.seen["guilty: "+e.Reason] = true
 			} else if e.Peer == attacker && now > 3*time.Second {
-				w.seen[e.Reason] = true
+				w.seen["blameless: "+e.Reason] = true
 			}
 		case core.Send:
 			if _, pull := e.Message.(*wire.Pull); pull && e.Peer == attacker {
