@@ -18,3 +18,17 @@ The rest of the network gets the same bytes in both. It must keep the first out,
 | The builders' request says whether the key is stolen, and any other key keeps its rights for a time. | Not built. It needs a new kind of request and a new rule for voters. It still fails the honest process of a stolen key, and any cut that outlasts that time. |
 
 **Expected failures:** `TestWhatARemovedRelayAcceptedIsNotJudgedAgain`, and `conformance/run removed-and-declined`.
+
+## The verdict of an independent test
+
+The two runs are sound. No evidence from the relay tells them apart, since a thief has whatever the relay had, and items that are made in the cut can have nobody else's mark.
+So no design has all three of these: a relay accepts in a cut of any length, a removed key is out at once, and no accepted item is judged again.
+
+**That shows a choice, and not that no fix is possible.** The bug must stay open, and is no limit of the fault model.
+
+- Only the last of the three is among the first requirements. The table's first and third ways each end the loss, at the price of one of the project's own promises. The first would have every relay refuse in every long halt, for the sake of a rare removal, so it is reasonable not to take it.
+- The fourth way keeps all three for a key that is not stolen, which is the ordinary case: a relay that is removed because it seems dead. Its time could be the whole trusting period. Nothing but the work stands against it.
+- The argument is about applications. It does not show that an overload must keep out items that an application would pass. They could go first, within the seat's old allowance, at the price of giving a thief that much room.
+- The page leaves out that [a `replicated` item can be lost so too](../removed-keys.md#what-cant-be-taken-away), if hostile builders vouch beside an honest one behind the cut. There the relay has another way: it could wait for a quorum's vouchers. That would cost `replicated` in every halt.
+
+This is from reading. Only the first case was played again, and 6 of 6 items were in no batch.
