@@ -134,8 +134,8 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 		}
 		return write(k.Stdout, s)
 	}
-	done := make(chan error, 1)
-	go func() { done <- c.proveLines(wallet, text.Reader(os.Stdin), k.Stdout, k.Stderr) }()
+	lines, done := text.Reader(os.Stdin), make(chan error, 1)
+	go func() { done <- c.proveLines(wallet, lines, k.Stdout, k.Stderr) }()
 	select {
 	case err := <-done:
 		return err
