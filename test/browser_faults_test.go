@@ -48,13 +48,19 @@ func newDyingRelay(t *testing.T, answers bool) *dyingRelay {
 	return d
 }
 
-func pay(ctx context.Context, t *testing.T, relay, prover string) {
+func fillIn(ctx context.Context, t *testing.T, relay, prover string) {
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
 		chromedp.SendKeys("[name=relay]", relay), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
 		chromedp.SendKeys("[name=prover]", prover), chromedp.SendKeys("[name=target]", strings.Repeat("0a", 32)),
 		chromedp.SendKeys("[name=amount]", "6"), chromedp.SendKeys("[name=fee]", "3")))
 	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
-	await(ctx, t, `(all("[name=ack]")[0].value = "logged", all("button")[0].click(), true)`)
+}
+
+const sendLogged = `(all("[name=ack]")[0].value = "logged", all("button")[0].click(), true)`
+
+func pay(ctx context.Context, t *testing.T, relay, prover string) {
+	fillIn(ctx, t, relay, prover)
+	await(ctx, t, sendLogged)
 }
 
 const finalForA = `all("ol")[0].textContent.includes("It is included, and that is final. (6 to 0a0a")`
@@ -88,4 +94,33 @@ func TestAPageOnAnAllowedOriginTellsEachPaymentsOwnEndWhenItsRelayDies(t *testin
 	if fate.State != client.StateIncluded || len(relay.sent) > 0 {
 		t.Errorf("its fate is %+v, and %d more items were sent", fate, len(relay.sent))
 	}
+}
+
+// Tabs share only their storage, so the test plays the other tab by writing to that.
+func TestAPageOnAnAllowedOriginKeepsItsWordThoughAnotherTabEndsThePayment(t *testing.T) {
+	needExample(t)
+	relay := newDyingRelay(t, false)
+	ctx := openBrowser(t)
+	prover := serveProofs(ctx, t)
+	pay(ctx, t, relay.URL, prover)
+	await(ctx, t, `all("ol")[0].textContent.includes("sending it again is safe")`)
+	first, entry := <-relay.sent, `localStorage["unsettled `+strings.Repeat("0a", 32)+` 6"]`
+	await(ctx, t, `Boolean(sessionStorage.entry = `+entry+`)`)
+	sendAsTold := func(promise string) {
+		await(ctx, t, `all("ol")[0].textContent.includes("`+promise+`") && delete `+entry)
+		relay.dead.Store(false)
+		await(ctx, t, sendLogged)
+		await(ctx, t, `all("ol")[0].textContent.split("`+promise+`").slice(1).join().includes("Failed")`)
+		if len(relay.sent) != 1 || (<-relay.sent).ID() != first.ID() {
+			t.Errorf("after %q it did not send the same item", promise)
+		}
+	}
+
+	fillIn(ctx, t, relay.URL, prover)
+	sendAsTold("An earlier payment")
+
+	await(ctx, t, `delete `+entry)
+	fillIn(ctx, t, relay.URL, prover)
+	await(ctx, t, sendLogged+` && Boolean(`+entry+` = sessionStorage.entry)`) // while this page asks its dead relay for the network
+	sendAsTold("sending it again is safe")
 }

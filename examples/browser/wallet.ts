@@ -123,13 +123,17 @@ const unsettled = new Map<string, Signed>();
 const whichOf = ({ targets, amount }: Payment) => `${targets} ${amount}`;
 const nameOf = ({ targets, amount }: Payment) => `${amount} to ${targets.map((target) => `${target.slice(0, 8)}…${target.slice(-4)}`).join(" and ")}`;
 
+/** Call this before saying that a resend is safe. Another page may end the payment and strike it from the books, and this page must then still send the same items. */
+function adopt(which: string): void {
+  const entry = !unsettled.get(which)?.entry && books.reopen(which);
+  if (entry) unsettled.set(which, { fee: BigInt(entry.fee), entry, senders: 0, taken: 1 });
+}
+
 /** This comes before any await. A click that waited even for the relay's status could find the payment ended, and sign another. */
 function takeUp(payment: Payment): Signed {
   const which = whichOf(payment);
-  if (!unsettled.has(which)) {
-    const entry = books.reopen(which);
-    unsettled.set(which, { fee: BigInt(entry?.fee ?? payment.fee), entry, senders: 0, taken: entry ? 1 : 0 });
-  }
+  adopt(which);
+  if (!unsettled.has(which)) unsettled.set(which, { fee: payment.fee, entry: null, senders: 0, taken: 0 });
   return unsettled.get(which)!;
 }
 
@@ -198,6 +202,7 @@ function addLine(name: string, text: string): HTMLLIElement {
 
 document.querySelector("#sender")!.textContent = sender;
 for (const [which, entry] of books.all()) {
+  adopt(which);
   const line = addLine(entry.name, `An earlier payment may have been made. Send it again, with its fee of ${entry.fee}, to learn how it ended: that sends the same item.`);
   const button = line.appendChild(Object.assign(document.createElement("button"), { textContent: "Forget it, and risk paying twice" }));
   button.addEventListener("click", () => {
@@ -215,6 +220,7 @@ form.addEventListener("submit", (event) => {
   const signed = takeUp(payment);
   send({ relay, builder, prover }, ack, payment, signed, say).catch((error) => {
     say(`Failed: ${error}`);
+    adopt(whichOf(payment));
     if (signed.taken + signed.senders > 0 || books.find(whichOf(payment))) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
     else say("Nothing was paid.");
   });
