@@ -12,20 +12,31 @@ import (
 // A dater chooses expiries. Equal bytes are one item, which is paid once, so it never gives equal payments the same expiry.
 type dater struct {
 	mu    sync.Mutex
-	now   item.Time
-	taken map[item.ID]item.Time // by the ID without an expiry, the last millisecond that a payment's life began in. None is before now
+	taken map[dating]item.Time // each expiry that was given, until it has passed, and the next one that may be free
+	swept int                  // how many the last sweep left
 }
 
-// expiry is a lifetime from now, and a millisecond more for each equal payment that has had that.
+type dating struct {
+	payment [8]byte // the start of its ID without an expiry. If two share that, one just lives a millisecond longer
+	expiry  item.Time
+}
+
+// expiry is a lifetime from now, or the first millisecond after that which no equal payment has, whatever its lifetime was.
 func (d *dater) expiry(undated item.ID, lifetime time.Duration) item.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if now := item.TimeOf(time.Now()); now != d.now {
-		d.now = now
-		maps.DeleteFunc(d.taken, func(_ item.ID, at item.Time) bool { return at < now })
+	now := item.TimeOf(time.Now())
+	if len(d.taken) > 2*d.swept {
+		maps.DeleteFunc(d.taken, func(given dating, _ item.Time) bool { return given.expiry < now })
+		d.swept = len(d.taken)
 	}
-	d.taken[undated] = max(d.now, d.taken[undated]+1)
-	return d.taken[undated].Add(lifetime)
+	wanted := dating{[8]byte(undated[:]), now.Add(lifetime)}
+	free := wanted
+	for d.taken[free] != 0 {
+		free.expiry = d.taken[free]
+	}
+	d.taken[wanted], d.taken[free] = free.expiry+1, free.expiry+1
+	return free.expiry
 }
 
 // A RepeatError says that a list has one item twice. The chain would include it once, and both would be told as included.

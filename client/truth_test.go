@@ -113,6 +113,22 @@ func TestEqualPaymentsAreDifferentItemsOrAnError(t *testing.T) {
 	})
 }
 
+func TestEqualPaymentsWithDifferentLifetimesAreDifferentItems(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := NewWallet(&genesis.Genesis{Prover: "free", SegmentItems: 4}, item.NewKey([32]byte{1}))
+		payment := item.Item{Amount: 5}
+		bundles, err := w.ProveAll(payment, payment, payment)
+		time.Sleep(bulkLifetime - DefaultLifetime)
+		for i := range 20 { // the other payments make the wallet sweep what it remembers
+			s, failure := w.Prove(item.Item{Amount: uint64(i % 10)})
+			bundles, err = append(bundles, s.bundle()), errors.Join(err, failure)
+		}
+		if err := errors.Join(err, checkDistinct(bundles...)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAnotherNetworksNeverIsNotBelieved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, s := walletOf(t)
@@ -122,6 +138,16 @@ func TestAnotherNetworksNeverIsNotBelieved(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+// A node can say `never` only of an item whose expiry it is told.
+func TestEachQuestionAboutAnItemShowsItsExpiry(t *testing.T) {
+	w, first := walletOf(t)
+	second, _ := w.Prove(item.Item{Expiry: 99})
+	asked, err := json.Marshal(phrase(About(first.Body, second.Body)))
+	if want := `[{"body":"` + hex.EncodeToString(first.Body) + `"},{"id":"` + second.Body.ID().String() + `","expiry_ms":99}]`; err != nil || string(asked) != want {
+		t.Errorf("it asks %s, and not %s: %v", asked, want, err)
+	}
 }
 
 func TestOneNodesIgnoranceLeadsToTheNext(t *testing.T) {

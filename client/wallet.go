@@ -83,7 +83,7 @@ func NewWallet(g *genesis.Genesis, key *item.Key, relays ...*Node) (*Wallet, err
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{key: key, genesis: g, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays, window: newWindow(), dater: &dater{taken: map[item.ID]item.Time{}}}, nil
+	return &Wallet{key: key, genesis: g, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays, window: newWindow(), dater: &dater{taken: map[dating]item.Time{}}}, nil
 }
 
 // WithKey returns a wallet like w for another sender.

@@ -2,6 +2,7 @@ from hashlib import sha256
 
 import pytest
 from tidewater import CommandProver, Payment, Prover, ProverError, ServiceProver
+from tidewater.distinct import Dater
 from tidewater.items import HEADER
 
 
@@ -40,6 +41,15 @@ def test_equal_payments_are_different_items_or_an_error():
         Encoder().prove(dated, Payment(), dated)
     with pytest.raises(ValueError, match="items 2 and 4 "):
         Encoder().prove_all([Payment(), dated] * 2, per_bundle=2)
+
+
+def test_equal_payments_with_different_lifetimes_are_different_items(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tidewater.prover.DATER", Dater())
+    monkeypatch.setattr("time.time", lambda: 1000.0)
+    bundles = Encoder().prove_all([Payment(amount=5)] * 3)
+    monkeypatch.setattr("time.time", lambda: 1050.0)
+    bundles += [Encoder().prove(Payment(amount=i % 10)) for i in range(20)]
+    assert len({i for bundle in bundles for i in bundle.ids}) == 23
 
 
 def test_an_empty_sender_is_not_left_out(tmp_path):

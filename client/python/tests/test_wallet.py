@@ -187,6 +187,13 @@ def test_a_refusal_for_the_fee_tells_what_to_offer(says):
     assert (raised.value.reason.min_fee, raised.value.reason.suggested_fee) == (7, 2**63)
 
 
+def test_each_question_about_an_item_shows_its_expiry(says):
+    relay, (first, second) = says(fate("never")), bundle_of(1, 2).bodies
+    with Wallet(relay.url) as wallet:
+        wallet.fates([first, second])
+    assert json.loads(relay.requests[0].body)["items"] == [{"id": first.id, "expiry_ms": first.expiry_ms}, {"body": second.hex()}]
+
+
 def test_another_networks_never_is_not_believed(says, down):
     with Wallet([says(FOREIGN).url, down]) as wallet, pytest.raises(Undecided):
         wallet.wait(bundle_of(1, 2), timeout=5)

@@ -13,19 +13,28 @@ class Dater:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._taken: dict[Payment, int] = {}  # the last millisecond that each payment's life began in, unless that has passed
+        self._taken: dict[tuple[int, int], int] = {}  # by a payment's hash and an expiry that it was given, the next one that may be free
+        self._swept = 0  # how many the last sweep left
 
     def date(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
-        """Each that has no expiry gets `lifetime` from now, and a millisecond more for each equal payment that has had that."""
+        """Each that has no expiry gets `lifetime` from now, or the first millisecond after that which no equal payment has."""
         dated = list(payments)
         with self._lock:
             now = int(1000 * time.time())
-            self._taken = {payment: at for payment, at in self._taken.items() if at >= now}
+            if len(self._taken) > 2 * self._swept:
+                self._taken = {given: following for given, following in self._taken.items() if given[1] >= now}
+                self._swept = len(self._taken)
             for i, payment in enumerate(payments):
                 if not payment.expiry_ms:
-                    self._taken[payment] = self._taken.get(payment, now - 1) + 1
-                    dated[i] = replace(payment, expiry_ms=self._taken[payment] + int(1000 * lifetime))
+                    dated[i] = replace(payment, expiry_ms=self._take(hash(payment), now + int(1000 * lifetime)))
         return dated
+
+    def _take(self, payment: int, wanted: int) -> int:
+        free = wanted
+        while (payment, free) in self._taken:
+            free = self._taken[payment, free]
+        self._taken[payment, wanted] = self._taken[payment, free] = free + 1
+        return free
 
 
 def check_distinct(items: Iterable[Hashable]) -> None:
