@@ -42,10 +42,11 @@ class Books:
             return fresh
 
     def settle(self, wallet: Wallet, bundle: Bundle) -> tuple[str | None, int | None]:
-        """Returns a saved item's final fate. Unless that is known, it sends the item and waits."""
+        """Returns a saved item's final fate. Unless that is known, it sends the item if that lives, and waits."""
         if not self.fate(bundle)[0]:
             try:
-                wallet.submit(bundle)
+                if bundle.life_left > 0:  # or else it may be another payment's, which a relay would still take if this clock is fast
+                    wallet.submit(bundle)
             except (NotAccepted, Undecided) as error:  # this copy, or that of an earlier run, may be included all the same
                 print(error, file=sys.stderr)
             try:

@@ -4,6 +4,7 @@ import runpy
 import sqlite3
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -83,6 +84,17 @@ def test_an_invoice_is_paid_only_on_its_own_terms(chain: Chain) -> None:
     assert "nothing was paid" in run("pay_once", 17, OTHER, 7)
     assert "nothing was paid" in run("pay_once", 17, SHOP, 8)
     assert chain.paid() == [(17, SHOP)]
+
+
+def test_a_fast_clock_sends_no_item_with_other_terms(chain: Chain, monkeypatch: pytest.MonkeyPatch) -> None:
+    chain.expiring = chain.pruned = {17}
+    assert "Run this again" in run("pay_once", 17, OTHER, 7)
+    sent: list[Bundle] = []
+    ahead = time.time() + 61
+    monkeypatch.setattr(time, "time", lambda: ahead)
+    monkeypatch.setattr(chain, "submit", sent.append)
+    assert run("pay_once", 17, SHOP, 7)
+    assert not sent
 
 
 @pytest.mark.parametrize("column", ["INTEGER", "TEXT"])
