@@ -32,18 +32,10 @@ type owner struct {
 	covered map[set.RowID]set.Bitmap
 }
 
-// follow records what the builder announces, until ctx ends.
+// follow records what the builder announces, until ctx ends. A builder that is not ready yet refuses streams, or ends them.
 func (o *owner) follow(ctx context.Context) error {
-	stream, err := o.api.Stream(ctx, client.FromOldest)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for {
-		event, err := stream.Next()
+	for event := range o.api.Follow(ctx, client.FromOldest) {
 		switch {
-		case err != nil:
-			return fmt.Errorf("the builder's stream: %w", err)
 		case event.Gap != nil:
 			return errors.New("the builder's stream has a gap")
 		case event.Covered != nil:
@@ -52,6 +44,7 @@ func (o *owner) follow(ctx context.Context) error {
 			}
 		}
 	}
+	return ctx.Err()
 }
 
 func (o *owner) record(covered *client.Covered) error {
