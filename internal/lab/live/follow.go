@@ -2,9 +2,9 @@ package live
 
 import (
 	"context"
-	"errors"
+	"net/http/httptrace"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -119,10 +119,14 @@ func (p *Page) send(ctx context.Context, f *followed) item.Body {
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
+	var unanswered atomic.Int32 // net/http sends again when a kept connection breaks, and its error is only the last try's
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { unanswered.Add(1) }})
 	f.ID, f.sent = s.Body.ID(), now()
 	if story, err := p.nodes[f.Relay].Submit(ctx, s.Body, s.Proof); err != nil {
-		problem := client.AsProblem(err)
-		f.Error, f.Refused = err.Error(), problem != nil && problem.Conclusive() || errors.Is(err, syscall.ECONNREFUSED)
+		if problem := client.AsProblem(err); problem != nil && problem.Conclusive() {
+			unanswered.Add(-1)
+		}
+		f.Error, f.Refused = err.Error(), unanswered.Load() == 0
 	} else {
 		f.Story, f.Accepted = &story, int64(now()-f.sent)
 	}

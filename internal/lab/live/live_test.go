@@ -7,8 +7,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +27,9 @@ const relay, builder = 0, 1
 type answers func(*http.Request) (status int, body string)
 
 func (a answers) RoundTrip(r *http.Request) (*http.Response, error) {
+	if trace := httptrace.ContextClientTrace(r.Context()); trace != nil && trace.GotConn != nil {
+		trace.GotConn(httptrace.GotConnInfo{})
+	}
 	status, body := a(r)
 	if status == 0 {
 		return nil, io.ErrUnexpectedEOF
@@ -96,6 +101,32 @@ func TestAnItemWhoseRelayGivesNoAnswerIsFollowedToItsBatch(t *testing.T) {
 			t.Errorf("it shows %+v, with the story %+v", f, f.Story)
 		}
 	})
+}
+
+// net/http sends again when a kept connection breaks, and tells only how the last try ended.
+func TestAnItemIsRefusedOnlyIfNoTryMayHaveReachedItsRelay(t *testing.T) {
+	for _, c := range []struct {
+		connections, status int
+		refused             bool
+	}{{0, 0, true}, {1, 0, false}, {1, 503, true}, {2, 503, false}} {
+		p, f := pageOf(hangsUp), &followed{Relay: relay}
+		p.nodes[relay] = client.NewNode("node", &http.Client{Transport: resends{c.connections, c.status}})
+		if p.send(t.Context(), f); f.Refused != c.refused {
+			t.Errorf("%+v: it shows %+v", c, f)
+		}
+	}
+}
+
+// resends is a request whose last try gets a status, or with 0 finds the port closed.
+type resends struct{ connections, status int }
+
+func (s resends) RoundTrip(r *http.Request) (*http.Response, error) {
+	for try := 1; try <= s.connections; try++ {
+		if answer, err := answers(func(*http.Request) (int, string) { return s.status, "" }).RoundTrip(r); err == nil && try == s.connections {
+			return answer, nil
+		}
+	}
+	return nil, syscall.ECONNREFUSED
 }
 
 func TestANodeThatWasStartedByHandIsNotDown(t *testing.T) {
