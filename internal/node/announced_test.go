@@ -41,6 +41,22 @@ func TestAnItemThatWasIncludedWhileABuilderWasAwayHasAGap(t *testing.T) {
 	}
 }
 
+// The lab's observer lets a gap for items pass. A lone builder has covered all that it proposes, so it needs none.
+func TestALoneBuilderHasNoGapForItsItems(t *testing.T) {
+	w, relay := newChain(t, 1)
+	builder, _ := w.start(theBuilder, vfs.NewMem())
+	w.awaitLaunch(builder)
+	w.awaitFinal(builder, w.submit(relay))
+	for e := range builder.Follow(t.Context(), client.FromOldest) {
+		if e.Gap != nil {
+			t.Fatalf("it sent %+v", *e.Gap)
+		}
+		if e.Decided != nil && e.Decided.Items > 0 {
+			return
+		}
+	}
+}
+
 func TestOnlyTheVerySegmentWithItsLiveItemsCountsAsAnnounced(t *testing.T) {
 	n := fixture.NewChain(2, 1, time.Second)
 	included, rival := n.Segment(fixture.Tick, 0, 1), n.Segment(fixture.Tick, 0, 2)
