@@ -11,14 +11,19 @@ import (
 // CometBFT leaves out rounds only for a quorum's votes of a later one, and sends a peer no such votes. So a builder
 // that returned to a halt would wait out every round that it had missed, while the others went on through more.
 //
-// Invariant: a builder stays within one round of any that an honest builder is known to have reached.
-// That has no bearing on safety, since nobody has to vote in every round.
+// Invariant: a builder stays within one round of any that an honest builder is known to have reached, and leaves
+// out no round that may still need its vote. That has no bearing on safety, since nobody has to vote in every round.
 
-// othersRound is the latest of a height that so many builders have announced that one is honest.
+// lastLeap bounds what former builders can make CometBFT keep, which is a tally for each round that is left out.
+// Timeouts grow, so a halt would take months to come so far.
+const lastLeap = 1 << 14
+
+// othersRound is the latest of a height that so many of its voters have announced that one is honest, or else the builder's own.
 func (s *session) othersRound(rs *cstypes.RoundState) int32 {
 	var rounds []int32
 	for _, p := range s.board.peers.Copy() {
-		if at := p.Get(types.PeerStateKey).(*consensus.PeerState).GetRoundState(); at.Height == rs.Height {
+		at := p.Get(types.PeerStateKey).(*consensus.PeerState).GetRoundState()
+		if at.Height == rs.Height && at.Round > rs.Round && s.votesOn(rs.Height, p.(*peer).builder) {
 			rounds = append(rounds, at.Round)
 		}
 	}
@@ -26,13 +31,19 @@ func (s *session) othersRound(rs *cstypes.RoundState) int32 {
 	if honest := len(rounds) - 1 - (rs.Validators.Size()-1)/3; honest >= 0 {
 		return rounds[honest]
 	}
-	return 0
+	return rs.Round
 }
 
-// leftBehind returns the round to join, if any. A builder that has seen a block decided waits for that block instead.
+// votesOn reports whether a seat has a vote on a height. A new builder also has links to those who are still at an earlier one.
+func (s *session) votesOn(height int64, builder int) bool {
+	return !electorate(s.Verifier.roster(), uint64(height-1))[builder].Vacant()
+}
+
+// leftBehind returns the round to join, if any. That is the one before the others', since a crash can put them back there.
+// Its votes then lead on. A builder that has seen a block decided waits for that block instead.
 func (s *session) leftBehind(rs *cstypes.RoundState) (round int32, ok bool) {
-	round = s.othersRound(rs)
-	return round, round > rs.Round+1 && rs.Step != cstypes.RoundStepCommit
+	round = s.othersRound(rs) - 1
+	return round, rs.Round < round && round <= lastLeap && rs.Step != cstypes.RoundStepCommit
 }
 
 // wakeIfBehind gives consensus a vote of no height, since only a message brings its goroutine to keepUp.

@@ -1,10 +1,20 @@
 package comet
 
 import (
+	"io/fs"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // haltInRounds has three of four builders go through rounds with no block, while the fourth is away.
@@ -85,5 +95,107 @@ func TestABuilderThatHasJoinedARoundIsInItAfterACrash(t *testing.T) {
 	c.await("its log to be replayed", func() bool { return c.seats[3].engine.latest.Load() != nil })
 	if round := c.seats[3].round().Round; round < joined {
 		t.Errorf("it is in round %d, and had been in round %d", round, joined)
+	}
+}
+
+// unsyncedLog takes nothing while it is told so.
+type unsyncedLog struct {
+	WAL
+	fails *atomic.Bool
+}
+
+func (l unsyncedLog) Append(records [][]byte) error {
+	if l.fails.Load() {
+		return fs.ErrInvalid
+	}
+	return l.WAL.Append(records)
+}
+
+func (l unsyncedLog) Replace(height uint64, records [][]byte) error {
+	if l.fails.Load() {
+		return fs.ErrInvalid
+	}
+	return l.WAL.Replace(height, records)
+}
+
+// A builder announces a round before its log has the votes that led there.
+func TestTheChainGoesOnThoughThoseWhoAnnouncedARoundForgetIt(t *testing.T) {
+	const last = 4
+	var fails atomic.Bool
+	c := newCouncil(t, 4)
+	for _, s := range c.seats[1:3] {
+		s.tune = func(e *Engine) { e.log.disk = unsyncedLog{e.log.disk, &fails} }
+	}
+	c.start()
+	c.advance(2, c.seats...)
+	c.watch(func(builder int, p signState) {
+		if builder == 0 && p.Last.Round == last && p.Last.Kind == cmtproto.PrecommitType {
+			time.Sleep(syncPause) // so that the others' logs have all but this vote
+			fails.Store(true)
+		}
+	})
+	c.seats[0].unproven.Store(true)
+	c.isolate(3)
+	c.await("the end of a round", fails.Load)
+	c.await("the next", func() bool { return c.seats[0].round().Round > last })
+	time.Sleep(syncPause)
+	c.isolate()
+	c.await("the leap", func() bool { return c.seats[3].round().Round >= last })
+
+	c.isolate(3)
+	for _, s := range c.seats[:3] {
+		s.stop()
+	}
+	fails.Store(false)
+	c.seats[1].start()
+	c.seats[2].start()
+	c.isolate()
+	c.advance(1, c.seats[1:]...)
+}
+
+func (h *traitor) claimRound(to *seat, height int64, round int32) {
+	h.send(to, consensus.StateChannel, &cmtcons.NewRoundStep{Height: height, Round: round, Step: uint32(cstypes.RoundStepPropose)})
+}
+
+// A new builder has links to those who are still at a height before its time.
+func TestASeatThatDoesNotVoteOnAHeightMovesNobodysRound(t *testing.T) {
+	c := newChangingCouncil(t, 4, 3)
+	founders, behind, newcomer := c.seats[:3], c.seats[0], &traitor{seat: c.seats[3]}
+	newcomer.services = map[string]func(genesis.Node, net.Conn){consensusService: newcomer.accept}
+	for _, s := range founders {
+		s.start()
+	}
+	c.advance(2, founders...)
+	founders[1].stop()
+	at := behind.awaitStandstill([]*traitor{newcomer})
+	newcomer.claimRound(behind, at.Height, 1000)
+	if c.outwait(); behind.round().Round != at.Round {
+		t.Errorf("it has gone from round %d to round %d", at.Round, behind.round().Round)
+	}
+}
+
+// To a builder that has been away, these two may be former builders.
+func TestNoClaimsMakeABuilderKeepMoreRoundsThanAHaltCouldHave(t *testing.T) {
+	c, honest, h := oneTraitorOfFour(t)
+	traitors, behind := []*traitor{h, honest[2].turn()}, honest[0]
+	at := behind.awaitStandstill(traitors)
+	for _, h := range traitors {
+		h.claimRound(behind, at.Height, 100_000)
+	}
+	if c.outwait(); behind.round().Round != at.Round {
+		t.Errorf("it has gone from round %d to round %d", at.Round, behind.round().Round)
+	}
+}
+
+func TestABlockComesWithinTwentyTicksOfTheEndOfALongHalt(t *testing.T) {
+	c := haltInRounds(t, func(c *council) { c.isolate(3) }, 24)
+	c.await("the wait at the end of a round", func() bool { return c.seats[1].round().TriggeredTimeoutPrecommit })
+	c.isolate()
+	returned := time.Now()
+	c.advance(1, c.seats[1:]...)
+	took, most := time.Since(returned), c.Genesis.Tick().Of(20)+2*c.Genesis.BlockInterval()
+	knownbug.Expect(t, 767, took > most, "the next block took %v, want at most %v", took, most)
+	if took > 2*most {
+		t.Errorf("the next block took %v, which is more than one timeout explains", took)
 	}
 }
