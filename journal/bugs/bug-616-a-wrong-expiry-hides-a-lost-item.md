@@ -12,3 +12,5 @@ A pruned batch leaves no tags, so there only the item's bytes can prove its expi
 **Cost.** While a batch is lost and its notice is kept, each search that misses an item reads those notices. Searches with a true expiry of that time did so already.
 
 **Test.** `TestAWrongExpiryHidesNoItemOfALostBatch`.
+
+**Attacked.** On real processes the first case still failed after this fix: see [bug 768](bug-768-a-wrong-expiry-still-hid-an-item.md).

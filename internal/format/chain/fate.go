@@ -110,24 +110,21 @@ func (s Survey) judgeMissing(r Records, first, last uint64, places map[item.ID]P
 	hasTags := first > 1 && r.Notice(first-1) != nil
 	var sought []int // these need the tags of batches that the builder lacks
 	var ids []item.ID
-	earliest := reach
 	for _, i := range missing {
 		f := &fates[i]
 		switch f.Expiry = cmp.Or(f.Expiry, s.Pooled[i], s.Questions[i].Expiry); {
 		case beyond(i) && (!hasTags || s.Pooled[i] != 0):
 			f.Outcome = s.inNoBatch(i, f.Expiry)
-		case beyond(i): // however old a loss is, relays had kept a horizon of its notices
-			sought, ids, earliest = append(sought, i), append(ids, s.Questions[i].ID), min(earliest, owedFrom, reach.Add(-2*Horizon))
-		case least(i) < owedFrom:
+		case !beyond(i) && least(i) < owedFrom:
 			f.Outcome = Pruned
 		default:
-			sought, ids, earliest = append(sought, i), append(ids, s.Questions[i].ID), min(earliest, least(i))
+			sought, ids = append(sought, i), append(ids, s.Questions[i].ID)
 		}
 	}
 	if len(sought) == 0 {
 		return
 	}
-	traced := trace(r, first, last, ids, earliest)
+	traced := trace(r, first, last, ids, min(owedFrom, reach.Add(-2*Horizon))) // however old a loss is, relays had kept a horizon of its notices
 	for _, i := range sought {
 		switch f, height := &fates[i], traced.Tagged[s.Questions[i].ID]; {
 		case height != 0 && height != places[s.Questions[i].ID].Height: // a tag can be matched on purpose, so only the batch can tell

@@ -288,6 +288,18 @@ func TestAWrongExpiryHidesNoItemOfALostBatch(t *testing.T) {
 	}
 }
 
+func TestAnExpiryThatOnlyALaterLostBatchCouldHaveHidesNoItem(t *testing.T) {
+	s := newSaga(t)
+	sent, later := lasting(s.Stage, 9*time.Second), lasting(s.Stage, 20*time.Second)
+	accept(t, s.Stage, 0, sent)
+	s.blocks(8)
+	accept(t, s.Stage, 0, later)
+	s.blocks(8)
+	s.lose(true)
+	s.blocks(40)
+	s.wantFate(1, chain.Question{ID: sent.ID(), Expiry: later.Expiry()}, chain.Untold, 0)
+}
+
 func TestAnOldNeverForAWrongExpiryIsNotRepeatedWhileTheBuildersAreSilent(t *testing.T) {
 	s := withFourBuilders(t)
 	body := s.Body(1)
