@@ -29,3 +29,5 @@ So the timeout that is under way still runs out. It grows with the square root o
 **Cost.** One more private function and one more private field of CometBFT are used. On a network that needs long timeouts, hostile builders can triple the rounds that it takes to reach them.
 
 **Tests.** `TestABuilderThatReturnsToAHaltWaitsOutNoRoundThatItMissed`, `TestABuilderThatHasJoinedARoundIsInItAfterACrash`, `TestTimeoutsBeginAnewWhenABuilderReturns` and `TestBuildersThatComeAndGoKeepNoTimeoutsShort`.
+
+**Attacked.** The leap made [a new halt](bug-765-a-leap-past-a-needed-round.md), and [took the wrong builders' word](bug-766-a-leap-on-the-wrong-word.md). A builder now joins the round before the announced one. The timeout that is under way is [bug 767](bug-767-a-grown-timeout-runs-out.md).

@@ -8,7 +8,7 @@ The wallet takes that for the only answer, and says that no relay got the item. 
 
 **Cause.** A refusal is one relay's word about one request, and the wallet counts on each request reaching one relay.
 
-**Why neither side can tell.** This is an argument; nothing was built, and nobody has attacked it yet.
+**Why neither side can tell.** This is an argument, and nothing was built.
 Take two histories. In one the proxy tries the first relay, which logs the item and is killed. In the other that relay was killed a moment sooner.
 The wallet, the second relay and every running node get the same bytes in both, so they say the same. The item is included in the first history once its relay restarts. So "not accepted" is either false in the first, or never said in the second.
 
@@ -16,3 +16,8 @@ The wallet, the second relay and every running node get the same bytes in both, 
 | --- | --- |
 | Wallets never say "not accepted" of a valid item, and wait for `never`. | After any refusal, a user must wait out the item's life before signing another. That ends raising a fee after `fee_too_low`, for users with no proxy too. |
 | A request names the one relay that may take it, and any other relay's refusal is not conclusive. | A new part of the API, in all three wallets. Behind a balancer that doesn't keep a client at one relay, most requests would reach the wrong one. |
+
+**Attacked** on paper, by an independent test. The two histories can't be told apart. But that shows a price, and not that no fix is possible: the first row of the table is a complete fix.
+So the bug stays by a choice, which rests on the API's rule against such proxies.
+
+The first row could cost less. A refusal that comes before the wallet has sent any of the item, as with `Expect: 100-continue`, is conclusive behind any proxy. That covers refusals for load, but not `fee_too_low` or `declined`, which need the item.

@@ -31,7 +31,7 @@ But every builder must then move to those rounds, which CometBFT enters only by 
 **Left to try.** Nothing that ends it: the first argument holds for any design. Each way to narrow it stops the chain under faults that it must outlive, and neither was built.
 With rounds numbered by lives, one hostile builder could keep the others moving to new rounds, and the second batch would still be made. With votes and batches at relays, the chain stands whenever 45% of them are away.
 
-**Rounds numbered by lives would not end it.** This is an argument; nothing was built, and nobody has attacked it yet.
+**Rounds numbered by lives would not end it.** This is an argument, and nothing was built.
 
 - The Go test wipes every node that runs, so no number of a life is left. The second launch has the same inputs as the first, but for the clock and chance. Only something outside every disk, such as an operator's word, can tell them apart.
 - The outside check keeps the relays' disks, so there the numbers would survive. But two builders on old disks that don't show can't tell their start from any other, so every start of a builder would have to move all builders to a new band of rounds.
@@ -39,3 +39,11 @@ With rounds numbered by lives, one hostile builder could keep the others moving 
   A limit on how often one builder is followed might get between those. It would narrow the bug to where relays lose their disks too, and would not end it.
 
 To stop instead of voting is no way out where the disks are old and don't show it. A builder would have to stop after every restart of a quorum, since a power cut looks the same.
+
+**Attacked again,** on paper, by an independent test. Where every disk is old and doesn't show it, the argument holds, and no fix is possible. It does not cover the two cases that the tests play.
+
+- An empty disk shows. Only a first launch looks the same, and an operator's word, given once, would tell them apart. The price is a chain that waits for operators after such a loss.
+- Where relays keep their disks, the page shows only that a fix is hard. Builders need follow a restarted one only at a height that is stuck without it, and a hostile one can't make a quorum of honest builders need it. That leaves open how to tell a stuck height from a slow one.
+  And since [bug 630](bug-630-a-halt-outlasts-its-cause.md), a builder can enter a round without votes.
+
+Neither would prevent the second batch at that height, which witnesses guard against.

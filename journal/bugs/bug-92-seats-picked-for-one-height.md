@@ -26,7 +26,7 @@ So it would change genesis, the roster and the head, and leave this very case as
 
 Trial 2 mends most of the attack, but on a slow network every height then loses a third's rounds before any timeout grows. It trades a loss under attack for a loss under an ordinary fault.
 
-**Why no way of drawing the order ends it.** This is an argument, and nobody has attacked step 3 yet.
+**Why no way of drawing the order ends it.** This is an argument.
 
 1. A round has one proposer, and voters can't tell a silent proposer from a slow one before the round's timeout. So k faulty proposers in a row cost k timeouts.
 2. If voters know a round's proposer before that builder proposes, so does a hostile voter. The fault model lets any builder fail at any time, so each proposer can fail just before its turn, until a third have.
@@ -37,3 +37,8 @@ Trial 2 mends most of the attack, but on a slow network every height then loses 
 They can't so measure a proposer that is short of cores.
 
 **Attacked,** by reading. Someone who did not write the cause above found no way round it: with any order that is known ahead, whoever picks the faulty seats can fail as many rounds as there are of them.
+
+**Attacked again,** on paper, by an independent test. Steps 1 and 2 hold, and step 3's two figures are right. So no way of drawing the order ends the bug, but that does not show that no fix is possible.
+
+- Step 3 assumes a draw with no memory. If a builder that has lost a turn went last for a while, builders that are merely down would be in a row only once. Hostile ones could still behave until they are in a row.
+- Step 1 assumes that voters wait for a named builder. Where each builder draws a secret lot, and voters take the best that arrives, a silent builder costs nothing. CometBFT can't do that, so the limit is the engine's.
