@@ -63,10 +63,15 @@ func openMemory(n *node, signed *store.Cell) (*memoryFile, error) {
 	if f.saved.Store(new(f.found)); votes == nil {
 		f.found.term = n.term
 	}
-	if f.found.startedAt == 0 || f.found.startedIn != f.birth {
+	// An older release noted no origin. If its folder is no copy, the relays' own disks end the survey as usual.
+	unnoted := text == nil && votes != nil
+	if unnoted || cell.Restored() || n.firm.cell.Restored() {
+		f.found.sureIn = unknownBirth
+	}
+	if f.found.startedAt == 0 || cell.Restored() || f.found.startedIn != f.birth {
 		f.found.startedIn, f.found.startedAt = f.birth, item.TimeOf(n.opts.Wall())
 	}
-	if f.copied() {
+	if f.copied() && !unnoted {
 		n.log.Warn("this builder's folder may be a copy, so it may have forgotten final batches")
 	}
 	if n.opts.KeyFile != "" {
@@ -132,7 +137,7 @@ func (f *memoryFile) markLaunch() {
 		err = synced(f.opts.FS.OpenDir(filepath.Dir(f.launchMark())))
 	}
 	if err != nil {
-		f.log.Warn("cannot note the launch beside the key; make this empty file, or the loss of every node's folder would pass for a launch", "file", f.launchMark(), "err", err)
+		f.log.Warn("cannot note the launch beside the key; make this empty file, or the loss of every node's folder would pass for a launch", "file", f.launchMark(), "err", err.Error())
 	}
 }
 

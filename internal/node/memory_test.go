@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,7 +19,11 @@ import (
 )
 
 func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *testing.T) {
-	for name, restored := range map[string]bool{"each is wiped": false, "each is a copy": true} {
+	for name, lose := range map[string]func(folder, backup string) error{
+		"each is wiped":             func(folder, _ string) error { return os.RemoveAll(folder) },
+		"each is a copy":            restoreAnew,
+		"each is restored in place": restoreInPlace,
+	} {
 		t.Run(name, func(t *testing.T) {
 			j, keyFile := newJury(t), filepath.Join(t.TempDir(), "node.key")
 			var word chain.Checkpoint
@@ -30,7 +36,7 @@ func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *tes
 				j.awaitFile(j.apis[juryBuilder], j.awaitTicks(juryBuilder, 8).Height+3)
 				j.down(juryBuilder, 0, 1, 2)
 				for n := range j.apis {
-					j.loseDisk(t, n, restored)
+					j.loseDisk(t, n, lose)
 				}
 				j.up(0, 1, 2)
 				startBuilder()
@@ -48,13 +54,26 @@ func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *tes
 	}
 }
 
+func restoreAnew(folder, backup string) error {
+	return errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(backup)))
+}
+
+// restoreInPlace does what tar and rsync do with a backup that is a minute old: the folders stay, and new files get their old dates.
+func restoreInPlace(folder, backup string) error {
+	return fs.WalkDir(os.DirFS(backup), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		path := filepath.Join(folder, name)
+		return errors.Join(os.Remove(path), vfs.Copy(vfs.Default, filepath.Join(backup, name), path), os.Chtimes(path, time.Time{}, fixture.Must(entry.Info()).ModTime().Add(-time.Minute)))
+	})
+}
+
 // loseDisk empties a node's folder, or puts a copy in its place. Where no copy shows, it does what the guide asks after a snapshot.
-func (j *jury) loseDisk(t *testing.T, n int, restored bool) {
+func (j *jury) loseDisk(t *testing.T, n int, lose func(folder, backup string) error) {
 	backup := t.TempDir()
 	fixture.Must(0, os.CopyFS(backup, os.DirFS(j.folder(n))))
-	if j.wipe(n); restored {
-		fixture.Must(0, os.CopyFS(j.folder(n), os.DirFS(backup)))
-	}
+	fixture.Must(0, lose(j.folder(n), backup))
 	if store.Birth(vfs.Default, backup) == 0 {
 		fixture.Must(0, os.RemoveAll(filepath.Join(j.folder(n), "tip")))
 		fixture.Must(0, os.RemoveAll(filepath.Join(j.folder(n), "chain", "signed")))

@@ -17,7 +17,9 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -28,6 +30,7 @@ type savedNetwork struct {
 	final   []client.Story // by relay
 	pending []client.Story // from relay 0 on
 	apis    []*client.Node
+	restart []func(chain.Checkpoint) *client.Node
 }
 
 // openSaved starts every node some time after it was killed. A disk in memory doesn't show that its files are copies.
@@ -47,8 +50,36 @@ func openSaved(t *testing.T, name string, after time.Duration, disk vfs.FS) *sav
 		}
 		from, dir := filepath.Join(saved, strings.ReplaceAll(g.Describe(n), " ", "")), filepath.Join(w.dir, fmt.Sprint(n))
 		fixture.Must(vfs.Clone(vfs.Default, disk, from, dir))
-		api, _ := w.start(n, disk, func(o *Options) { o.Key = fixture.Must(genesis.LoadKey(from + ".key")) })
+		key := fixture.Must(genesis.LoadKey(from + ".key"))
+		api, stop := w.start(n, disk, func(o *Options) { o.Key = key })
 		w.apis = append(w.apis, api)
+		w.restart = append(w.restart, func(word chain.Checkpoint) *client.Node {
+			stop()
+			api, stop = w.start(n, disk, func(o *Options) { o.Key, o.Checkpoint = key, word })
+			return api
+		})
+	}
+	return w
+}
+
+// wantToWaitForAWord requires builders on backups to wait for their operator, and then does what the guide says.
+func (w *savedNetwork) wantToWaitForAWord() *savedNetwork {
+	if store.Birth(vfs.Default, w.dir) == 0 {
+		return w
+	}
+	var word chain.Checkpoint
+	for _, builder := range w.apis[len(w.final):] {
+		s := w.awaitStatus("the survey", builder, func(s client.Status) bool {
+			return s.Ready && (s.Chain.NotVoting == "" || strings.Contains(s.Chain.NotVoting, "--renew"))
+		})
+		if s.Chain.NotVoting == "" {
+			w.t.Fatalf("%s votes after height %d, though every folder is a copy", builder.URL(), s.Height)
+		}
+		fixture.Must(0, word.UnmarshalText([]byte(s.Chain.Unwitnessed)))
+	}
+	word.AsOf = item.TimeOf(time.Now())
+	for n := len(w.final); n < len(w.apis); n++ {
+		w.apis[n] = w.restart[n](word)
 	}
 	return w
 }
@@ -108,7 +139,7 @@ func TestANetworkOfFormatOneKeepsItsHistoryAndItsPendingItem(t *testing.T) {
 }
 
 func TestANetworkOfFormatOneGoesOnFromBackupsAfterALongStop(t *testing.T) {
-	openSaved(t, "format-1", 5*time.Minute, vfs.Default).wantHistory()
+	openSaved(t, "format-1", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
 }
 
 func TestANetworkOfFormatTwoKeepsItsHistoryAndItsPendingItems(t *testing.T) {
@@ -116,7 +147,7 @@ func TestANetworkOfFormatTwoKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 }
 
 func TestANetworkOfFormatTwoGoesOnFromBackupsAfterALongStop(t *testing.T) {
-	openSaved(t, "format-2", 5*time.Minute, vfs.Default).wantHistory()
+	openSaved(t, "format-2", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
 }
 
 func TestANetworkOfFormatThreeKeepsItsHistoryAndItsPendingItems(t *testing.T) {
@@ -124,7 +155,7 @@ func TestANetworkOfFormatThreeKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 }
 
 func TestANetworkOfFormatThreeGoesOnFromBackupsAfterALongStop(t *testing.T) {
-	openSaved(t, "format-3", 5*time.Minute, vfs.Default).wantHistory()
+	openSaved(t, "format-3", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
 }
 
 func TestANetworkOfFormatFourKeepsItsHistoryAndItsPendingItems(t *testing.T) {
@@ -132,7 +163,7 @@ func TestANetworkOfFormatFourKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 }
 
 func TestANetworkOfFormatFourGoesOnFromBackupsAfterALongStop(t *testing.T) {
-	openSaved(t, "format-4", 5*time.Minute, vfs.Default).wantHistory()
+	openSaved(t, "format-4", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
 }
 
 func TestANetworkOfFormatFiveKeepsItsHistoryAndItsPendingItems(t *testing.T) {
@@ -140,5 +171,5 @@ func TestANetworkOfFormatFiveKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 }
 
 func TestANetworkOfFormatFiveGoesOnFromBackupsAfterALongStop(t *testing.T) {
-	openSaved(t, "format-5", 5*time.Minute, vfs.Default).wantHistory()
+	openSaved(t, "format-5", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
 }

@@ -91,7 +91,7 @@ func openTip(n *node) (*tipFile, *chain.Notice, error) {
 		blank, disputedAt, sureAt = true, 0, math.MaxUint64
 	}
 	birth := store.Birth(n.opts.FS, path)
-	if savedIn != 0 && birth != 0 && birth != savedIn {
+	if savedIn != 0 && birth != 0 && birth != savedIn || cell.Restored() {
 		n.log.Warn("this relay's folder is a copy, so it may have forgotten what it has witnessed")
 		blank, sureAt = true, math.MaxUint64
 	}

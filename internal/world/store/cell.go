@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -45,6 +46,19 @@ func (c *Cell) Load() ([]byte, error) {
 		return nil, nil
 	}
 	return value, err
+}
+
+// Restored reports whether the value's file was made after it was last written. That shows a tool such as tar or rsync,
+// which gives a file its old date, and may have put it in the very folder that it came from.
+func (c *Cell) Restored() bool {
+	const coarsestDate = 2 * time.Second
+	path := c.dir.join(cellName)
+	info, err := c.dir.fs.Stat(path)
+	if err != nil {
+		return false
+	}
+	birth := Birth(c.dir.fs, path) // on macOS a small number, so this never shows there
+	return birth != 0 && time.Unix(0, int64(birth)).Sub(info.ModTime()) > coarsestDate
 }
 
 // Clear makes it as if nothing was ever saved.
