@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -200,5 +201,25 @@ func TestSignNeverWritesOverTheSignaturesSoFar(t *testing.T) {
 	mustExecute(t, "roster", "sign", "request.json", "--key", "builder0.key")
 	if string(fixture.Must(os.ReadFile("same.json"))) != draft || string(fixture.Must(os.ReadFile("request.json"))) == draft {
 		t.Error("the file was written in place, or not at all")
+	}
+}
+
+// The guide signs with sudo, and the request's owner must still be able to submit it.
+func TestSignKeepsTheRequestsOwnerAndSignsThroughALink(t *testing.T) {
+	unamended(t)
+	draft, owner := mustExecute(t, "roster", "remove", "relay0"), os.Getuid()
+	writeFile(t, "request.json", draft)
+	if os.Chown("request.json", owner+1, -1) == nil {
+		owner++
+	}
+	fixture.Must(0, os.Symlink("request.json", "link.json"))
+	mustExecute(t, "roster", "sign", "link.json", "--key", "builder0.key")
+	if string(fixture.Must(os.ReadFile("request.json"))) == draft {
+		t.Error("the file that the link names has no signature")
+	}
+	mustExecute(t, "roster", "sign", "request.json", "--key", "builder1.key")
+	var stat syscall.Stat_t
+	if err := syscall.Stat("request.json", &stat); err != nil || int(stat.Uid) != owner {
+		t.Errorf("user %d's file is now user %d's: %v", owner, stat.Uid, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -114,8 +115,8 @@ func (c *rosterSignCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	file, _ := json.Marshal(q)                                                       // it was read as JSON
-	if err := renameio.WriteFile(c.Request, append(file, '\n'), 0o644); err != nil { // the file may be the only copy of the others' signatures
+	file, _ := json.Marshal(q) // it was read as JSON
+	if err := rewrite(c.Request, append(file, '\n')); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(k.Stdout, "Signed as %s. %s\n", as, readiness(r, q))
@@ -145,4 +146,26 @@ func (c *rosterSignCmd) sign(r *roster.Roster, q *roster.Request, key genesis.Ke
 	}
 	q.Sign(signer)
 	return seatName(g, n), nil
+}
+
+// rewrite replaces a request whole, since its file may be the only copy of the others' signatures. Under sudo the file keeps its owner.
+func rewrite(path string, request []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	var was syscall.Stat_t
+	if err := syscall.Stat(path, &was); err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	_ = file.Chown(int(was.Uid), int(was.Gid)) // only root may give a file away
+	if _, err := file.Write(request); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }
