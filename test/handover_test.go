@@ -79,3 +79,31 @@ func TestABuilderThatCrashesAsItMovesIsStillReached(t *testing.T) {
 	check(t, err)
 	conn.Close()
 }
+
+func TestNoCommandConfirmsAChangeWhileTooFewRelaysCanWitnessIt(t *testing.T) {
+	const away, builder genesis.Node = 1, 2
+	s := newSite(t, "--relays", "2")
+	s.startAll()
+	s.await(builder, "a final batch", func(status client.Status) bool { return status.Chain.Checkpoint != "" })
+	s.kill(away)
+	request := s.request(s.api(builder), []string{"raise", "4000"}, "builder0")
+	submit, history := []string{"roster", "submit", request, "--api", s.api(builder)}, []string{"roster", "history", "--api", s.api(builder)}
+	fails := func(args ...string) {
+		t.Helper()
+		if out, err := s.command(args...).CombinedOutput(); err == nil {
+			t.Fatalf("%q has succeeded: %s", args, out)
+		}
+	}
+	for s.awaitReadyAbove(builder, 0).Roster == 0 {
+		fails(append(submit, "--timeout", "2s")...)
+	}
+	fails(history...)
+	s.start(away)
+	s.must(submit...)
+	s.must(history...)
+
+	// A later change could now be hidden from this builder.
+	s.kill(away)
+	s.awaitReadyAbove(builder, s.awaitReadyAbove(builder, 0).Height+3)
+	fails(append(submit, "--timeout", "2s")...)
+}

@@ -66,7 +66,7 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 // advice is what the operator should know while a request is on its way, or "".
 func advice(r *roster.Roster, q *roster.Request) string {
 	if a := r.Granting(q); a != nil {
-		return fmt.Sprintf("Block %d has it. Keep the old keys until it is final. That takes over 55%% of the relays, so if those need one that it changes, start it now.", a.Height)
+		return fmt.Sprintf("Block %d has it. Keep the old keys until it is final. That takes over 55%% of the relays, so if those need one that it changes, start it now. If too many are gone for good, remove more of them.", a.Height)
 	}
 	if until := r.QueuedUntil(q.Changes); until != 0 {
 		return fmt.Sprintf("It is in the exit queue until %s. The builders stay as they are until then: keep them running, and their keys safe.", utc(until))
