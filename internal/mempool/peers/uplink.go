@@ -42,10 +42,10 @@ type passage struct {
 	jams    set.Ticks     // that have shown one since the line's jam began
 }
 
-// jammed reports whether our beats wait for over a tick, and ever longer. A steady delay is no jam.
+// jammed reports whether our beats wait for over a tick, and ever longer. A delay is no jam, though it wavers as much as any line does that carries its load.
 func (p *Peer) jammed() bool {
 	q, tick := p.ahead(), p.table.cadence
-	return q.Wait > tick.Length() && q.Growth > tick.Of(LeastGrowth)
+	return q.Wait > tick.Length() && q.Growth > tick.Of(LongestWait)
 }
 
 // notePassage is for each beat that is heard.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -81,4 +82,47 @@ func TestAOneWayCutIsNoThinLine(t *testing.T) {
 	if sent, _ := s.run(int(peers.DeadAfter)+2, everywhere); s.Choked() || sent < len(s.Linked()) {
 		t.Errorf("choked is %v, and %d proofs are sent in a tick", s.Choked(), sent)
 	}
+}
+
+// holdsBack reports whether a relay ever holds a proof back on a wide line, where what it sends in each tick takes some time to arrive.
+func holdsBack(way func(tick int) time.Duration) bool {
+	s := newNode()
+	began := s.now
+	sentAt := func(tick int) time.Duration { return began + time.Duration(tick+1)*set.DefaultTick }
+	for tick, heard := 0, 0; tick < 100; tick++ {
+		s.now = sentAt(tick)
+		s.Advance(s.now, 0)
+		for sentAt(heard+1)+way(heard+1) <= s.now {
+			heard++
+		}
+		for _, p := range s.Linked() {
+			held := s.now - sentAt(heard) - way(heard)
+			s.beat(p, &wire.Beat{Time: fixture.Now.Add(s.now), Echo: fixture.Now.Add(sentAt(heard)), Held: held, Sure: true, Wanted: true, Subscribed: true})
+		}
+		s.Tick()
+		for _, p := range s.Linked() {
+			if !p.HasTurn() {
+				return true
+			}
+			p.Send(&wire.Proof{})
+		}
+	}
+	return false
+}
+
+func TestADelayThatWaversIsNoThinLine(t *testing.T) {
+	way := func(tick int) time.Duration {
+		if tick < 10 {
+			return 0
+		}
+		return 2*time.Second + time.Duration(tick%3)*30*time.Millisecond
+	}
+	if holdsBack(way) {
+		t.Error("the relay takes its line for thin")
+	}
+}
+
+func TestALineThatStallsAgainAndAgainIsNoThinLine(t *testing.T) {
+	untilItMoves := func(tick int) time.Duration { return time.Duration((6-tick%6)%6) * set.DefaultTick }
+	knownbug.Expect(t, 774, holdsBack(untilItMoves), "the relay takes its line for thin")
 }
