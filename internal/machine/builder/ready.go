@@ -39,6 +39,9 @@ func (b role) ReviewClock(o mesh.Opinions) {
 	default:
 		c.Learn(now.Steady, o.SureBuilders, o.SureRelays)
 	}
+	if !c.Confirmed() && !b.mesh.AwaitsDenials() {
+		b.guessTime(o)
+	}
 	if slices.ContainsFunc(o.SureBuilders, c.DeniedBy) && !oneIsHonest(o.SureBuilders, c.DeniedBy) {
 		if !c.Confirmed() && !oneIsHonest(o.Builders, c.ConfirmedBy) && b.mesh.AwaitsDenials() {
 			return
@@ -49,6 +52,19 @@ func (b role) ReviewClock(o mesh.Opinions) {
 		o.All = o.SureBuilders
 	}
 	c.Review(now, o.All)
+}
+
+// guessTime goes by as many peers as could teach the time, if they were not too far away.
+func (b role) guessTime(o mesh.Opinions) {
+	c := b.mesh.Clock()
+	overTwoThirds := func(of []clock.Opinion) int { return 2*len(of)/3 + 1 }
+	relaysDeny := len(o.SureRelays)-len(without(o.SureRelays, c.DeniedBy)) >= overTwoThirds(o.SureRelays)
+	switch {
+	case len(b.cfg.Genesis.Builders) == 1:
+		c.Guess(b.mesh.Steady(), o.SureRelays, overTwoThirds(o.SureRelays))
+	case len(o.SureBuilders) > 1 || relaysDeny:
+		c.Guess(b.mesh.Steady(), o.SureBuilders, max(overTwoThirds(o.SureBuilders), (b.mesh.Roster().Builders()+2)/3))
+	}
 }
 
 // followsWallClock reports whether the whole network's wall clocks have jumped: its own, most of its feeds', and

@@ -127,7 +127,9 @@ func TestOneBuilderOfFourCannotSetAFarRelaysClock(t *testing.T) {
 	}
 }
 
-func TestABuilderThatRestartsFarAwayPassesItsReplicasOn(t *testing.T) {
+// farBuilderPassesOn reports whether an item's last copy leaves the disk of a builder that restarts on a slow line.
+func farBuilderPassesOn(t *testing.T, skew time.Duration) bool {
+	t.Helper()
 	const holder, other = 2, 3
 	s := stage.NewWith(fixture.NewChain(2, 2, time.Second), func(n genesis.Node) bool { return n != other })
 	s.RestoresReplicas = true
@@ -144,10 +146,65 @@ func TestABuilderThatRestartsFarAwayPassesItsReplicasOn(t *testing.T) {
 		}
 		return 0
 	})
+	s.Nodes[holder].Skew = skew
 	s.Start(1)
 	s.Start(holder)
 	s.Start(other)
+	s.Ticks(40)
+	return s.Covered(body)
+}
+
+func TestABuilderThatRestartsFarAwayPassesItsReplicasOn(t *testing.T) {
+	if !farBuilderPassesOn(t, 0) {
+		t.Error("the item is only on the disk of a builder that is not ready")
+	}
+}
+
+func TestAFarBuilderWithAWrongClockPassesItsReplicasOn(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, 10 * time.Second, time.Hour} {
+		if !farBuilderPassesOn(t, skew) {
+			t.Errorf("with a clock %v wrong, the item is only on the builder's disk", skew)
+		}
+	}
+}
+
+func TestAFarRelayWithAWrongClockSendsWhatItHadFolded(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		s := stage.New(fixture.NewChain(4, 4, 0))
+		body := lasting(s, time.Minute)
+		accept(t, s, 0, body)
+		moveAway(s, time.Hour, time.Hour)
+		s.Ticks(30)
+		s.Kill(0)
+		moveAway(s, time.Second/2, time.Second/2)
+		s.Nodes[0].Skew = skew
+		s.Start(0)
+		if s.Ticks(40); !s.Covered(body) {
+			t.Errorf("with a clock %v wrong, the item is only in the relay's checkpoint", skew)
+		}
+	}
+}
+
+// Its peers deny its clock at first. Then the line gets so slow that they allow it, and so there is nothing to guess.
+func TestAFarRelaySendsItsLogThoughItsClockWasOnceDisputed(t *testing.T) {
+	s := stage.New(fixture.NewChain(4, 2, 0))
+	body := lasting(s, time.Minute)
+	accept(t, s, 0, body)
+	s.Kill(0)
+	way := time.Second / 2
+	delay(s, func(from, to genesis.Node) time.Duration {
+		if from == 0 || to == 0 {
+			return way
+		}
+		return 0
+	})
+	s.Nodes[0].Skew = time.Second
+	s.Start(0)
+	if s.Ticks(7); s.Relay(0).Status().Clock != "disputed" {
+		t.Fatalf("its clock is %s", s.Relay(0).Status().Clock)
+	}
+	way = time.Second
 	if s.Ticks(40); !s.Covered(body) {
-		t.Errorf("the item is only on the disk of a builder that is not ready: %s", s.Nodes[holder].Status().NotReady)
+		t.Errorf("the item is only in the log of a relay whose clock is %s", s.Relay(0).Status().Clock)
 	}
 }

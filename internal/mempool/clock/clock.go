@@ -41,7 +41,7 @@ const (
 type Clock struct {
 	offset    item.Time
 	confirmed bool // peers have agreed with this offset at some time
-	disputed  bool // most peers have disagreed with it, and it has not been confirmed since
+	disputed  bool // most peers have disagreed with it, and it has not been confirmed or bounded since
 	jumped    bool // the wall clock has left it
 	learnt    bool // it is from peers
 
@@ -255,6 +255,8 @@ func (c *Clock) Review(now core.Now, opinions []Opinion) {
 		c.confirmed, c.disputed = true, false
 	case denied(c.offset):
 		c.disputed = true
+	case !c.confirmed && c.margin > 0: // these peers may never be quick enough to confirm it
+		c.disputed = false
 	}
 }
 

@@ -91,7 +91,7 @@ func (k *Timekeeper) Review(o mesh.Opinions) {
 	default:
 		c.Learn(k.mesh.Steady(), o.SureBuilders, o.SureRelays)
 	}
-	if !k.mesh.AwaitsDenials() && k.logAtStake() {
+	if !k.mesh.AwaitsDenials() {
 		c.Guess(k.mesh.Steady(), o.SureBuilders, (builders+2)/3)
 	}
 	if c.DecidedBy(o.SureBuilders) {
