@@ -110,7 +110,16 @@ func TestARelayThatRestartsFarAwaySendsItsLogUnderANameOfThisLife(t *testing.T) 
 }
 
 func TestOneBuilderOfFourCannotSetAFarRelaysClock(t *testing.T) {
-	s := stage.New(fixture.NewChain(4, 4, 0))
+	restartFarFromOneWrongBuilder(t, 4)
+}
+
+func TestOneBuilderOfTwoCannotSetAFarRelaysClock(t *testing.T) {
+	restartFarFromOneWrongBuilder(t, 2)
+}
+
+func restartFarFromOneWrongBuilder(t *testing.T, builders int) {
+	t.Helper()
+	s := stage.New(fixture.NewChain(4, builders, 0))
 	body := lasting(s, time.Minute)
 	accept(t, s, 0, body)
 	s.Kill(0)

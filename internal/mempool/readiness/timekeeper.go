@@ -91,13 +91,24 @@ func (k *Timekeeper) Review(o mesh.Opinions) {
 	default:
 		c.Learn(k.mesh.Steady(), o.SureBuilders, o.SureRelays)
 	}
-	if !k.mesh.AwaitsDenials() {
-		c.Guess(k.mesh.Steady(), o.SureBuilders, (builders+2)/3)
+	if !c.Confirmed() && !k.mesh.AwaitsDenials() {
+		c.Guess(k.mesh.Steady(), o.SureBuilders, k.enoughForAGuess(o))
 	}
 	if c.DecidedBy(o.SureBuilders) {
 		o.All = o.SureBuilders
 	}
 	c.Review(k.mesh.Now(), o.All)
+}
+
+// enoughForAGuess is a third of the builders. If that is one of several, its clock may be the wrong one, so most sure peers must deny the relay's too.
+func (k *Timekeeper) enoughForAGuess(o mesh.Opinions) int {
+	builders := k.mesh.Roster().Builders()
+	third := (builders + 2) / 3
+	allowing := slices.DeleteFunc(slices.Concat(o.SureBuilders, o.SureRelays), k.mesh.Clock().DeniedBy)
+	if builders > 1 && 2*len(allowing) >= len(o.SureBuilders)+len(o.SureRelays) {
+		return max(2, third)
+	}
+	return third
 }
 
 // bestHeard returns the opinions that would decide on the time, if they came soon enough.
