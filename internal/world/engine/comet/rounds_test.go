@@ -58,8 +58,9 @@ func TestABuilderThatReturnsToAHaltWaitsOutNoRoundThatItMissed(t *testing.T) {
 
 func TestTimeoutsBeginAnewWhenABuilderReturns(t *testing.T) {
 	const missed = 8
-	c := haltInRounds(t, func(c *council) { c.isolate(3) }, missed)
+	c := haltInRounds(t, func(c *council) { c.isolate(3) }, missed-1)
 	c.seats[1].unproven.Store(true) // so that the rounds go on
+	c.await("a round whose block it has not checked", func() bool { return c.seats[1].round().Round >= missed })
 	c.isolate()
 	s := c.seats[2]
 	c.await("its return to be heard", func() bool { return s.round().Round >= missed+2 })
