@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // What `replicated` promises on top of `logged`. Nothing here excuses an item that a relay has logged, only the client's not being told of replicas.
@@ -41,15 +42,18 @@ func (r *Result) Unexpected(knownBugs ...int) []Violation {
 	})
 }
 
-// requests counts some requests for `replicated`: those that ended unconfirmed, and of those, the ones in trouble, and the others that had no quorum in reach.
-type requests struct{ all, unconfirmed, troubled, noQuorum int }
+// requests counts some requests for `replicated`: those that ended unconfirmed, and of those, the ones in trouble, the ones that lacked a quorum, and the rest.
+type requests struct{ all, unconfirmed, troubled, noQuorum, neither int }
 
 func (c *requests) add(s *send, troubled, noQuorum bool) {
 	if c.all++; s.unconfirmed() {
 		if c.unconfirmed++; troubled {
 			c.troubled++
-		} else if noQuorum {
+		}
+		if noQuorum {
 			c.noQuorum++
+		} else if !troubled {
+			c.neither++
 		}
 	}
 }
@@ -86,7 +90,7 @@ func (a *audit) checkReplicated() {
 		}
 		calm := slices.ContainsFunc(settled, func(calm span) bool { return calm.from <= s.sent && s.told < calm.until })
 		troubled := s.unconfirmed() && (!calm || a.world.slowed(s) || !a.reachedEnough(s, s.told-a.tick))
-		noQuorum := s.unconfirmed() && !a.world.reaches(s, a.world.quorum)
+		noQuorum := s.unconfirmed() && s.told >= a.busyFrom[s.relay] && !a.world.reaches(s, a.world.quorum)
 		if all.add(s, troubled, noQuorum); calm {
 			outsideRepair.add(s, troubled, noQuorum)
 		}
@@ -102,12 +106,33 @@ func (a *audit) checkUnconfirmed(c requests, most float64, when string) {
 	what := "too many requests ended unconfirmed " + when
 	if float64(c.unconfirmed-c.troubled) <= most*float64(c.all) {
 		what = unconfirmedInTrouble
-	} else if float64(c.unconfirmed-c.troubled-c.noQuorum) <= most*float64(c.all) {
+	} else if float64(c.neither) <= most*float64(c.all) {
 		what = unconfirmedWithNoQuorum
 	}
 	if c.share() > most {
 		a.found.add(Bounds, what, "%d of %d %s, %.3g%%, and may be %v%%; %d of those were in trouble", c.unconfirmed, c.all, when, 100*c.share(), 100*most, c.troubled)
 	}
+	if others := c.unconfirmed - c.noQuorum; what == unconfirmedWithNoQuorum && float64(others) > most*float64(c.all) {
+		a.found.add(Bounds, unconfirmedInTrouble, "%d of %d %s, beside those that lacked a quorum, and may be %v%%", others, c.all, when, 100*most)
+	}
+}
+
+// findBusy returns when each relay had taken more items than a full bundle, or never. Until then its allowance holds them, and bug 700 explains no miss.
+func (a *audit) findBusy() []record.Time {
+	taken := make([][]record.Time, a.plan.Network.Relays)
+	for _, s := range a.ledger.sends {
+		if s.recorded && s.outcome == record.Accepted {
+			taken[s.relay] = append(taken[s.relay], s.answered)
+		}
+	}
+	busyFrom, bundle := slices.Repeat([]record.Time{never}, len(taken)), min(item.MaxBundle, 5*a.plan.Network.RatedItemsPerS)
+	for relay, times := range taken {
+		if len(times) > bundle {
+			slices.Sort(times)
+			busyFrom[relay] = times[bundle]
+		}
+	}
+	return busyFrom
 }
 
 // slowed reports whether a request met a shortage, or a delay at any node.
@@ -253,7 +278,7 @@ func (a *audit) checkStoryOfReplicas(story record.Story, s *send) {
 			what = untoldAfterAFault
 		}
 	}
-	if due < a.world.quorum(from, from) {
+	if due < a.world.quorum(from, from) && s.answered+a.tick >= a.busyFrom[s.relay] { // its segment may have a tick's later items
 		what = untoldWithNoQuorum
 	}
 	if due >= a.world.replicasNeeded(from, from) && a.copyReachedEnough(s, story.Asked-3*a.tick) { // a retry would be held for longer than that

@@ -139,19 +139,35 @@ func TestOnlyARelayThatReachesTooFewBuildersOwesNoMoreThanLogged(t *testing.T) {
 	}
 }
 
-func TestOnlyARelayThatReachesNoQuorumShowsBug700(t *testing.T) {
+// withBuildersPaused has some of six away until 30 s, and the items of two seconds unconfirmed. Each relay has taken a full bundle's worth by about 22 s.
+func withBuildersPaused(t *testing.T, away string, from record.Time) *run {
 	six := strings.Replace(testNetwork, "builders = 2", "builders = 6", 1)
-	for away, want := range map[string]bool{`"4-5"`: true, `"5"`: false} {
-		paused := replicating(t, six, fault("pause", "2s", "25s", "builders = "+away)).unconfirm(1, 21*second, 23*second)
-		for i := range paused.Answers {
-			if a := &paused.Answers[i]; a.Outcome == record.Refused {
-				paused.answerLater(a, 1750) // so that its item was not late
-			}
+	r := replicating(t, six, fault("pause", "2s", "28s", "builders = "+away)).unconfirm(1, from, from+2*second)
+	for i := range r.Answers {
+		if a := &r.Answers[i]; a.Outcome == record.Refused {
+			r.answerLater(a, 1750) // so that its item was not late
 		}
-		r := paused.check()
-		if r.has(t, "ended unconfirmed"); r.Shows(700) != want {
-			t.Errorf("with builders %s of six away, the violations are %v", away, r.Violations)
+	}
+	return r
+}
+
+func TestOnlyABusyRelayThatReachesNoQuorumShowsBug700(t *testing.T) {
+	for _, c := range []struct {
+		away  string
+		from  record.Time
+		shows bool
+	}{{`"4-5"`, 25 * second, true}, {`"5"`, 25 * second, false}, {`"4-5"`, 13 * second, false}} {
+		r := withBuildersPaused(t, c.away, c.from).check()
+		if r.has(t, "ended unconfirmed"); r.Shows(700) != c.shows || r.Shows(240) {
+			t.Errorf("with builders %s of six away, and misses from %v, the violations are %v", c.away, c.from, r.Violations)
 		}
+	}
+}
+
+func TestBug700HidesNoMissInRepair(t *testing.T) {
+	r := withBuildersPaused(t, `"4-5"`, 25*second).unconfirm(1, 32*second, 34*second).check()
+	if !r.Shows(700) || !r.Shows(240) {
+		t.Errorf("the violations are %v", r.Violations)
 	}
 }
 

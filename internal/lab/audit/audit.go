@@ -66,6 +66,7 @@ type audit struct {
 	world      *world
 	ledger     *ledger
 	injections []record.Sample
+	busyFrom   []record.Time // by relay
 	// overloads leaves out the submissions that hostile relays turned away, and offered counts them.
 	overloads, offered spans
 
@@ -93,6 +94,7 @@ func Check(records []*record.Record) (*Result, error) {
 		return nil, err
 	}
 	a.ledger.enter(seen)
+	a.busyFrom = a.findBusy()
 	spells := findSpells(plan, machines, seen.Samples)
 	result := a.judge(records, machines, spells)
 	if !result.Passed() && slices.ContainsFunc(spells, unasked) { // a run that passes with nothing apart is never void
