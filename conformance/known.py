@@ -26,6 +26,7 @@ KNOWN_BUGS = {
 
 ANY = float("inf")
 GOING_OVER = {"20: a late answer": ANY, "23: `not_ready`": ANY, "38: wait=included": ANY}  # a node restarts to leave a replaced branch
+BUSY = "at a busy relay with no quorum"
 HANDING_OVER = {"23: too many `unconfirmed` in all, while every builder's key changes": 25, "23: too many `unconfirmed` outside repair, while every builder's key changes": 12}
 
 # These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576, 577, 711 and 722 has a certain test elsewhere.
@@ -51,6 +52,9 @@ BY_CHANCE = {
     "the-only-builder-is-replaced": {722: {**HANDING_OVER}},
     "a-new-key-loses-its-disk": {722: {**HANDING_OVER}},
     "every-builder-is-replaced": {722: {**HANDING_OVER}},
+    "halt-near-the-rating": {700: {f"23: too many `unconfirmed` in all, {BUSY}": 650, f"23: too many `unconfirmed` outside repair, {BUSY}": 650, f"14: not told as replicated, after a fault, {BUSY}": 90}},
+    "stories-after-a-halt": {700: {f"23: too many `unconfirmed` in all, {BUSY}": 2000, f"23: too many `unconfirmed` outside repair, {BUSY}": 2000,
+                                   f"14: not told as replicated, after a fault, {BUSY}": 15, f"14: not told as replicated, with no fault, {BUSY}": 15}},
     "fates-in-churn": {55: {"41: the chain stands still": 2}},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},

@@ -3,7 +3,9 @@
 import acks
 from record import NEVER
 
-from .facts import HORIZON, SIX, TICK, Miss
+from .facts import HORIZON, SIX, TICK, Facts, Miss
+
+BUSY = ", at a busy relay with no quorum"
 
 
 def replicas(j):
@@ -42,7 +44,13 @@ def _overdue(j, ack, a):
     if len(dues) < j.replicas_needed or dues[j.replicas_needed - 1] + TICK + j.stalled(a.sent - SIX, a.sent) > a.sent:
         return None
     undisturbed = life.start < ack.sent and not j.faults(ack.sent, a.sent, kinds={"cut", "pause"}) and dues[-1] == ack.synced + SIX
-    return "not told as replicated" + (", with no fault" if undisturbed else ", after a fault")
+    return "not told as replicated" + (", with no fault" if undisturbed else ", after a fault") + BUSY * _busy_with_no_quorum(j, a.node, ack.synced + TICK, sum(due + TICK <= a.sent for due in dues))
+
+
+def _busy_with_no_quorum(j: Facts, relay: int, time: float, reached: int) -> bool:
+    """Whether bug 700 can explain a miss. A relay's allowance holds more than a full bundle."""
+    bundle = min(1000, j.r.genesis["segment_items"])
+    return 3 * reached <= 2 * len(j.builders) and sum(s.node == relay and s.sent < time for s in j.taken.values()) > bundle
 
 
 def unconfirmed(j):
@@ -61,6 +69,7 @@ def unconfirmed(j):
             unsearched = j.r.start < j.life(s.node, s.sent).start > s.sent - HORIZON and 3 * sum(able(s, b) for b in j.builders) <= 2 * len(j.builders)
             copy = j.sent[s.id][0].answered < s.sent < j.final_since(s.id) and j.heard.get(j.included.get(s.id), NEVER) < s.answered
             why = ", at a restarted relay with no quorum" if unsearched else ", for a copy of what is just decided" * copy
+            why = why or BUSY * _busy_with_no_quorum(j, s.node, s.answered, sum(able(s, b) for b in j.builders))
             if any(asked < s.answered and s.sent < ready + SIX for asked, ready in getattr(j.r, "handovers", ())):
                 why = ", while every builder's key changes"
             yield Miss(23, f"too many `unconfirmed` {kind}{why}", f"{j.where(s)}, of {len(requests)} requests", j.starved(s.sent - SIX, s.answered))

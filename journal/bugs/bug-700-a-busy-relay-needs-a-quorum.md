@@ -2,7 +2,7 @@
 
 **Found by** the simulated scenarios, as the cost of the fix for [bug 520](bug-520-large-orphans-are-late.md).
 
-**How it shows.** A relay reaches over a third of the builders, but no quorum, as in a cut or a halt. It owes `replicated`, and says so for about 1,100 items and 8 to 16 s of its former load.
+**How it shows.** A relay reaches over a third of the builders, but no quorum, as in a cut or a halt. It owes `replicated`, and says so for about 1,100 items, or fewer below a rating of 200, and 8 to 16 s of its former load.
 Its further segments are [excess](../allowances.md), and their requests end `unconfirmed` until a quorum is back. Those items are logged and carried, and nobody is told anything false. But no builder syncs them meanwhile.
 
 | simulated, one run each | unconfirmed before | now |
@@ -18,5 +18,6 @@ It once vouched all the same, and confirmed items expired. A loss is worse than 
 
 **Left to try.** An allowance that grows while the chain stands, as far as the builders' memory goes. That would put the miss off, and not end it.
 
-**Tests.** The scenarios that `.ci/known-bugs` marks with 700, each with a cap. The audit puts a miss down to this bug only if the relay reached no quorum (`TestOnlyARelayThatReachesNoQuorumShowsBug700`).
+**Tests.** The scenarios that `.ci/known-bugs` marks with 700, each with a cap. The audit puts a miss down to this bug only if the relay reached no quorum, and had taken more than a full bundle (`TestOnlyABusyRelayThatReachesNoQuorumShowsBug700`).
+So does the outside check, on real processes. It has caps for `halt-near-the-rating` and `stories-after-a-halt`, where 21% and 58% of the requests ended so.
 `TestAnExcessSegmentIsVouchedForOnTheSideOfACutThatHasOverAThird` is expected to fail.
