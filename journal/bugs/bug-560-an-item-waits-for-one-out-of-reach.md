@@ -19,9 +19,9 @@ The relay's return ends the wait. It takes over a third of the builders to be ho
 | Voters ignore a link to a segment that they have long lacked | This would keep the row on time, and give up order in this case. But it is a new rule for batches, on which honest voters would differ whenever a hostile builder gave A to a few. Not built. |
 | Link only where a quorum has vouched | The default answer would then promise no order, and more lost disks would bring the same case. |
 
-## No fix keeps both promises
+## Once B is delivered alone, no rule keeps both promises
 
-Nobody but its author has attacked this argument yet. Take two runs, in which A lives for 60 s and B for 30. In each the relay and one honest builder fall silent after both answers, and the hostile builder passes on B alone.
+Take two runs, in which A lives for 60 s and B for 30. In each the relay and one honest builder fall silent after both answers, and the hostile builder passes on B alone.
 
 1. The two stay away until B has expired.
 2. They were only cut off, and return with A after the second block that owes B.
@@ -37,3 +37,18 @@ To meet the two blocks that wait must be about six ticks, which [an ordinary bac
 Today B's client is told the truth, that B has expired, and can send it again. With the rule, a ledger would execute B before A and nobody would be told. So it is still not built.
 
 **Tests.** `TestADeliveredItemWaitsForNoSegmentThatEveryHonestBuilderLacks` is run 1, and is expected to fail. `TestOrderHoldsIfTheEarlierItemReturnsAfterBlocksThatOwedTheLater` begins alike, and then the relay returns. It passes.
+
+## An independent test of that argument
+
+This is by reasoning; nothing was built. **The two runs stand.** Both are within the fault model, no voter can tell them apart, and to bar A once B is in would only move the loss to A.
+The tests wipe the honest builder where the argument cuts it off, which changes nothing for the voters.
+
+**But it is not true that only a quorum could rule the runs out, whatever the format.** They assume that B can be delivered without A, and that B need not outlive A.
+
+| way out | why it is no cure |
+| --- | --- |
+| B's segment repeats A's items until a batch has them. Segments travel whole, so whoever has B has A. | Each item would be sent again in every tick until its batch, and in a halt the relay's segments would soon be full. |
+| A builder counts B as covered only once it holds all that B waits for, as it already does for vouchers. | The row on time would be true, since B would not count as delivered. B would expire all the same. |
+| A relay refuses B unless it outlives A by two blocks. | Clients with equal lifetimes could send only once in two blocks. |
+
+None saves B from a hostile builder that keeps both items back. **Verdict:** the wording of both promises could be kept, but no fix keeps both the order and the item. The bug rightly stays open, and listed.
