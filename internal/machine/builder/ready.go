@@ -58,12 +58,14 @@ func (b role) ReviewClock(o mesh.Opinions) {
 func (b role) guessTime(o mesh.Opinions) {
 	c := b.mesh.Clock()
 	overTwoThirds := func(of []clock.Opinion) int { return 2*len(of)/3 + 1 }
-	relaysDeny := len(o.SureRelays)-len(without(o.SureRelays, c.DeniedBy)) >= overTwoThirds(o.SureRelays)
+	enough := max(overTwoThirds(o.SureBuilders), (b.mesh.Roster().Builders()+2)/3)
 	switch {
 	case len(b.cfg.Genesis.Builders) == 1:
 		c.Guess(b.mesh.Steady(), o.SureRelays, overTwoThirds(o.SureRelays))
-	case len(o.SureBuilders) > 1 || relaysDeny:
-		c.Guess(b.mesh.Steady(), o.SureBuilders, max(overTwoThirds(o.SureBuilders), (b.mesh.Roster().Builders()+2)/3))
+	case len(o.SureBuilders) > 1:
+		c.Guess(b.mesh.Steady(), o.SureBuilders, enough)
+	default:
+		c.Guess(b.mesh.Steady(), o.SureBuilders, enough, o.SureRelays)
 	}
 }
 

@@ -201,12 +201,15 @@ func (c *Clock) Learn(steady time.Duration, groups ...[]Opinion) {
 
 // Guess sets a clock that was never confirmed to a time that enough peers allow, all of which deny its own. Slow peers will do,
 // since a guess is worth no more than a wall clock: it has a Margin until it is confirmed.
-func (c *Clock) Guess(steady time.Duration, opinions []Opinion, enough int) {
+// Over two thirds of each group of seconders must deny its own time too, and not the new one.
+func (c *Clock) Guess(steady time.Duration, opinions []Opinion, enough int, seconders ...[]Opinion) {
 	allows := func(o Opinion, offset item.Time) bool {
 		return o.denies(c.offset) && o.least <= offset && offset <= o.most
 	}
+	seconds := func(o Opinion, offset item.Time) bool { return o.denies(c.offset) && !o.denies(offset) }
 	for _, o := range opinions {
-		if !c.confirmed && count(opinions, allows, o.middle()) >= enough {
+		opposed := slices.ContainsFunc(seconders, func(g []Opinion) bool { return 3*count(g, seconds, o.middle()) <= 2*len(g) })
+		if !c.confirmed && !opposed && count(opinions, allows, o.middle()) >= enough {
 			c.offset, c.setAt, c.learnt, c.disputed, c.margin = o.middle(), steady, true, false, 0
 			return
 		}

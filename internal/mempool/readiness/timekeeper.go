@@ -92,7 +92,7 @@ func (k *Timekeeper) Review(o mesh.Opinions) {
 		c.Learn(k.mesh.Steady(), o.SureBuilders, o.SureRelays)
 	}
 	if !c.Confirmed() && !k.mesh.AwaitsDenials() {
-		c.Guess(k.mesh.Steady(), o.SureBuilders, k.enoughForAGuess(o))
+		k.guessTime(o)
 	}
 	if c.DecidedBy(o.SureBuilders) {
 		o.All = o.SureBuilders
@@ -100,15 +100,17 @@ func (k *Timekeeper) Review(o mesh.Opinions) {
 	c.Review(k.mesh.Now(), o.All)
 }
 
-// enoughForAGuess is a third of the builders. If that is one of several, its clock may be the wrong one, so most sure peers must deny the relay's too.
-func (k *Timekeeper) enoughForAGuess(o mesh.Opinions) int {
-	builders := k.mesh.Roster().Builders()
-	third := (builders + 2) / 3
-	allowing := slices.DeleteFunc(slices.Concat(o.SureBuilders, o.SureRelays), k.mesh.Clock().DeniedBy)
-	if builders > 1 && 2*len(allowing) >= len(o.SureBuilders)+len(o.SureRelays) {
-		return max(2, third)
+// guessTime goes by a third of the builders. One of several may have the wrong clock itself, so it counts only where it could teach the time.
+func (k *Timekeeper) guessTime(o mesh.Opinions) {
+	c, builders := k.mesh.Clock(), k.mesh.Roster().Builders()
+	switch third := (builders + 2) / 3; {
+	case len(o.SureBuilders) > 1:
+		c.Guess(k.mesh.Steady(), o.SureBuilders, max(2, third))
+	case builders == 1 || k.cfg.Genesis.ShardSize(k.seat.Shard) == 1:
+		c.Guess(k.mesh.Steady(), o.SureBuilders, third)
+	default:
+		c.Guess(k.mesh.Steady(), o.SureBuilders, third, o.SureRelays)
 	}
-	return third
 }
 
 // bestHeard returns the opinions that would decide on the time, if they came soon enough.
