@@ -163,7 +163,8 @@ func rewrite(path string, request []byte) error {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	_ = file.Chown(int(was.Uid), int(was.Gid)) // only root may give a file away
+	_ = file.Chown(-1, int(was.Gid)) // any member of the group may
+	_ = file.Chown(int(was.Uid), -1) // only root may give a file away
 	if _, err := file.Write(request); err != nil {
 		return err
 	}
