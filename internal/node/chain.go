@@ -80,7 +80,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	if c.heads, err = b.openHeads("chain"); err != nil {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
 	}
-	if c.memory, err = openMemory(b.node, c.signed); err != nil {
+	if c.memory, err = openMemory(b.node, c.signed, c.notices); err != nil {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close(), c.heads.Close())
 	}
 	c.censuses.unsaved = make(chan unsavedCensus, maxUnsavedCensuses)

@@ -44,7 +44,7 @@ type origin struct {
 // unknownBirth is no folder's.
 const unknownBirth = 1
 
-func openMemory(n *node, signed *store.Cell) (*memoryFile, error) {
+func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFile, error) {
 	path := filepath.Join(n.opts.Dir, "chain", "origin")
 	cell, err := store.OpenCell(n.opts.FS, path)
 	if err != nil {
@@ -64,7 +64,7 @@ func openMemory(n *node, signed *store.Cell) (*memoryFile, error) {
 		f.found.term = n.term
 	}
 	// An older release noted no origin. If its folder is no copy, the relays' own disks end the survey as usual.
-	unnoted := text == nil && votes != nil
+	unnoted := text == nil && (votes != nil || len(notices.SharedHeights()) > 0) // after a restore the guide has the votes deleted
 	if unnoted || cell.Restored() || n.firm.cell.Restored() {
 		f.found.sureIn = unknownBirth
 	}

@@ -40,9 +40,7 @@ func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *tes
 				}
 				j.up(0, 1, 2)
 				startBuilder()
-				s := j.awaitStatus("the survey", j.apis[juryBuilder], func(s client.Status) bool {
-					return s.Ready && (s.Chain.NotVoting == "" || strings.Contains(s.Chain.NotVoting, "--renew"))
-				})
+				s := j.awaitStatus("the survey", j.apis[juryBuilder], votesOrAsksForAWord)
 				if s.Chain.NotVoting == "" {
 					t.Fatalf("it votes after height %d, with the checkpoint %+v", s.Height, word)
 				}
@@ -52,6 +50,34 @@ func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *tes
 			}
 		})
 	}
+}
+
+// No older release wrote chain/origin.
+func TestAnUpgradeOnTheNodesOwnFoldersNeedsNoWord(t *testing.T) {
+	j := newJury(t)
+	j.stopAfterCheckpoint()
+	j.remove(juryBuilder, "chain/origin")
+	j.up(0, 1, juryBuilder)
+	j.awaitFile(j.apis[juryBuilder], j.awaitTicks(juryBuilder, 8).Height+3)
+}
+
+// The guide has chain/signed deleted after a restore. Relay 2 has its own disk, but may have been away.
+func TestABackupFromBeforeTheUpgradeIsACopyEvenWithoutItsVotes(t *testing.T) {
+	j := newJury(t)
+	j.stopAfterCheckpoint()
+	j.remove(juryBuilder, "chain/origin", "chain/signed")
+	for _, n := range []int{0, 1, juryBuilder} {
+		j.loseDisk(t, n, restoreAnew)
+	}
+	j.up(0, 1, 2, juryBuilder)
+	s := j.awaitStatus("the survey", j.apis[juryBuilder], votesOrAsksForAWord)
+	if copiesShow := store.Birth(vfs.Default, j.dir) != 0; copiesShow && s.Chain.NotVoting == "" {
+		t.Fatalf("it votes after height %d, on the word of one relay", s.Height)
+	}
+}
+
+func votesOrAsksForAWord(s client.Status) bool {
+	return s.Ready && (s.Chain.NotVoting == "" || strings.Contains(s.Chain.NotVoting, "--renew"))
 }
 
 func restoreAnew(folder, backup string) error {

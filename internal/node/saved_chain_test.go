@@ -69,9 +69,7 @@ func (w *savedNetwork) wantToWaitForAWord() *savedNetwork {
 	}
 	var word chain.Checkpoint
 	for _, builder := range w.apis[len(w.final):] {
-		s := w.awaitStatus("the survey", builder, func(s client.Status) bool {
-			return s.Ready && (s.Chain.NotVoting == "" || strings.Contains(s.Chain.NotVoting, "--renew"))
-		})
+		s := w.awaitStatus("the survey", builder, votesOrAsksForAWord)
 		if s.Chain.NotVoting == "" {
 			w.t.Fatalf("%s votes after height %d, though every folder is a copy", builder.URL(), s.Height)
 		}
