@@ -13,11 +13,11 @@ import (
 
 // A relay can't tell a new cut of a batch from a piece of a rival chain, and a rival's builders deal to it before it knows of the fork.
 //
-// Invariant: the first piece that is replaced at a height stays on the disk until the relay's own chain has another witnessed batch.
+// Invariant: the first piece that is replaced at a height stays on the disk until the relay's own chain has another witnessed batch, if it fits.
 
 const replacedFolder = "replaced"
 
-// replaced has those pieces, in a folder for each rack. So they take no more room than the racks do.
+// replaced has those pieces, in a folder for each rack. Each has as much room as its rack, but only what that leaves of the dealer's share of the disk.
 type replaced struct {
 	disk      vfs.FS
 	path      string
@@ -44,12 +44,21 @@ func (p *replaced) keep(r *rack, height uint64) error {
 	if err != nil {
 		return err
 	}
-	if !kept.Has(height) {
+	if !kept.Has(height) && r.mayKeep(kept, height) {
 		if piece, unread := r.files.Get(height); unread == nil { // or else the new piece mends it
 			err = kept.Put(height, piece)
 		}
 	}
 	return errors.Join(err, kept.Close())
+}
+
+// mayKeep reports whether a rack's piece fits beside those that were replaced before.
+func (r *rack) mayKeep(kept *store.Batches, height uint64) bool {
+	bytes := max(leastBytes, r.files.Size(height))
+	for _, earlier := range kept.Heights() {
+		bytes += max(leastBytes, kept.Size(earlier))
+	}
+	return bytes <= min(r.room, r.left()-max(r.bytes, r.spare))
 }
 
 // Reinstate puts back the pieces that a rival chain has replaced, in the folder of a vault that is not open.

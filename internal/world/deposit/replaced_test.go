@@ -1,6 +1,10 @@
 package deposit
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // A rival deals twice at the height of a witnessed batch, and once above it.
 func TestReplacedPiecesStayUntilTheRelaysOwnChainGoesOn(t *testing.T) {
@@ -30,5 +34,25 @@ func TestReplacedPiecesStayUntilTheRelaysOwnChainGoesOn(t *testing.T) {
 				t.Errorf("with batch %d witnessed, the batch of %d bytes is gone", witnessed, want)
 			}
 		})
+	}
+}
+
+// No batch is witnessed, as in a halt, and a hostile dealer deals twice at one new height after another.
+func TestReplacedPiecesFillNoDisk(t *testing.T) {
+	const most = 100e6 // twice the room of TestAHostileDealerGetsNoMoreDiskThanTheRatingNeeds
+	for _, size := range []int{logBytes + vaultBytes + 2*partBytes, 1 << 40} {
+		disk, piece := &smallDisk{vfs.NewMem(), size}, make([]byte, partBytes)
+		honest, hostile := twoShelves(t, disk, 100)
+		for i := range uint64(60) {
+			if height := i/2 + 1; hostile.answer(frame{height: height, piece: piece}).height != height {
+				t.Errorf("a disk of %d bytes takes no piece at height %d", size, height)
+				break
+			}
+		}
+		used := disk.used("/")
+		flood(honest, 0, vaultBytes)
+		if free := disk.free(); used > most || free < logBytes {
+			t.Errorf("of %d bytes, the hostile dealer has %d, and %d are free", size, used, free)
+		}
 	}
 }
