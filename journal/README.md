@@ -131,6 +131,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
+| [checks-at-37165cf](checks-at-37165cf.md) | What did the fixes of the bugs from 600 up cost the main job, and what is not traced? |
 | [checks-at-8a60a6c](checks-at-8a60a6c.md) | What did new seeds, a soak and the two tiers show after the last change? |
 
 ## Reviews
@@ -138,6 +139,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | | the question |
 | --- | --- |
 | [review-of-replicas](reviews/review-of-replicas.md), [review-of-answers](reviews/review-of-answers.md), [review-of-orphans-and-bundles](reviews/review-of-orphans-and-bundles.md), [review-of-fates-and-order](reviews/review-of-fates-and-order.md), [second-review-of-fates-and-order](reviews/second-review-of-fates-and-order.md), [review-of-allowances-and-order](reviews/review-of-allowances-and-order.md) | What did a reader who wrote none of that code find? |
+| [review-of-backlogs-and-vouchers](reviews/review-of-backlogs-and-vouchers.md), [review-of-clients-and-pages](reviews/review-of-clients-and-pages.md), [review-of-cures](reviews/review-of-cures.md), [review-of-guessed-times](reviews/review-of-guessed-times.md), [review-of-links-and-twins](reviews/review-of-links-and-twins.md), [review-of-restores](reviews/review-of-restores.md), [review-of-rounds-and-answers](reviews/review-of-rounds-and-answers.md), [review-of-seats](reviews/review-of-seats.md), [review-of-storage](reviews/review-of-storage.md), [review-of-thin-and-far-lines](reviews/review-of-thin-and-far-lines.md) | Could independent tests break the fixes of the bugs from 600 up, and are the changed tests as strict? |
 | [review-from-outside-of-order](reviews/review-from-outside-of-order.md) | Were the checks of fates, order and fees as strict as the promises, and do those hold? |
 | [review-from-outside-of-fates](reviews/review-from-outside-of-fates.md) | Do fates, order, the exit queue and upgrades hold, by what clients were told while nodes failed? |
 | [review-from-outside-of-bundles](reviews/review-from-outside-of-bundles.md) | Do the promises hold for bundles, by what clients were told while nodes failed? |

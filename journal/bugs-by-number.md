@@ -45,7 +45,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [38](bugs/bug-38-removed-while-cut-off.md) | a relay that was removed while cut off | closed |
 | [39](bugs/bug-39-two-processes-one-key.md) | two processes with one key both accepted | closed |
 | [40](bugs/bug-40-a-blind-relay.md) | a relay whose peers proved the empty set could not see an overload | open, in whole or part |
-| [41](bugs/bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open, in whole or part |
+| [41](bugs/bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open |
 | [42](bugs/bug-42-backdated-batches.md) | a batch could be dated 5 s back | closed |
 | [43](bugs/bug-43-stale-builder.md) | a builder that was behind denied what was final | closed |
 | [44](bugs/bug-44-replaced-batch.md) | a builder called a replaced batch final, kept it, or went on indexing it | closed |
@@ -91,12 +91,12 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [84](bugs/bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open, in whole or part |
 | [85](bugs/bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open, in whole or part |
 | [86](bugs/bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open, in whole or part |
-| [87](bugs/bug-87-all-peers-confirm-a-wrong-clock.md) | a relay with one builder believed a wrong clock that its peers confirmed | open, in whole or part |
+| [87](bugs/bug-87-all-peers-confirm-a-wrong-clock.md) | a relay believed a wrong clock that its peers or a hostile builder confirmed | open |
 | [88](bugs/bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | closed |
 | [89](bugs/bug-89-speed.md) | two bounds of speed are missed | open, in whole or part |
-| [90](bugs/bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
+| [90](bugs/bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | open |
 | [91](bugs/bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |
-| [92](bugs/bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
+| [92](bugs/bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | open |
 | [93](bugs/bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
 | [94](bugs/bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open, in whole or part |
 | [95](bugs/bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | closed |
@@ -273,7 +273,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [470](bugs/bug-470-a-bundle-under-a-replaced-raise.md) | a bundle under a replaced raise stopped its relay | closed |
 | [475](bugs/bug-475-a-wrong-expiry-hid-an-item.md) | a wrong expiry hid an item at a builder that was catching up | closed |
 | [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | open, in whole or part |
-| [477](bugs/bug-477-only-a-new-builder-in-reach.md) | a relay that can reach only a new builder stays cut off | open, in whole or part |
+| [477](bugs/bug-477-only-a-new-builder-in-reach.md) | a relay that could reach only a new builder stayed cut off, and its items expired | closed |
 | [485](bugs/bug-485-replicated-before-the-builder-had-it.md) | the audit saw `replicated` before the builder had the item | closed; the lab was late |
 | [490](bugs/bug-490-a-third-chose-a-fate.md) | builders that said `final` made up the quorum for `unseen` | closed |
 | [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed |
@@ -285,7 +285,119 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [520](bugs/bug-520-large-orphans-are-late.md) | large orphans take over six ticks to reach every builder | open |
 | [530](bugs/bug-530-a-proposer-matched-twins-prints.md) | a proposer could match the prints of a twin's two segments | closed |
 | [531](bugs/bug-531-a-wiped-relay-has-no-lease.md) | a wiped relay needs a quorum for `replicated` at first | open |
-| [535](bugs/bug-535-a-logged-item-is-overtaken.md) | at full size a logged item can be overtaken with no fault | open |
+| [535](bugs/bug-535-a-logged-item-is-overtaken.md) | a logged item can be overtaken with no fault | open |
+| [560](bugs/bug-560-an-item-waits-for-one-out-of-reach.md) | a delivered item waits for an earlier one that no honest builder has | open |
 | [575](bugs/bug-575-a-restarted-relay-needs-a-quorum.md) | a restarted relay needs a quorum for `replicated` | open |
 | [576](bugs/bug-576-a-second-copy-of-a-lost-item.md) | a second copy of a lost batch's item stays undecided | open |
 | [577](bugs/bug-577-a-copy-of-what-is-just-decided.md) | a copy of an item that is just decided can end `unconfirmed` | open |
+| [600](bugs/bug-600-a-dead-relays-backlog-expires.md) | a dead relay's replicated backlog expired beside empty blocks | closed |
+| [601](bugs/bug-601-accepted-at-an-undone-seat.md) | a relay confirmed items while its own seat could be undone | closed |
+| [602](bugs/bug-602-pieces-last-a-minute.md) | in a small network, pieces lasted 76 s and not eight minutes | closed |
+| [603](bugs/bug-603-a-copy-gets-its-relay-banned.md) | a stray copy of a relay got the true one banned, and its items expired | closed |
+| [604](bugs/bug-604-a-rival-in-no-notice.md) | a twin's item was never delivered if its rival expired, or if there was no chain | closed |
+| [605](bugs/bug-605-numbers-used-twice.md) | after a read error that passed, the log's numbers were used twice | closed |
+| [606](bugs/bug-606-one-bad-file.md) | one flipped bit lost the items of intact files | closed |
+| [607](bugs/bug-607-a-stale-mark-signs-a-leave.md) | a relay's leave was signed on the word of a folder that it had left | closed |
+| [608](bugs/bug-608-granted-and-undone.md) | `roster submit` confirmed a change that was then undone | closed |
+| [609](bugs/bug-609-devnet-deletes-its-folder.md) | `devnet --dir` deleted the network in its folder | closed |
+| [610](bugs/bug-610-equal-payments-are-paid-once.md) | equal payments were paid once, and each was told as included | closed |
+| [611](bugs/bug-611-a-new-file-is-told-as-paid.md) | the recipes reported success for payments that they never sent | closed |
+| [612](bugs/bug-612-another-networks-never.md) | wallets believed another network's `never` | closed |
+| [613](bugs/bug-613-every-disk-from-a-backup.md) | the chain forked by itself when every folder was restored, or wiped | fixed in part; see bug 720 |
+| [614](bugs/bug-614-a-subscriber-loses-items-with-no-gap.md) | a subscriber lost items, got no gap, and stayed with a builder that was cut off | closed |
+| [615](bugs/bug-615-a-rerun-says-not-accepted.md) | one relay's rejection stopped failover, and a rerun called paid items not accepted | closed |
+| [616](bugs/bug-616-a-wrong-expiry-hides-a-lost-item.md) | a wrong expiry hid an item of a lost batch | closed |
+| [617](bugs/bug-617-the-follower-misses-what-is-pending.md) | `follow_pool.py` missed the items that were pending at its start | closed |
+| [618](bugs/bug-618-nothing-is-taken-for-a-default.md) | a null or an empty value was taken for the default | closed |
+| [619](bugs/bug-619-a-request-that-is-used-up.md) | `roster submit` said "now in force" of a change that a later one had undone | closed |
+| [620](bugs/bug-620-syncz-passes-without-batches.md) | `/syncz` passed at a builder whose batch files were gone | closed |
+| [621](bugs/bug-621-a-wait-for-covered-ends-undecided.md) | `wait=covered` gave a story that was neither covered nor replicated | closed |
+| [622](bugs/bug-622-decided-heights-jump.md) | a stream's `decided` heights jumped before any gap | closed |
+| [623](bugs/bug-623-copied-batch-called-false.md) | `verify` called a batch false that was copied as the guide advised | closed |
+| [624](bugs/bug-624-pruned-batch-called-lost.md) | a pruned batch was called lost | closed |
+| [625](bugs/bug-625-false-fork-alarm.md) | one read error at a start raised the alarm for a fork | closed |
+| [626](bugs/bug-626-after-an-item-sent-again.md) | `after=A` was refused just after A was told as replicated | closed |
+| [627](bugs/bug-627-prove-succeeds-when-stopped.md) | `prove --stdin` exited with 0 when it was stopped | closed |
+| [628](bugs/bug-628-the-browsers-wallet-pays-twice.md) | the browser's wallet paid twice, told one payment's end as another's, and hung | closed |
+| [629](bugs/bug-629-the-live-page-says-false-things.md) | the live page said false things after kills | closed |
+| [630](bugs/bug-630-a-halt-outlasts-its-cause.md) | a halt lasted as long again after its cause was mended | closed |
+| [631](bugs/bug-631-a-drained-queue-gets-a-ban.md) | when a slow line cleared, honest builders banned each other | closed |
+| [632](bugs/bug-632-one-poller-stops-final.md) | one polling client kept a relay from saying `final` | closed |
+| [633](bugs/bug-633-builders-keep-different-amounts.md) | relays told no old fate where builders keep different amounts | closed |
+| [634](bugs/bug-634-index-dead-after-a-full-disk.md) | after a start on a full disk, a builder's index never opened | closed |
+| [635](bugs/bug-635-index-folder-gone.md) | a builder never replaced an index whose folder was deleted | closed |
+| [636](bugs/bug-636-a-slow-upload-gets-no-answer.md) | an upload of over 20 s got no answer | closed |
+| [637](bugs/bug-637-an-expired-invoice-is-stuck.md) | the recipes could not finish what had expired | closed |
+| [638](bugs/bug-638-a-long-filter-hangs.md) | a subscription with a long filter gave no event and no error | closed |
+| [639](bugs/bug-639-submit-hides-the-expiry.md) | after an unknown fate, `submit` left no way to learn `never` | closed |
+| [640](bugs/bug-640-a-wallet-on-a-slow-line.md) | `submit` never got through a slow line | closed |
+| [641](bugs/bug-641-refused-start-marks-the-folder.md) | a start that was refused locked the old release out | closed |
+| [642](bugs/bug-642-stray-file-name.md) | a stray file name kept a node from starting | closed |
+| [643](bugs/bug-643-ordinary-input-is-refused.md) | ordinary input was refused, or ended in a traceback | closed |
+| [644](bugs/bug-644-strangers-write-to-the-log.md) | strangers could write to the log without bound | closed |
+| [645](bugs/bug-645-a-token-in-an-error.md) | an error printed the owner's token | closed |
+| [646](bugs/bug-646-logged-takes-over-a-tick.md) | the p99 of `logged` is over a tick | open |
+| [647](bugs/bug-647-refused-after-a-cut.md) | refusals within the rating after a cut | open |
+| [648](bugs/bug-648-a-removed-relays-items-are-judged-again.md) | other relays may refuse what a removed relay had accepted | open |
+| [700](bugs/bug-700-a-busy-relay-needs-a-quorum.md) | a busy relay needs a quorum of the builders to say `replicated` | open |
+| [701](bugs/bug-701-out-of-reach-twice.md) | with a slow prover and many builders, an item can miss its two blocks | open |
+| [702](bugs/bug-702-a-have-of-no-seat.md) | one builder's announcement crashed all the others | closed |
+| [710](bugs/bug-710-twins-split-the-builders.md) | with no chain, a twin's item can miss the builders that had its rival | open |
+| [711](bugs/bug-711-one-builder-in-reach.md) | a relay whose only link is to one builder says `unconfirmed` too often | open |
+| [712](bugs/bug-712-a-removed-relays-backlog-expires.md) | a removed relay's backlog expired, though other relays had room for it | closed |
+| [713](bugs/bug-713-an-item-loses-its-link-early.md) | in a halt, an item far from its end could lose its link | closed |
+| [714](bugs/bug-714-a-bundle-is-rejected-for-a-repeat.md) | a bundle was rejected for the age of an item that its relay already had | closed |
+| [715](bugs/bug-715-two-chance-collisions-ban-a-peer.md) | two chance collisions of prints, however far apart, banned an honest peer | closed |
+| [716](bugs/bug-716-rivals-can-share-a-version.md) | a client could make a twin's rival count as a voucher | closed |
+| [717](bugs/bug-717-a-spoilt-farewell-has-no-pause.md) | a peer that spoilt its farewells was asked again in every tick | closed |
+| [720](bugs/bug-720-empty-builders-and-one-witness.md) | builders on empty disks can still replace a final batch, if most relays' disks are lost too | open |
+| [721](bugs/bug-721-commands-that-spoil-files.md) | four slips in the operator's commands | closed |
+| [722](bugs/bug-722-unconfirmed-while-every-key-changes.md) | requests end `unconfirmed` while every builder's key changes | open |
+| [723](bugs/bug-723-backups-from-before-the-upgrade.md) | backups from before an upgrade still forked the chain | closed |
+| [724](bugs/bug-724-a-backup-restored-in-place.md) | backups that were unpacked into their own folders still forked the chain | fixed in part |
+| [725](bugs/bug-725-sign-takes-the-request-away.md) | `roster sign` gave the request to root, and did not sign through a link | closed |
+| [726](bugs/bug-726-sign-takes-the-request-from-its-group.md) | `roster sign` took a shared request out of its group | closed |
+| [727](bugs/bug-727-an-old-backup-without-its-votes.md) | backups from before an upgrade forked the chain if the operator followed the guide | closed |
+| [730](bugs/bug-730-pieces-fill-the-disk.md) | pieces filled a small relay's disk, and `final` stopped for good | closed |
+| [731](bugs/bug-731-an-old-release-passes-over-items.md) | the last release opened a new folder, and lost its items | closed |
+| [732](bugs/bug-732-a-file-named-checkpoint.md) | a relay deleted any file whose name ended in `.checkpoint` | closed |
+| [733](bugs/bug-733-syncz-misses-a-flipped-bit.md) | `/syncz` passes though a bit of a batch has flipped | open |
+| [734](bugs/bug-734-a-file-is-tried-only-at-a-start.md) | a running node never tries an unreadable file of items again | open |
+| [735](bugs/bug-735-pruned-just-before-a-kill.md) | batches that were pruned just before a kill counted as missing | closed |
+| [740](bugs/bug-740-an-answer-that-trickles.md) | a node that trickled its answer held a Python call for ever | closed |
+| [741](bugs/bug-741-a-checker-that-exits.md) | a checker that ended its goroutine let its item in | closed |
+| [742](bugs/bug-742-separate-signers-make-one-item.md) | separate signers make one item of equal payments | open |
+| [743](bugs/bug-743-a-second-tab-pays-twice.md) | a second tab of the browser's wallet paid twice | closed |
+| [744](bugs/bug-744-two-lifetimes-make-one-item.md) | equal payments with different lifetimes were paid once | closed |
+| [745](bugs/bug-745-a-fast-clock-pays-the-old-terms.md) | `pay_once.py` paid the wrong recipient, and said that nothing was paid | closed |
+| [746](bugs/bug-746-the-builders-bench-failed.md) | `bench --builder` failed at its start | closed |
+| [747](bugs/bug-747-the-page-denied-a-resent-item.md) | the live page still said "did not accept" of an included item | closed |
+| [750](bugs/bug-750-a-thin-uplink-delivers-nothing.md) | a relay on a thin uplink accepted every item, and delivered none | closed |
+| [751](bugs/bug-751-a-far-builder-is-never-asked.md) | no builder asked one that was over 1.2 s away | closed |
+| [752](bugs/bug-752-a-far-relay-never-sends-its-log.md) | a relay that restarted on a slow line never sent its log | closed |
+| [753](bugs/bug-753-a-fee-is-counted-again.md) | one fee buys room more than once | open |
+| [754](bugs/bug-754-announced-and-not-found.md) | a builder denied pending items that it had announced | closed |
+| [755](bugs/bug-755-roll-waits-for-nobody.md) | `roll.sh` waited for nobody if its URLs ended in a slash | closed |
+| [756](bugs/bug-756-a-dead-http2-connection.md) | over HTTP/2, the Go client kept using a dead connection | closed |
+| [757](bugs/bug-757-no-alert-while-nothing-is-final.md) | no alert fired while nothing became final, or a node waited for its seat | closed |
+| [758](bugs/bug-758-a-forks-cure-deletes-the-chain.md) | the guide's cure for a fork deleted the only copies of the chosen chain | closed |
+| [759](bugs/bug-759-items-expire-after-a-forks-cure.md) | after the cure of a fork, new items waited for a segment of the discarded chain | closed |
+| [760](bugs/bug-760-a-prover-and-a-damaged-amendment.md) | a damaged amendment stopped the folds of a relay with an outside prover | closed |
+| [761](bugs/bug-761-going-back-undoes-final-batches.md) | the changelog's way back from an upgrade undid final batches | closed |
+| [762](bugs/bug-762-pending-while-the-prover-is-dead.md) | a relay whose prover was dead called final items pending | closed |
+| [764](bugs/bug-764-a-batch-without-its-commit.md) | the API's page gave two statuses for a batch without its commit | closed |
+| [765](bugs/bug-765-a-leap-past-a-needed-round.md) | a builder leapt past a round that needed its vote | closed |
+| [766](bugs/bug-766-a-leap-on-the-wrong-word.md) | builders with no vote could send another to any round | closed |
+| [767](bugs/bug-767-a-grown-timeout-runs-out.md) | after a long halt, a grown timeout still runs out | open |
+| [768](bugs/bug-768-a-wrong-expiry-still-hid-an-item.md) | a wrong expiry still hid an item of a lost batch | closed |
+| [770](bugs/bug-770-a-line-too-thin-for-one-proof.md) | items expire behind a line that is too thin for one proof | open |
+| [771](bugs/bug-771-a-wavering-delay-passes-for-a-thin-line.md) | a relay took a long delay for a thin line, and refused items | closed |
+| [772](bugs/bug-772-a-far-node-with-a-wrong-clock-keeps-its-items.md) | a node that restarted far away with a wrong clock passed nothing on | closed |
+| [773](bugs/bug-773-a-far-relays-dispute-never-ends.md) | a dispute that had passed kept a far relay from sending its log | closed |
+| [774](bugs/bug-774-repeated-stalls-pass-for-a-thin-line.md) | a relay that stalls again and again takes its line for thin | open |
+| [775](bugs/bug-775-one-builder-of-two-sets-a-far-relays-clock.md) | one builder of two or three could set a far relay's right clock | closed |
+| [776](bugs/bug-776-a-guess-takes-one-builders-word.md) | a guess took one builder's wrong time, against the other peers | closed |
+| [780](bugs/bug-780-a-fork-in-the-roster-raises-no-alarm.md) | a fork whose chains have different amendments raises no alarm | open |
+| [781](bugs/bug-781-replaced-pieces-fill-the-disk.md) | replaced pieces could fill a relay's disk | closed |
+| [790](bugs/bug-790-a-resend-is-rejected-after-a-loss.md) | a relay rejected a resend of its own living item, whose batch was lost | closed |
+| [791](bugs/bug-791-a-proxy-that-retries.md) | behind a proxy that retries, an accepted item is told as not accepted | open |
