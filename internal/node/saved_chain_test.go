@@ -171,3 +171,11 @@ func TestANetworkOfFormatFiveKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 func TestANetworkOfFormatFiveGoesOnFromBackupsAfterALongStop(t *testing.T) {
 	openSaved(t, "format-5", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
 }
+
+func TestANetworkOfFormatSixKeepsItsHistoryAndItsPendingItems(t *testing.T) {
+	openSaved(t, "format-6", 10*time.Second, vfs.NewMem()).wantHistoryAndPending()
+}
+
+func TestANetworkOfFormatSixGoesOnFromBackupsAfterALongStop(t *testing.T) {
+	openSaved(t, "format-6", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
+}
