@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,28 +16,34 @@ import (
 
 // A lone builder proposes each block, which is the most that any has to sync: its proposal, the batch, two votes and the notice,
 // the log before its lock, and the names of its records and of a new file of the log. A busy machine can only slow a block, so the quickest counts.
+// Its computing must not pass for a sync, so the syncs grow until they dwarf that.
 func TestABlockWaitsForFewSyncsInARow(t *testing.T) {
-	const sync, most = 200 * time.Millisecond, 9
+	const most = 9
+	var sync atomic.Int64
 	virtual.Exempt() // a sync waits under a mutex, which would stop virtual time
 	c := newCouncil(t, 1)
 	s := c.seats[0]
 	s.faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && s.height() > 0 {
-			time.Sleep(sync)
+			time.Sleep(time.Duration(sync.Load()))
 		}
 		return nil
 	})
 	s.start()
-	c.advance(2, s)
-	least := time.Hour
-	for range 8 {
-		began := time.Now()
-		c.advance(1, s)
-		if least = min(least, time.Since(began)); least/sync <= most {
-			return
+	c.advance(1, s)
+	var counts []int
+	for each := 200 * time.Millisecond; each < 2*time.Second; each *= 2 {
+		sync.Store(int64(each))
+		c.advance(1, s) // some of whose syncs were shorter
+		for range 2 {
+			began := time.Now()
+			c.advance(1, s)
+			if counts = append(counts, int(time.Since(began)/each)); slices.Min(counts) <= most {
+				return
+			}
 		}
 	}
-	t.Errorf("the quickest block took as long as %d syncs, want at most %d", least/sync, most)
+	t.Errorf("blocks took as long as %v syncs, want at most %d", counts, most)
 }
 
 // ownVetWaits holds a proposer's check of its own block until a voter has begun to check that block.
