@@ -1,4 +1,4 @@
-# Bug 733: `/syncz` passes though a bit of a batch has flipped (open)
+# Bug 733: `/syncz` passes though a bit of a batch has flipped (open in part)
 
 **Found** in the fix of [bug 620](bug-620-syncz-passes-without-batches.md). [An independent test](../reviews/review-of-storage.md) showed it on real processes.
 
@@ -7,7 +7,12 @@ A builder that passes is promised to have every batch. A batch is lost if this h
 
 **Cause.** A review reads a file only if its size or date has changed.
 
-**No fix was built.** An exact answer needs every byte read for each probe, and a builder may have 60 GB. Reading the files in turn, in the background, would bound the wrong answer to one round: about three hours for 60 GB at 6 MB/s.
-That is the next thing to try. It needs measuring beside a builder's syncs at full size.
+**Fix.** A builder reads all its batches and notices in turn, for 200 ms in every 10 s, and mends what it finds damaged. So the damage lasts for one round at most, where it used to last until somebody asked for the batch.
+A folder that can be read in 200 ms has a round of 10 s. By arithmetic, 60 GB on a disk of 500 MB/s have one of 100 minutes.
 
-**Test.** `TestAReviewFindsABitThatFlippedUnseen` is expected to fail.
+**Cost.** Up to a fiftieth of one core and of the disk's time, and one batch in memory. It was not measured at full size.
+
+**What is left, and why.** The probe can pass during that round. Damage that changes no size or date shows only to a read, so an exact probe must read every byte after it is asked.
+It has 2 s to answer, and may have 60 GB to read. To fail until a round has ended would not be exact either, since a file can be damaged after its turn.
+
+**Tests.** `TestABuilderMendsABitThatFlippedUnseen` fails without the fix. `TestAReviewFindsABitThatFlippedUnseen` is what is left, and is expected to fail.

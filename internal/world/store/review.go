@@ -4,14 +4,16 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 )
 
 // A Review finds the batches whose files somebody else has deleted, cut or changed, without reading them all. It is not safe for concurrent use.
 type Review struct {
-	files   *Batches
-	seen    map[uint64]Look
-	changes uint64 // of the files, when the last pass began
+	files    *Batches
+	seen     map[uint64]Look
+	changes  uint64 // of the files, when the last pass began
+	scrubbed uint64 // the last height that Scrub has read in this round
 }
 
 // A Look is what a folder says of a file. It changes when the file does.
@@ -40,7 +42,7 @@ func (b *Batches) Gone(height uint64) bool {
 }
 
 // NewReview returns one that has seen no file yet.
-func NewReview(files *Batches) *Review { return &Review{files: files} }
+func NewReview(files *Batches) *Review { return &Review{files: files, seen: map[uint64]Look{}} }
 
 // Pass has each suspect read. If that fails, the next pass suspects it again.
 func (r *Review) Pass(read func(height uint64) error) (failure error) {
@@ -60,6 +62,22 @@ func (r *Review) Pass(read func(height uint64) error) (failure error) {
 	}
 	r.seen, r.changes = seen, changes
 	return failure
+}
+
+// Scrub has the next files read in turn, since a disk can damage one without changing its Look. It stops at a deadline, or at the end of a round.
+// If a read fails, the next pass suspects that file.
+func (r *Review) Scrub(read func(height uint64) error, deadline time.Time) {
+	heights := r.files.SharedHeights()
+	next, _ := slices.BinarySearch(heights, r.scrubbed+1)
+	for _, height := range heights[next:] {
+		if read(height) != nil {
+			r.seen[height] = Look{}
+		}
+		if r.scrubbed = height; !time.Now().Before(deadline) && height != heights[len(heights)-1] {
+			return
+		}
+	}
+	r.scrubbed = 0
 }
 
 func (b *Batches) asLongAsItSays(height uint64, bytes int64) bool {

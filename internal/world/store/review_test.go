@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,4 +32,31 @@ func TestAReviewFindsABitThatFlippedUnseen(t *testing.T) {
 		t.Fatal("the batch is not damaged")
 	}
 	knownbug.Expect(t, 733, review.Pass(read) == nil, "the review passes a damaged batch")
+}
+
+func TestAScrubWithNoTimeToSpareStillComesRoundToEveryFile(t *testing.T) {
+	batches := fixture.Must(OpenBatches(vfs.NewMem(), "batches"))
+	defer batches.Close()
+	for height := range uint64(3) {
+		fixture.Must(0, batches.Put(height+1, []byte("a batch")))
+	}
+	var asked []uint64
+	away := errors.New("the disk is away")
+	read := func(height uint64) error {
+		if asked = append(asked, height); height == 2 {
+			return away
+		}
+		return nil
+	}
+	review := NewReview(batches)
+	fixture.Must(0, review.Pass(read))
+	for range 4 {
+		review.Scrub(read, time.Time{})
+	}
+	if !slices.Equal(asked, []uint64{1, 2, 3, 1}) {
+		t.Errorf("it read %v", asked)
+	}
+	if err := review.Pass(read); !errors.Is(err, away) {
+		t.Errorf("after a read that failed, the review gives %v", err)
+	}
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// reviewEvery is for when nobody asks.
 	reviewEvery = 10 * time.Second
-	// However many files there are, and however often anybody asks, reviews take one part in reviewShare of the time.
+	// However many files there are, and however often anybody asks, reviews take one part in reviewShare of the time. So does reading them all in turn.
 	reviewShare = 50
 )
 
@@ -41,7 +41,9 @@ func (v *Validator) review(ctx context.Context) {
 		result := make(chan error, 1)
 		select {
 		case result = <-v.holes.reviews:
-		case <-due:
+		case now := <-due:
+			notices.Scrub(v.reader(v.Notices), now.Add(reviewEvery/reviewShare/2))
+			batches.Scrub(v.reader(v.Batches), now.Add(reviewEvery/reviewShare))
 		case <-ctx.Done():
 			return
 		}
