@@ -10,4 +10,9 @@
 
 **Why.** Signers that share nothing, with the same input and the same time, can differ only by chance. A random part of the expiry has too few values, and would make payments collide that are now apart. The nonce has enough, but its default is documented as 0, applications read it, and the clients' types can't tell a nonce of 0 from none. A relay can't help, since a second signer looks like a retry.
 
+**Tried: a random nonce** where a payment has a nonce of 0 and no expiry. The bug's test then passed, and no other failed, since none reads the first nonce of a counter.
+It was taken back. In Go it also replaces a nonce that the caller has set to 0, so a sender who counts from 0 would have its first item put last in its batch, and declined by any application that checks the counter.
+That is a certain wrong result in place of a rare one. The commands and Python could tell a missing nonce from 0, but their documents promise 0 to the same senders.
+Every other byte of an item is the caller's or the expiry's, so no fix is possible while items keep their format.
+
 **Test.** `TestWalletsThatShareNothingMakeDifferentItemsOfEqualPayments` is expected to fail. Different nonces avoid the bug.

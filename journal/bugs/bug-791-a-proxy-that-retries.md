@@ -8,7 +8,7 @@ The wallet takes that for the only answer, and says that no relay got the item. 
 
 **Cause.** A refusal is one relay's word about one request, and the wallet counts on each request reaching one relay.
 
-**Why neither side can tell.** This is an argument, and nothing was built.
+**Why neither side can tell.** This is an argument.
 Take two histories. In one the proxy tries the first relay, which logs the item and is killed. In the other that relay was killed a moment sooner.
 The wallet, the second relay and every running node get the same bytes in both, so they say the same. The item is included in the first history once its relay restarts. So "not accepted" is either false in the first, or never said in the second.
 
@@ -21,3 +21,7 @@ The wallet, the second relay and every running node get the same bytes in both, 
 So the bug stays by a choice, which rests on the API's rule against such proxies.
 
 The first row could cost less. A refusal that comes before the wallet has sent any of the item, as with `Expect: 100-continue`, is conclusive behind any proxy. That covers refusals for load, but not `fee_too_low` or `declined`, which need the item.
+
+**Tried: the first row, at that lower price,** in the Go wallet. Only a refusal before any upload, or of bytes that no relay could take, stayed conclusive. The bug's test then passed, and two others failed:
+`TestSubmitSaysWhetherTheItemMayHaveGotIn` and `TestAWalletLooksForTheEarlierItemsRelayOnlyWhileThatIsFree`. They hold two promises to users with no such proxy: that a relay's own refusal lets them sign again, and that sending in order finds the right relay behind a balancer.
+The trial was taken back, since it breaks programs that follow the API's page for the sake of a proxy that the same page forbids.
