@@ -44,7 +44,7 @@ type cli struct {
 
 	// The lab.
 	Devnet    devnetCmd    `cmd:"" group:"The lab" help:"Start a small network on this machine, and watch items pass through it."`
-	Run       runCmd       `cmd:"" group:"The lab" help:"Run a scenario, and check every promise."`
+	Run       runCmd       `cmd:"" group:"The lab" help:"Run a scenario, and check the five promises."`
 	Audit     auditCmd     `cmd:"" group:"The lab" help:"Check the records of a run on many machines."`
 	Bench     benchCmd     `cmd:"" group:"The lab" help:"Measure one node at the whole network's load."`
 	Search    searchCmd    `cmd:"" group:"The lab" help:"Simulate many small random scenarios, and print the seeds of those that fail."`

@@ -35,7 +35,7 @@ type nodeFlags struct {
 	checkpointFlag
 	// Token lets the owner work from another machine, and is off since a secret can have no default. Set it behind a
 	// proxy, or if the API is not on loopback. There is no gain to measure. See journal/bugs/bug-71-web-page-takes-profiles.md.
-	Token     string `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
+	Token     string `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, or nobody if --api is not on loopback or there is a trusted proxy."`
 	TokenFile string `env:"TIDEWATER_TOKEN_FILE" placeholder:"FILE" help:"A file that has the token, which keeps it out of the list of processes."`
 	// AllowOrigin and TLSCert let a browser's wallet call the node. They are off since only the operator knows which pages
 	// to trust, and has a certificate. Set them to serve such wallets. There is no gain to measure, and no journal entry
