@@ -31,6 +31,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/internal/version"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
@@ -40,8 +41,12 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// twinMemory is how long a node stays in Status.Twins after the last sign of its twin.
-const twinMemory = 5 * time.Minute
+const (
+	// twinMemory is how long a node stays in Status.Twins after the last sign of its twin.
+	twinMemory = 5 * time.Minute
+	// startAgainAfter is the pause after a start that the disk has failed.
+	startAgainAfter = time.Second
+)
 
 // A role is what differs between a relay and a builder.
 type role interface {
@@ -59,6 +64,8 @@ type role interface {
 	story(context.Context, item.ID) (core.Story, error)
 	// segment is called on the loop. It returns one that is covered, or nil.
 	segment(set.Name) *set.Segment
+	// mended reports whether a file of items that it went on without can now be read.
+	mended() bool
 	// drain winds the role's work up while the loop still runs.
 	drain()
 	// close releases the disk after the loop has ended.
@@ -130,19 +137,25 @@ func Run(ctx context.Context, opts Options) error {
 	for {
 		n := newNode(opts)
 		err := n.live(ctx)
-		if n.next == nil {
-			return err
+		if n.next != nil {
+			opts = *n.next
 		}
-		if opts = *n.next; err != nil || ctx.Err() != nil {
-			if opts.APIListener != nil {
-				err = errors.Join(err, opts.APIListener.Close())
+		if n.machine == nil && store.IsDiskFault(err) && ctx.Err() == nil {
+			n.log.Error("its disk is failing, so it cannot start yet", "err", err)
+			if wait.For(ctx, startAgainAfter) {
+				continue
 			}
-			return err
+		} else if n.next != nil && err == nil && ctx.Err() == nil {
+			continue
 		}
+		if opts.APIListener != nil {
+			_ = opts.APIListener.Close() // a life that served has closed it already
+		}
+		return err
 	}
 }
 
-// live runs the node until ctx ends, or it finds itself astray.
+// live runs the node until ctx ends, or it must start again.
 func (n *node) live(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, n.leaveSeat()) }()
 	if err := n.prepare(ctx); ctx.Err() != nil && errors.Is(err, ctx.Err()) {
@@ -161,12 +174,17 @@ func (n *node) live(ctx context.Context) (err error) {
 			return fmt.Errorf("listen for clients: %w", err)
 		}
 	}
-	if err := n.openRole(); err != nil {
+	if err := n.openRole(); err != nil && n.opts.APIListener != nil {
+		return err // and clients wait for the next try
+	} else if err != nil {
 		return errors.Join(err, clients.Close())
 	}
 	served := n.serve(ctx, clients)
 	if err := errors.Join(served, n.role.close()); err != nil || n.next == nil {
 		return err
+	}
+	if n.next.rereads > n.opts.rereads {
+		return nil
 	}
 	n.next.parted = n.protocol.Follower().Parted()
 	return n.takeBack()
@@ -311,16 +329,23 @@ func (n *node) serve(ctx context.Context, clients net.Listener) error {
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(serving, n.guard(clients)) }()
 
+	handOver := func() error {
+		n.draining.Store(true)
+		n.role.drain()
+		n.next = n.nextLife(clients)
+		stopServing()
+		return <-served
+	}
 	var err error
 	select {
 	case err = <-served:
 		n.role.drain()
 	case <-n.astray:
-		n.draining.Store(true)
-		n.role.drain()
-		n.next = n.nextLife(clients)
-		stopServing()
-		err = <-served
+		err = handOver()
+	case <-n.awaitMending(serving):
+		n.log.Warn("a file that it could not read is back, so it starts again to take up its items")
+		err = handOver()
+		n.next.parted, n.next.rereads = 0, n.opts.rereads+1
 	case <-ctx.Done():
 		n.log.Info("draining")
 		n.draining.Store(true)

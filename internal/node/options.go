@@ -79,7 +79,8 @@ type Options struct {
 	Log   *slog.Logger
 
 	Seams
-	parted uint64 // not 0 if its last life went astray: see Follower.Beware
+	parted  uint64 // not 0 if its last life went astray: see Follower.Beware
+	rereads int    // how many lives have ended because a file came back: see reread.go
 }
 
 // Seams are where a node meets the world. Each one that is nil is the real

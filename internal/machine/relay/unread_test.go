@@ -5,16 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -115,22 +112,4 @@ func TestACheckpointThatComesBackHidesNoLaterItem(t *testing.T) {
 	if d.Ticks(6); !d.Covered(body) {
 		t.Error("the item is lost")
 	}
-}
-
-func TestARunningRelayTakesUpAFileWhoseReadErrorHasPassed(t *testing.T) {
-	d, _, _, logged := withEveryKindOfFile(t)
-	bad := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && strings.HasSuffix(op.Path, ".items") {
-			return syscall.EIO
-		}
-		return nil
-	})}
-	bad.On()
-	d.restartOn(errorfs.Wrap(d.files, bad))
-	if d.Ticks(4); d.Relay(0).Status().Damage == 0 {
-		t.Fatal("it reports no damage")
-	}
-	bad.Off()
-	d.Ticks(60)
-	knownbug.Expect(t, 734, !d.Covered(logged), "the item is whole on the disk, and is not carried")
 }

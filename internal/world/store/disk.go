@@ -94,6 +94,9 @@ func isFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }
 
+// IsDiskFault reports whether the disk is full or failing, which may pass with no change to the node's settings or files.
+func IsDiskFault(err error) bool { return isFull(err) || errors.Is(err, syscall.EIO) || IsUnread(err) }
+
 // isClosedToUs reports whether a directory can't be read or is read-only, so that no node has made a folder in it.
 func isClosedToUs(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)

@@ -43,13 +43,19 @@ func (l *Log) recover() (core.Recovered, error) {
 	r.found.Used = l.era.number << eraBits
 	for _, file := range slices.Concat(l.items.closed, l.stories.closed) {
 		if file.unread {
-			r.keep(file.name)
+			r.await(file.name)
 		}
 	}
 	return r.found, nil
 }
 
 func (r *recovery) keep(names ...string) { r.reprieve.names = append(r.reprieve.names, names...) }
+
+// await keeps files that gave a read error, and has them tried again.
+func (r *recovery) await(names ...string) {
+	r.keep(names...)
+	r.reprieve.unread.add(names...)
+}
 
 func (r *recovery) readManifest() error {
 	err := r.manifest.load()
@@ -75,7 +81,7 @@ func (r *recovery) readSegments() (err error) {
 func (r *recovery) loadCheckpoint(name string) (c core.Checkpoint, missing int, _ error) {
 	payload, err := r.dir.loadPrepared(name, checkpointFile)
 	if IsUnread(err) {
-		r.keep(name)
+		r.await(name)
 		r.keep(r.filed.names...)
 	}
 	if err != nil {
@@ -87,7 +93,7 @@ func (r *recovery) loadCheckpoint(name string) (c core.Checkpoint, missing int, 
 	}
 	if c.Column.Set, missing = r.filed.fill(c.Column.Set); missing > 0 && len(r.filed.unread) > 0 {
 		r.keep(name)
-		r.keep(r.filed.unread...)
+		r.await(r.filed.unread...)
 	}
 	return c, missing, r.checkNetwork(network)
 }

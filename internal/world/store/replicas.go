@@ -29,12 +29,13 @@ const (
 // It may have gigabytes, so a start reads only the last file. Each file is numbered by the Seq of its first replica, which says what the file before may hold.
 // If the last can't be read, the manifest says how far its numbers went.
 type Replicas struct {
-	journal *journal
-	logger  *slog.Logger
-	last    uint64
-	through atomic.Uint64
-	pruning atomic.Bool
-	sound   bool // the writer's: its last group was synced, so the folder is there, and its name needs no sync
+	journal    *journal
+	logger     *slog.Logger
+	last       uint64
+	through    atomic.Uint64
+	pruning    atomic.Bool
+	passedOver unreadFiles
+	sound      bool // the writer's: its last group was synced, so the folder is there, and its name needs no sync
 
 	mu      sync.Mutex
 	waiting []replicaRequest // the machine bounds them
@@ -156,6 +157,7 @@ func (r *Replicas) readFile(file journalFile) (replicas []core.Replica, _ error)
 
 // spare keeps a file that could not be read from being forgotten, since the next start may be able to.
 func (r *Replicas) spare(file journalFile) {
+	r.passedOver.add(file.name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.unread = min(cmp.Or(r.unread, file.id.number), file.id.number)

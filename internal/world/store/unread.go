@@ -4,14 +4,16 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 )
 
 // A start can't tell a bad sector from a read error that will pass. It goes on without the file, since the items
-// of the other files can't wait. But the file may come back at the next start, so two things must hold until then:
+// of the other files can't wait. But the file may come back, and the node then starts again. Two things must hold until then:
 // none of its numbers has been given to another record (era), and it has not been deleted (reprieve).
 
 const (
@@ -63,10 +65,44 @@ func (e *era) ensure() error {
 	return nil
 }
 
+// unreadFiles are the names of those that gave a read error in this life. It is safe for concurrent use.
+type unreadFiles struct{ names sync.Map }
+
+func (u *unreadFiles) add(names ...string) {
+	for _, name := range names {
+		u.names.Store(name, nil)
+	}
+}
+
+func (u *unreadFiles) rename(from, to string) {
+	if _, had := u.names.LoadAndDelete(from); had {
+		u.add(to)
+	}
+}
+
+// anyReads reports whether one of them now reads to its end.
+func (u *unreadFiles) anyReads(dir folder) bool {
+	for name := range u.names.Range {
+		if file, err := dir.fs.Open(dir.join(name.(string))); err == nil {
+			if _, err = io.Copy(io.Discard, file); errors.Join(err, file.Close()) == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Mended reports whether opening the log again would find more than this start did.
+func (l *Log) Mended() bool { return l.reprieve.unread.anyReads(l.dir) }
+
+// Mended reports whether a file that Read passed over can now be read.
+func (r *Replicas) Mended() bool { return r.passedOver.anyReads(r.journal.dir) }
+
 // A reprieve keeps the files that a start could not read, for as long as anything in them could matter.
 type reprieve struct {
 	names      []string
-	checkpoint bool // it is one of them, and has yet to make way for the next
+	unread     unreadFiles // those that gave the errors; the others are of no use without them
+	checkpoint bool        // it is one of them, and has yet to make way for the next
 	since      *time.Duration
 }
 
@@ -93,6 +129,7 @@ func (r *reprieve) makeWay(dir folder) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	r.unread.rename(checkpointFile, aside)
 	err := dir.sync()
 	r.checkpoint = err != nil
 	return err
