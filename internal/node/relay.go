@@ -37,7 +37,7 @@ const (
 	// next tick. At most maxSearchers do, and each looks every searchPoll; the rest are told to try again.
 	searchWait   = ingress.AnswerWithin
 	searchPoll   = 50 * time.Millisecond
-	maxSearchers = 64
+	maxSearchers = 256
 )
 
 type relayRole struct {

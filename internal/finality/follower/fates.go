@@ -48,7 +48,7 @@ func (a *Asker) AskFates(questions []chain.Question) {
 }
 
 func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
-	denials = a.follower.valid(q.search, denials)
+	denials = a.heard(q, denials)
 	told := &Told{q.search.Questions, make([]chain.Fate, len(q.search.Questions)), q.askedAt}
 	owedFrom := a.follower.firm().Cleared().Add(-core.StoryRetention)
 	for i, question := range told.Questions {

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -461,13 +460,6 @@ func TestTheDoubtsThatAHaltLeavesEndTogether(t *testing.T) {
 	if town.tick(haltTicks / 5); len(town.nodes[0].doubts) > 0 {
 		t.Errorf("%d doubts are left", len(town.nodes[0].doubts))
 	}
-}
-
-func TestTheDoubtsThatAHaltLeavesEndInTimeInABusyNetwork(t *testing.T) {
-	town := newTown([2]int{builder, 0})
-	town.doubt(town.nodes[0], haltDoubts, 60_000)
-	town.tick(haltTicks)
-	knownbug.Expect(t, 147, len(town.nodes[0].doubts) > 0, "the census has more leaves than a builder sends in 25 s")
 }
 
 // meshed is a town in which each relay feeds the builder, and relay 0 has the others as its peers.

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -82,36 +81,6 @@ func TestARecountWaitsForOneSearchOfEachPeer(t *testing.T) {
 	if ahead := waitAmong(t, true); ahead > 30 {
 		t.Errorf("it waited for %d", ahead)
 	}
-}
-
-// At the rated load a recount takes about 4 s, and a story must end within 25.
-func TestAnHonestRecountWaitsForFewHostileOnes(t *testing.T) {
-	const honest = 30
-	g, records := fixture.NewChain(honest+1, 1, interval).Genesis, &chaintest.Records{Stale: true}
-	var tasks []core.Task
-	answered := false
-	h := follower.New(core.Config{Genesis: g, Self: honest + 1, Commits: commits, Records: records}, func(e core.Effect) {
-		switch e := e.(type) {
-		case core.Task:
-			tasks = append(tasks, e)
-		case core.Send:
-			_, verdict := e.Message.(*wire.Verdict)
-			answered = answered || verdict && e.Peer == honest
-		}
-	})
-	h.RelyOn(func() *chain.Notice { return nil })
-	h.Tick(fixture.Now)
-	for relay := range honest + 1 {
-		h.Heard(relay, 0)
-		if err := h.Receive(relay, &wire.Inquiry{Expiry: fixture.Now - item.Time(relay), IDs: []item.ID{{1}}, Asker: relay}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	recounts := 0
-	for ; !answered; recounts++ {
-		h.Checked(tasks[recounts].Run(nil).(follower.Checked))
-	}
-	knownbug.Expect(t, 124, 4*recounts > 25, "it is answered after %d recounts", recounts)
 }
 
 // A bench is the first of four builders, with 200 feeds. Its disk and its links wait for the test.

@@ -56,6 +56,15 @@ func (a *Asker) sendSearch(p *peer, m *wire.Inquiry) {
 	a.follower.send(p, m)
 }
 
+// heard returns the valid denials of any kind of search, and takes their word of what is witnessed.
+func (a *Asker) heard(q *inquiry, denials []wire.Denial) []wire.Denial {
+	denials = a.follower.valid(q.search, denials)
+	for _, d := range denials {
+		a.follower.jury.Told(d.Builder, d.Witnessed)
+	}
+	return denials
+}
+
 // upToDate keeps the denials of builders that had all the batches which the relay knew of.
 func (a *Asker) upToDate(q *inquiry, denials []wire.Denial) []wire.Denial {
 	if a.follower.ticks-q.askedAt > lateTicks { // it may have been held back until it was no longer true
@@ -70,10 +79,7 @@ func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *
 	if f == nil {
 		f = new(chain.Findings)
 	}
-	denials = a.follower.valid(q.search, denials)
-	for _, d := range denials {
-		a.follower.jury.Told(d.Builder, d.Witnessed)
-	}
+	denials = a.heard(q, denials)
 	switch {
 	case q.extra:
 	case len(denials) >= a.follower.overAThird():

@@ -18,7 +18,7 @@ func (a *Asker) Sift(ids []item.ID, earliest item.Time) {
 
 func (a *Asker) sifted(q *inquiry, denials []wire.Denial) Outcome {
 	f := new(chain.Findings)
-	if sure := absence(q.search, a.upToDate(q, a.follower.valid(q.search, denials)), a.follower.deniers()); sure != nil {
+	if sure := absence(q.search, a.upToDate(q, a.heard(q, denials)), a.follower.deniers()); sure != nil {
 		f.Absence, f.Current = *sure, true
 	}
 	if len(f.Absent) == 0 || a.follower.ticks-q.askedAt > HedgeTicks {

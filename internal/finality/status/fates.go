@@ -51,11 +51,16 @@ type call struct {
 	place    *fair.Entry[*call] // among those that wait, or nil
 	next     int                // the first question that is not in the last search
 	answered bool
+	own      bool // see askOwn. Each of its questions is put once, whatever the answer
+}
+
+func (t *Tracker) newCall(e core.AskFates) *call {
+	return &call{AskFates: e, came: t.mempool.Steady(), tick: t.follower.Ticks(), fates: make([]chain.Fate, len(e.Questions))}
 }
 
 // AskFates takes a client's call.
 func (t *Tracker) AskFates(e core.AskFates) {
-	c := &call{AskFates: e, came: t.mempool.Steady(), tick: t.follower.Ticks(), fates: make([]chain.Fate, len(e.Questions))}
+	c := t.newCall(e)
 	for i, q := range e.Questions {
 		c.fates[i] = t.knownFate(q.ID)
 	}
@@ -113,7 +118,9 @@ func (t *Tracker) answer(c *call) {
 	if c.answered = true; c.place != nil {
 		c.place.Remove()
 	}
-	t.mempool.Emit(core.ToldFates{Request: c.Request, Fates: slices.Clone(c.fates)})
+	if !c.own {
+		t.mempool.Emit(core.ToldFates{Request: c.Request, Fates: slices.Clone(c.fates)})
+	}
 }
 
 // settled answers a call if it is complete, or its time is up. It reports whether the call has had its answer.
@@ -134,7 +141,8 @@ func (t *Tracker) askBuilders() {
 	if f.asking && t.follower.Ticks()-f.askedAt >= follower.HedgeTicks {
 		f.asking, f.shrunk, ways = false, min(maxShrunk, f.shrunk+1), hedges
 	}
-	if f.calls = slices.DeleteFunc(f.calls, t.settled); len(f.calls) == 0 || f.asking || !t.follower.Asker().CanAskFates() {
+	f.calls = slices.DeleteFunc(f.calls, t.settled)
+	if t.chase(); len(f.calls) == 0 || f.asking || !t.follower.Asker().CanAskFates() {
 		return
 	}
 	now, gap := t.mempool.Steady(), t.cadence.Length()/searchesPerTick
@@ -180,9 +188,14 @@ func (t *Tracker) nextQuestions(room int) (questions []chain.Question) {
 func (t *Tracker) heedFates(told *follower.Told) {
 	said := make(map[chain.Question]chain.Fate, len(told.Fates))
 	for i, q := range told.Questions {
+		t.endByFate(q.ID, told.Fates[i], false)
 		said[q] = t.withOwn(q, told.Fates[i])
 	}
 	for _, c := range t.fates.calls {
+		if c.own {
+			t.heedOwn(c, said)
+			continue
+		}
 		for i, q := range c.Questions {
 			if fate, asked := said[q]; asked && c.fates[i].Outcome == chain.Untold && told.AskedAt >= c.tick {
 				c.fates[i] = fate
@@ -190,7 +203,7 @@ func (t *Tracker) heedFates(told *follower.Told) {
 		}
 	}
 	if f := &t.fates; told.AskedAt == f.askedAt {
-		if f.asking = false; told.Fates[0].Outcome != chain.Untold {
+		if f.asking = false; slices.ContainsFunc(told.Fates, chain.Fate.Told) {
 			f.shrunk = max(0, f.shrunk-1)
 		}
 	}

@@ -41,6 +41,7 @@ func (t byChain) tick() {
 func (t byChain) ask() {
 	t.search()
 	t.follower.Asker().AskFurther(t.unsearched)
+	t.pursue()
 }
 
 func (t byChain) settledUntil() item.Time {
@@ -66,5 +67,6 @@ func (t byChain) confirm(id item.ID) *core.Refusal {
 	case len(t.sought) < maxSought && !slices.Contains(t.sought, id): // the relay holds no copy, so no notice would tell it
 		t.sought = append(t.sought, id)
 	}
+	t.pursuit.await(id)
 	return core.ErrCatchingUp
 }

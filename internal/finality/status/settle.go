@@ -10,9 +10,10 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// With a chain, a story ends in one of two ways. Nearly always a notice settles
+// With a chain, a story nearly always ends when a notice settles
 // the item's segment, and says where the item was included. If instead the item
 // expires first, a verdict says whether it was included through another relay.
+// If that is slow to come, the item's fate says the same: see pursuit.go.
 //
 // Either ends it only once its batch is witnessed, since until then another may take its place.
 // A notice's word that a lost batch has an item ends nothing, since it may rest on a tag alone.

@@ -51,7 +51,7 @@ func (t *Tracker) LookBack(ids []item.ID, bodies []item.Body) (_ func() map[item
 
 // Seek puts an item first for the next search.
 func (t *Tracker) Seek(id item.ID) {
-	if !slices.Contains(t.sought, id) {
+	if t.pursuit.await(id); !slices.Contains(t.sought, id) {
 		t.sought = slices.Insert(t.sought[:min(len(t.sought), maxSought-1)], 0, id)
 	}
 }

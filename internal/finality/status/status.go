@@ -3,7 +3,8 @@
 // The mempool reports an item as accepted, covered, replicated or lost (progress.go). The chain's notices and verdicts say that it
 // is included or has expired (settle.go). Every change of state is a row of one table (transition.go), and tell.go alone decides
 // what a client hears, and whether that is final. A restart may have cost the relay stories, so it has builders search for
-// those (recall.go), before it takes an item for new (standing.go). Builders also tell it the fate of any other item (fates.go).
+// those (recall.go), before it takes an item for new (standing.go). Builders also tell it the fate of any item (fates.go),
+// and that ends each story which a client waits for, or which is overdue (pursuit.go).
 package status
 
 import (
@@ -31,6 +32,7 @@ type Tracker struct {
 	judge    judge
 	stories  stories
 	fates    fates
+	pursuit  pursuit
 	sifting  sifting
 	evidence map[item.ID]*evidence // see Evidence
 

@@ -38,6 +38,9 @@ type Fate struct {
 	Height uint64 // of a Final one
 }
 
+// Told is false of a fate that says nothing.
+func (f Fate) Told() bool { return f.Outcome != Untold }
+
 // Ends reports whether the fate will never change.
 func (f Fate) Ends() bool { return f.Outcome == Final || f.Outcome == Never }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -128,8 +127,9 @@ func TestARelayWithOneLinkThatRestartsInAHaltTellsItsStoriesInTime(t *testing.T)
 	t.Parallel()
 	s := newSaga(t)
 	s.cut(func(low, high int) bool { return low == 0 && high != sagaBuilder })
-	untold := s.inheritsInAHalt(6000)
-	knownbug.Expect(t, 147, untold > 0 && untold < 6000, "it can't tell %d stories", untold)
+	if untold := s.inheritsInAHalt(6000); untold > 0 {
+		t.Errorf("it can't tell %d stories", untold)
+	}
 }
 
 func TestAnEndingThatAWipedRelayFindsAgainIsFinalAtOnce(t *testing.T) {

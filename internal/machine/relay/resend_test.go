@@ -45,6 +45,9 @@ func (s *saga) starve(empty wire.Message) {
 			e = before(from, e)
 		}
 		if send, ok := e.(core.Send); ok && send.Peer == 0 && send.Message.Kind() == empty.Kind() {
+			if m, ok := send.Message.(*wire.Verdict); ok { // on the wrong line it would end the link
+				return core.Send{Peer: 0, Message: &wire.Verdict{ForFates: m.ForFates}}
+			}
 			return core.Send{Peer: 0, Message: empty}
 		}
 		return e
