@@ -24,6 +24,14 @@ type canvass struct {
 	shortAt uint64 // the last tick in which it had too few
 	polled  map[*peer]bool
 	awaited int
+
+	definite int // of the denials that it has
+}
+
+func (c *consultation) add(d wire.Denial) {
+	if c.reply.Denials = append(c.reply.Denials, d); !d.Tentative {
+		c.definite++
+	}
 }
 
 // TagWith takes the secrets that the node shares with those of the other role.
@@ -47,19 +55,34 @@ func (d *desk) canvassOrReply(c *consultation) {
 // deny adds this builder's denial to a reply, if it has one. It reports whether the asker needs others too.
 func (d *desk) deny(c *consultation) bool {
 	found := c.lookup
-	if found.Absence == nil {
+	absence := cmp.Or(found.Absence, d.tentative(c))
+	if absence == nil {
 		return false
 	}
-	denial := wire.Denial{Builder: d.follower.self, Through: found.Absence.Through, Absent: bitsOf(found.Absence.Absent, c.asked), Fates: c.fates}
+	denial := wire.Denial{Builder: d.follower.self, Through: absence.Through, Absent: bitsOf(absence.Absent, c.asked), Tentative: found.Absence == nil, Fates: c.fates}
 	if n := d.follower.asker.witnessed(); n != nil {
 		denial.Witnessed = markOf(n.Head)
 	}
 	d.addTraced(&denial, found.Traced, c.asked)
 	tag, ok := d.follower.keys.DenialTag(c.asked.Asker, c.asked, denial)
 	if denial.Tag = tag; ok {
-		c.reply.Denials = []wire.Denial{denial}
+		c.add(denial)
 	}
 	return d.follower.genesis.IsRelay(c.from.node) && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Fates != nil || len(c.asked.IDs) == 0)
+}
+
+// tentative is nil if the builder knows that it is behind, or if only a quorum's denials would be of use.
+func (d *desk) tentative(c *consultation) *chain.Absence {
+	h, a := d.follower, c.lookup.Tentative
+	if a == nil || c.asked.Undated || len(a.Absent) == 0 && len(c.asked.IDs) > 0 || a.Through < h.tip.Height() || h.Short() != "" || h.Fork() != "" {
+		return nil
+	}
+	return a
+}
+
+// definite returns the denials that count towards a quorum.
+func definite(denials []wire.Denial) []wire.Denial {
+	return slices.DeleteFunc(slices.Clone(denials), func(d wire.Denial) bool { return d.Tentative })
 }
 
 // addTraced speaks only as far as the chain is witnessed, since that ends stories. But it always says how far the tags reach.
@@ -94,7 +117,7 @@ func (d *desk) poll() {
 	relays, _ := d.follower.find(len(d.follower.genesis.Relays))
 	builders, deniers := d.follower.peers[relays:], d.follower.deniers()
 	d.canvassing = slices.DeleteFunc(d.canvassing, func(c *consultation) bool {
-		if len(c.reply.Denials) < deniers {
+		if c.definite < deniers {
 			c.shortAt = d.follower.ticks
 		} else if c.asked.Hasty || d.onlyLaggardsOwe(c) || d.forFates && d.follower.ticks > c.shortAt && c.agreeing() >= deniers {
 			d.reply(c)

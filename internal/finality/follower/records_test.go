@@ -49,6 +49,7 @@ func waitAmong(t *testing.T, hostileSearch bool) (ahead int) {
 		}
 	})
 	h.RelyOn(func() *chain.Notice { return nil })
+	h.Rely(chain.Checkpoint{Height: 1}) // not even tentatively
 	for ; ahead < 10*honest; ahead++ {
 		h.Tick(fixture.Now)
 		for relay := range honest + 1 {

@@ -87,18 +87,19 @@ func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *
 	case a.way == q.by:
 		a.way = nil
 	}
-	denials = a.upToDate(q, denials)
+	level := a.upToDate(q, denials)
+	denials = definite(level)
 	if sure := absence(q.search, denials, a.follower.deniers()); sure != nil {
 		f.Absence, f.Current, f.Never = *sure, true, a.follower.never(q.search, denials)
 	} else {
-		f.Likely = absence(q.search, denials, a.follower.overAThird())
+		f.Likely = absence(q.search, level, a.follower.overAThird())
 	}
 	for i, id := range q.search.IDs {
 		if fate := a.follower.agreed(denials, i); f.Current && fate.Outcome == chain.Pending {
 			f.Pending = append(f.Pending, chain.Question{ID: id, Expiry: fate.Expiry})
 		}
 	}
-	denied := len(f.Absent) > 0 || f.Likely != nil && len(f.Likely.Absent) > 0
+	denied := f.Denies()
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {
 		asked := slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return slices.Contains(q.search.IDs, b.ID()) })
 		if asked && !a.inLineage(found.Head) {

@@ -95,7 +95,7 @@ func (d *desk) seconded(from *peer, m *wire.Verdict) {
 	for i, c := range line.seconds[:searches] {
 		again := slices.ContainsFunc(c.reply.Denials, func(denial wire.Denial) bool { return denial.Builder == by })
 		if c.awaited--; len(m.Denials) == searches && m.Denials[i].Builder == by && len(m.Denials[i].Fates) <= len(c.asked.IDs)+len(c.asked.Questions) && !again {
-			c.reply.Denials = append(c.reply.Denials, m.Denials[i])
+			c.add(m.Denials[i])
 		}
 	}
 	line.seconds, line.messages = slices.Delete(line.seconds, 0, searches), slices.Delete(line.messages, 0, 1)

@@ -18,10 +18,13 @@ func (a *Asker) Sift(ids []item.ID, earliest item.Time) {
 
 func (a *Asker) sifted(q *inquiry, denials []wire.Denial) Outcome {
 	f := new(chain.Findings)
-	if sure := absence(q.search, a.upToDate(q, a.heard(q, denials)), a.follower.deniers()); sure != nil {
+	level := a.upToDate(q, a.heard(q, denials))
+	if sure := absence(q.search, definite(level), a.follower.deniers()); sure != nil {
 		f.Absence, f.Current = *sure, true
+	} else {
+		f.Likely = absence(q.search, level, a.follower.overAThird())
 	}
-	if len(f.Absent) == 0 || a.follower.ticks-q.askedAt > HedgeTicks {
+	if !f.Denies() || a.follower.ticks-q.askedAt > HedgeTicks {
 		q.by.fatesFailedAt = a.follower.ticks
 	}
 	return Outcome{Findings: f, Sifted: q.search.IDs}

@@ -143,15 +143,18 @@ func (t *Tracker) unrecalled(most int) (ids []item.ID) {
 		switch last := len(unasked) - 1; {
 		case !s.inherited || s.Final || s.State == core.StateLost || early && !s.asked && !s.doubted:
 		case len(ids) < most:
-			if ids = append(ids, s.ID); !s.asked || s.unlikely {
+			if ids = append(ids, s.ID); !s.urgent() {
 				unasked = append(unasked, len(ids)-1)
 			}
-		case s.asked && !s.unlikely && last >= 0:
+		case s.urgent() && last >= 0:
 			ids[unasked[last]], unasked = s.ID, unasked[:last]
 		}
 	}
 	return ids
 }
+
+// urgent is for an inherited story. The client of one that was taken blind waits for its answer.
+func (s *story) urgent() bool { return (s.asked || s.doubted) && !s.unlikely }
 
 func (t *Tracker) recalled(f *chain.Findings) {
 	if t.ungathered = !f.Current && len(f.Included)+len(f.Unplaced) > 0; f.Current {

@@ -102,11 +102,16 @@ func (ss *stories) doubt(id item.ID, unlikely bool) {
 }
 
 // noteSighted marks the items that it took blind, and that a commit shows to be no new ones. So those can wait for their endings.
+// An item of a batch since the start was in no earlier one, so its client need not wait until that batch is witnessed.
 func (t *Tracker) noteSighted(unplaced []chain.Found) {
 	for _, found := range unplaced {
 		for _, body := range found.Bodies {
-			if s := t.stories.byID[body.ID()]; s != nil && s.doubted && found.Head.Date() < t.mempool.TimeAt(t.startedAt) {
+			switch s := t.stories.byID[body.ID()]; {
+			case s == nil || !s.doubted:
+			case found.Head.Date() < t.mempool.TimeAt(t.startedAt):
 				s.sighted = true
+			default:
+				s.unlikely = true
 			}
 		}
 	}

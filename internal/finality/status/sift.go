@@ -3,13 +3,14 @@ package status
 import (
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// sifting clears the items that a busy relay has taken blind, while their clients still wait. Ordinary searches take a few hundred a second.
+// sifting clears the items that a busy relay has taken blind, while their clients still wait, and inherited ones that are overdue. Ordinary searches take a few hundred a second.
 //
 // Invariant: one sift is under way at a time, and only while those searches are full. What a sift doesn't clear is left to them.
 type sifting struct {
@@ -24,7 +25,7 @@ func (t *Tracker) sift(crowded bool) {
 	if s.out != nil && t.follower.Ticks()-s.askedAt >= follower.HedgeTicks {
 		s.unsifted, s.out = append(s.out, s.unsifted...), nil
 	}
-	s.unsifted = slices.DeleteFunc(s.unsifted, func(story *story) bool { return !story.inherited || !story.pending() })
+	s.unsifted = slices.DeleteFunc(s.unsifted, func(story *story) bool { return !story.inherited || story.Final || story.State == core.StateLost })
 	if !crowded || s.out != nil || len(s.unsifted) == 0 || !t.follower.Asker().CanAskFates() {
 		return
 	}

@@ -36,7 +36,7 @@ type story struct {
 	inherited  bool // an earlier life began it, or may have, and no search has cleared it: see recall
 	doubted    bool // it was this life that took it, blind
 	sighted    bool // since then, in a batch from before the start that it can't place yet
-	unlikely   bool // to be in any batch, by builders short of a quorum
+	unlikely   bool // to be in a batch from before the start: by builders short of a quorum, or since a later one has it
 	untold     bool // the search that cleared it could not rule out a lost batch, so it is never told as pending
 	asked      bool // for by a client, while it is inherited
 	vouched    bool // for, in this life, by over a third of the builders

@@ -67,7 +67,7 @@ func (s Survey) Fates(r Records) (fates []Fate, current bool) {
 	for i, q := range s.Questions {
 		ids[i] = q.ID
 	}
-	places, first, last, current := search(r, ids, 0)
+	places, first, last, _, current := search(r, ids, 0)
 	if head, _ := r.Head(s.Witnessed.Height); head != s.Witnessed || last < head.Height {
 		return fates, false
 	}
@@ -160,11 +160,13 @@ func (s Survey) inNoBatch(i int, expiry item.Time) Outcome {
 	return Unseen
 }
 
-// search finds some items, and the run of batches that was there throughout. It is current if the chain has no batch above that run.
-func search(r Records, ids []item.ID, since item.Time) (places map[item.ID]Place, first, last uint64, current bool) {
+// search finds some items, and the run of batches that was there throughout. It is thorough if it passed over none of those,
+// and then current if the chain has no batch above them.
+func search(r Records, ids []item.ID, since item.Time) (places map[item.ID]Place, first, last uint64, thorough, current bool) {
 	discards := r.Discards()
 	first, last, current = r.Span()
 	places, err := r.Places(ids, since)
 	again, _, _ := r.Span() // a batch may have been pruned, or found damaged, before it was searched
-	return places, max(first, again), last, current && err == nil && r.Discards() == discards
+	thorough = err == nil && r.Discards() == discards
+	return places, max(first, again), last, thorough, thorough && current
 }

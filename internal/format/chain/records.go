@@ -48,12 +48,17 @@ type Findings struct {
 	Unplaced []Found // with a commit too, but in batches that the asker can't yet tell to be the chain's
 	Absence          // by their word
 	Current  bool    // enough of them had caught up, so Through was the chain's height, or is above that
-	// Likely, unless it is nil, is what over a third of them deny while no quorum has answered.
+	// Likely, unless it is nil, is what over a third of them deny, if only tentatively, while no quorum has answered.
 	// That settles nothing, since some may have left, but no client need wait for more.
 	Likely  *Absence
 	Pending []Question // in no batch, and in their pools
 	// Never, unless it is nil, reports whether enough of them rule an item out for good, by the tags of lost batches.
 	Never func(id item.ID, expiry item.Time) bool
+}
+
+// Denies reports whether any item is absent, or likely to be.
+func (f *Findings) Denies() bool {
+	return len(f.Absent) > 0 || f.Likely != nil && len(f.Likely.Absent) > 0
 }
 
 // An Absence is some items that are in no batch up to a height. It says nothing of later batches, or of those that the chain has given up.
@@ -77,6 +82,8 @@ type Found struct {
 type Lookup struct {
 	// Absence is nil unless the builder has caught up. It leaves out the items that it can't tell of.
 	Absence *Absence
+	// Tentative takes its place if the chain may have higher batches.
+	Tentative *Absence
 	Traced
 
 	ids      []item.ID
@@ -156,7 +163,7 @@ func datedAfter(r Records, expiry item.Time) item.Time {
 // lookUp searches the batches down to the first that is dated before a time.
 func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Lookup) {
 	since, heights := needed.Add(-Horizon), make(map[item.ID]uint64)
-	places, first, last, current := search(r, ids, downTo)
+	places, first, last, thorough, current := search(r, ids, downTo)
 	for id, place := range places {
 		heights[id] = place.Height
 	}
@@ -176,7 +183,7 @@ func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Loo
 			show(id)
 		}
 	}
-	if current && len(absent)+len(below) > 0 {
+	if thorough && len(absent)+len(below) > 0 {
 		l.Traced = trace(r, first, last, slices.Concat(absent, below), earliest)
 	}
 	for _, id := range below { // tags alone would tell no expiry
@@ -194,6 +201,8 @@ func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Loo
 	}
 	if current {
 		l.Absence = &Absence{Absent: absent, Through: last}
+	} else if thorough {
+		l.Tentative = &Absence{Absent: absent, Through: last}
 	}
 	l.ids, l.heights, l.byHeight = ids, heights, byHeight
 	return l

@@ -86,11 +86,13 @@ type Verdict struct {
 	Denials  []Denial
 }
 
-// A Denial is the word of a builder that has caught up that some of a search's items are in no batch.
+// A Denial is a builder's word that some of a search's items are in no batch.
 type Denial struct {
 	Builder genesis.Node
 	Through uint64 // its newest height
 	Absent  uint64 // a bit for each of the search's Groups, from the least
+	// Tentative says that it knows of no higher batch, but can't rule one out, as while it reaches no quorum.
+	Tentative bool
 	// Never is likewise those that are in no batch, lost ones included, and can be in no later one, if they expire after one time and by another.
 	Never        uint64
 	After, Until item.Time
@@ -220,6 +222,9 @@ func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
 	return m
 }
 
+// tentativeBit is in a denial's height.
+const tentativeBit uint64 = 1 << 63
+
 func (m *Verdict) encode(w *codec.Writer) {
 	w.Bool(m.ForFates)
 	writeOpaque(w, m.Encoded)
@@ -228,6 +233,9 @@ func (m *Verdict) encode(w *codec.Writer) {
 	var first []chain.Fate
 	for _, d := range m.Denials {
 		w.Count(d.Builder)
+		if d.Tentative {
+			d.Through |= tentativeBit
+		}
 		w.Uint(d.Through)
 		w.Uint(d.Absent)
 		w.Uint(d.Never)
@@ -246,6 +254,7 @@ func (d *Decoder) verdict(r *codec.Reader) *Verdict {
 	var first []chain.Fate
 	for range r.Count("denials", max(d.builders, MaxJoined), minDenialBytes) {
 		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
+		denial.Through, denial.Tentative = denial.Through&^tentativeBit, denial.Through&tentativeBit != 0
 		denial.Never, denial.After, denial.Until = r.Uint(), item.Time(r.Uint()), item.Time(r.Uint())
 		denial.Fates, denial.Witnessed = readFates(r, first), readMark(r)
 		r.Fill(denial.Tag[:])

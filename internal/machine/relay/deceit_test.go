@@ -204,7 +204,9 @@ func TestNoTrailLeadsToABatchThatWasReplaced(t *testing.T) {
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
 		if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindVerdict {
 			m := send.Message.(*wire.Verdict)
-			m.Trail = childOf(rival.Notice.Head).Append(m.Trail)
+			if m.Trail = childOf(rival.Notice.Head).Append(m.Trail); m.ForFates {
+				m.Denials = nil // it stands for one liar among many, whose word makes no fate
+			}
 		}
 		return e
 	}

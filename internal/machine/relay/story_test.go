@@ -279,8 +279,8 @@ func TestAStoryThatNoBuilderDecidesIsKeptUntilOneDoes(t *testing.T) {
 	s := newSaga(t)
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
 		send, _ := e.(core.Send)
-		if _, ok := send.Message.(*wire.Verdict); ok {
-			return core.Send{Peer: send.Peer, Message: &wire.Verdict{}}
+		if m, ok := send.Message.(*wire.Verdict); ok {
+			return core.Send{Peer: send.Peer, Message: &wire.Verdict{ForFates: m.ForFates}}
 		}
 		return e
 	}

@@ -168,6 +168,9 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 	} else if search.ForFates() {
 		message[0] = 'F'
 	}
+	if d.Tentative {
+		message[0] += 'a' - 'A'
+	}
 	fates := []uint64{uint64(len(d.Fates)), uint64(len(search.Questions))}
 	for _, f := range d.Fates {
 		fates = append(fates, uint64(f.Outcome), uint64(f.Expiry), f.Height)

@@ -1,0 +1,65 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// restartedInAShard has relay 0 start again after another shard had a long-lived item included, which it returns.
+func restartedInAShard(t *testing.T) (*saga, item.Body) {
+	n := fixture.NewChain(3, 4, time.Second).With(fixture.Dated)
+	n.Genesis.Shards = 2
+	s := sagaOf(t, n)
+	s.blocks(4)
+	earlier := lasting(s.Stage, item.MaxLifetime-time.Second)
+	accept(t, s.Stage, 1, earlier)
+	s.blocks(8)
+	restart(s.Stage, 0)
+	s.blocks(12)
+	return s, earlier
+}
+
+func (s *saga) wantReplicatedButUndecided(body item.Body) {
+	s.t.Helper()
+	if a, _ := send(s.t, s.Stage, core.Submitted{Bodies: []item.Body{body}}); a.Refusal != nil || !a.Story().Replicated || a.Story().State != core.StateUndecided {
+		s.t.Fatalf("the answer is %+v, %v", a.Story(), a.Refusal)
+	}
+}
+
+func TestARestartedRelayNeedsNoQuorumForReplicatedAndCallsNoIncludedItemPending(t *testing.T) {
+	s, earlier := restartedInAShard(t)
+	s.Kill(sagaBuilder + 2)
+	s.Kill(sagaBuilder + 3)
+	s.Records.Stale = true // as at any builder that reaches no quorum
+	s.Ticks(20)
+	for range 80 { // more than one search takes
+		s.wantReplicatedButUndecided(lasting(s.Stage, 10*time.Second))
+	}
+	if a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{earlier}}); a.Refusal == nil && a.Story().State != core.StateIncluded {
+		t.Errorf("to an included item the answer is %+v", a.Story())
+	}
+}
+
+func TestAtALaunchReplicatedWaitsForNoBatch(t *testing.T) {
+	s := &saga{Stage: stage.New(fixture.NewChain(3, 4, time.Second).With(fixture.Dated)), t: t}
+	s.Records.Stale = true // the builders have yet to hear from every relay
+	restart(s.Stage, 0)
+	s.Ticks(20)
+	s.wantReplicatedButUndecided(lasting(s.Stage, time.Minute))
+}
+
+func TestACopyOfAnItemWhoseBatchIsNotYetWitnessedIsReplicated(t *testing.T) {
+	s, _ := restartedInAShard(t)
+	s.unsaved = true
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 1, body)
+	if s.blocks(4); s.included[body.ID()] == 0 {
+		t.Fatal("the item was not included")
+	}
+	s.wantReplicatedButUndecided(body)
+}
