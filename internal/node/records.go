@@ -64,7 +64,7 @@ func (r records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place
 	hits, err := r.b.lookups.Locate(ctx, ids, since)
 	places := make(map[item.ID]chain.Place, len(hits))
 	for id, hit := range hits {
-		places[id] = chain.Place{Height: hit.Height, Expiry: hit.Body.Expiry()}
+		places[id] = chain.Place{Height: hit.Height, Body: hit.Body}
 	}
 	return places, err
 }

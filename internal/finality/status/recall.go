@@ -80,7 +80,9 @@ func (t *Tracker) search() {
 	maps.DeleteFunc(t.absent, func(id item.ID, _ absence) bool { return !t.lately(id) })
 	maps.DeleteFunc(t.elsewhere, func(id item.ID, _ sighting) bool { return !t.pendingElsewhere(id) })
 	t.forgetEvidence()
-	t.sought = slices.DeleteFunc(t.sought, func(id item.ID) bool { return t.evidence[id] == nil && t.stories.byID[id] != nil && t.stories.byID[id].Final })
+	t.sought = slices.DeleteFunc(t.sought, func(id item.ID) bool {
+		return t.evidence[id] == nil && t.stories.byID[id] != nil && t.stories.byID[id].Final
+	})
 	if !t.remembers || t.recovering {
 		return
 	}

@@ -44,10 +44,10 @@ func (f Fate) Told() bool { return f.Outcome != Untold }
 // Ends reports whether the fate will never change.
 func (f Fate) Ends() bool { return f.Outcome == Final || f.Outcome == Never }
 
-// A Place is the batch that includes an item, and the item's expiry.
+// A Place is the batch that includes an item, and the item.
 type Place struct {
 	Height uint64
-	Expiry item.Time
+	Body   item.Body
 }
 
 // A Survey is some questions, with what a builder's memory said just before its records are read. Items move from the pool to the records, so none is missed.
@@ -75,14 +75,14 @@ func (s Survey) Fates(r Records) (fates []Fate, current bool) {
 	for i, id := range ids {
 		switch place, found := places[id]; {
 		case found && first <= place.Height && place.Height <= s.Witnessed.Height:
-			fates[i] = Fate{Final, place.Expiry, place.Height}
+			fates[i] = Fate{Final, place.Body.Expiry(), place.Height}
 		case !current:
 		case !found:
 			missing = append(missing, i)
 		case place.Height > s.Witnessed.Height:
-			fates[i] = Fate{Outcome: Pending, Expiry: place.Expiry}
+			fates[i] = Fate{Outcome: Pending, Expiry: place.Body.Expiry()}
 		default: // below a hole, where only the notices can show a batch to be the chain's
-			fates[i].Expiry, missing = place.Expiry, append(missing, i)
+			fates[i].Expiry, missing = place.Body.Expiry(), append(missing, i)
 		}
 	}
 	if len(missing) > 0 {

@@ -87,6 +87,7 @@ type Lookup struct {
 	Traced
 
 	ids      []item.ID
+	since    item.Time // for Records.Places
 	heights  map[item.ID]uint64
 	byHeight map[uint64][]item.ID
 }
@@ -204,7 +205,7 @@ func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Loo
 	} else if thorough {
 		l.Tentative = &Absence{Absent: absent, Through: last}
 	}
-	l.ids, l.heights, l.byHeight = ids, heights, byHeight
+	l.ids, l.since, l.heights, l.byHeight = ids, downTo, heights, byHeight
 	return l
 }
 
@@ -216,7 +217,7 @@ func (l Lookup) Evidence(r Records, cache *BatchCache) (encoded []byte, lowest u
 	for _, id := range l.ids { // in the order asked, so that the first is never left out
 		if height := l.heights[id]; l.byHeight[height] != nil && !written[height] && len(w.Buffer()) < fullBytes {
 			if n, c := cache.get(r, height); c != nil {
-				c.writeFound(&w, n, l.byHeight[height])
+				c.writeFound(&w, r, n, l.byHeight[height], l.since)
 			}
 			written[height], lowest = true, min(lowest, height)
 		}

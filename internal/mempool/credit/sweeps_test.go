@@ -37,5 +37,9 @@ func TestABuilderFitsInItsMemoryWithAFullCacheOfSearchedBatches(t *testing.T) {
 		t.Error(parts)
 	}
 	bytes, parts := fullBuilder(mostIncluded, 2*13*400_000, each/2-1)
-	knownbug.Expect(t, 366, bytes+chain.MaxCachedBytes > 2e9, "when all that was proposed expires at once, %s", parts)
+	if bytes += chain.MaxCachedBytes; bytes > 2e9 {
+		t.Errorf("when all that was proposed expires at once, %s", parts)
+	}
+	const fullBatch = 400_000 * item.MaxSize
+	knownbug.Expect(t, 366, bytes+fullBatch > 2e9, "a search reads a full batch just then, and %s", parts)
 }

@@ -99,10 +99,10 @@ func (r *Records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Plac
 		if record.Batch.Time < since {
 			break
 		}
-		expiries := expiriesOf(record.Batch)
+		bodies := bodiesOf(record.Batch)
 		for _, id := range ids {
-			if expiry, included := expiries[id]; included {
-				places[id] = chain.Place{Height: record.Notice.Height(), Expiry: expiry}
+			if body, included := bodies[id]; included {
+				places[id] = chain.Place{Height: record.Notice.Height(), Body: body}
 			}
 		}
 	}
@@ -112,18 +112,18 @@ func (r *Records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Plac
 // indexes has the function that returns each live batch's. A simulator's builders share their batches, and search each thousands of times.
 var indexes sync.Map
 
-func expiriesOf(b *batch.Batch) map[item.ID]item.Time {
+func bodiesOf(b *batch.Batch) map[item.ID]item.Body {
 	key := weak.Make(b)
-	index, known := indexes.LoadOrStore(key, sync.OnceValue(func() map[item.ID]item.Time {
-		expiries := make(map[item.ID]item.Time)
+	index, known := indexes.LoadOrStore(key, sync.OnceValue(func() map[item.ID]item.Body {
+		bodies := make(map[item.ID]item.Body)
 		for id, body := range key.Value().Items() {
-			expiries[id] = body.Expiry()
+			bodies[id] = body
 		}
-		return expiries
+		return bodies
 	}))
 	if !known {
 		runtime.AddCleanup(b, indexes.Delete, any(key))
 	}
 	defer runtime.KeepAlive(b)
-	return index.(func() map[item.ID]item.Time)()
+	return index.(func() map[item.ID]item.Body)()
 }
