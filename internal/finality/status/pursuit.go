@@ -119,7 +119,7 @@ func (t *Tracker) endByFate(id item.ID, fate chain.Fate, wanted bool) {
 	case s == nil || fate.Expiry != s.Expiry: // a client may have stated another
 	case fate.Outcome == chain.Never && t.closed(s.Expiry):
 		t.stories.end(id, 0)
-	case wanted && s.inherited && (fate.Outcome == chain.Unseen || fate.Outcome == chain.Pending):
-		t.sifting.unsifted = append(t.sifting.unsifted, s) // a fate does not say up to which height it holds
+	case s.inherited && !s.sifted && (fate.Outcome == chain.Unseen || fate.Outcome == chain.Pending):
+		s.sifted, t.sifting.unsifted = true, append(t.sifting.unsifted, s) // a fate does not say up to which height it holds
 	}
 }

@@ -39,6 +39,7 @@ type story struct {
 	unlikely   bool // to be in a batch from before the start: by builders short of a quorum, or since a later one has it
 	untold     bool // the search that cleared it could not rule out a lost batch, so it is never told as pending
 	asked      bool // for by a client, while it is inherited
+	sifted     bool // it has been put up for a sift by its fate
 	vouched    bool // for, in this life, by over a third of the builders
 	dirty      bool
 	onDisk     bool // the ending is

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -102,4 +103,11 @@ func TestARelayWithOneLinkEndsTheStoriesOfAHaltInTimeHoweverLargeTheirCensus(t *
 	if ended := newSaga(t).endsAfterAHalt(10_000); ended != 10_000 {
 		t.Errorf("%d have ended", ended)
 	}
+}
+
+func TestAGatewayWithOneLinkEndsTheStoriesOfAHaltInTime(t *testing.T) {
+	t.Parallel()
+	const stories = 160_000
+	ended := newSaga(t).endsAfterAHalt(stories)
+	knownbug.Expect(t, 147, ended < stories, "%d have ended", ended)
 }
