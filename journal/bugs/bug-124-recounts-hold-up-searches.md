@@ -1,4 +1,4 @@
-# Bug 124: hostile relays' recounts held up honest searches (open in part)
+# Bug 124: hostile relays' recounts held up honest searches (closed)
 
 **Found by** someone who attacked the later fixes, by reading.
 
@@ -25,8 +25,15 @@ An honest recount still waited for each hostile feed's: two minutes with thirty 
 
 **Cost.** About 35 bytes of disk for each item, which is 0.7 MB a second at the rated load, and one more synced file for each block. Its effect on the other writes was not timed.
 
-**Still open.** A builder has no census of a block that it fetched later, until somebody asks. Hostile feeds can have it make each of those once. They can also ask again and again for one that it can't make, since it lacks a batch; or for one of over a million items, which it does not write. `TestAnHonestRecountWaitsForFewHostileOnes` has such a builder, and is expected to fail.
+**What that left.** A builder has no census of a block that it fetched later, until somebody asks. Hostile feeds can have it make each of those once. They can also ask again and again for one that it can't make, since it lacks a batch; or for one of over a million items, which it does not write.
 
 **Attacked** by a tester who did not write it. On real processes every builder's census files were flipped, cut short, swapped or deleted, and a restarted relay's 40 stories still ended rightly within 7 s. A builder whose disk filled, and one that could write no census, both went on and restarted. In 15 minutes at one block a second, the censuses were pruned with the batches.
 
-**Left to try.** A builder could fetch the censuses with the batches, and remember which recounts have failed. Neither was built.
+## No story waits for a recount
+
+**Fix.** Every 8 ticks a relay counts its overdue stories. If verdicts have not ended a quarter of them, it asks for [their fates](bug-476-many-old-stories-at-once.md). Those come from the builders' indexes, by another queue and on another lane.
+Hostile feeds can still fill the queue of recounts, within its half of a core.
+
+**Test.** `TestAStoryEndsInTimeHoweverLongItsRecountWaits`. It replaces `TestAnHonestRecountWaitsForFewHostileOnes`, which counted the turns at the disk: here that turn never comes.
+
+**Cost.** Such a story ends 4 to 8 s later than by a prompt verdict.

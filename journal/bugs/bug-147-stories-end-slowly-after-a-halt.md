@@ -26,9 +26,17 @@ The first case was played again on real processes: 5 s after the chain went on, 
 
 **Cost.** A flag in an Inquiry. While it has a backlog, a relay checks an answer from each peer in a tick, and may have a place at a builder's disk through each.
 
-**Still open.** A relay with one link, or whose peers all have backlogs too, is as slow as before. `TestTheDoubtsThatAHaltLeavesEndInTimeInABusyNetwork` and `TestARelayWithOneLinkThatRestartsInAHaltTellsItsStoriesInTime` are expected to fail.
+**What that left.** A relay with one link, or whose peers all have backlogs too, was as slow as before.
 
 **Attacked** by a tester who did not write it. On real processes two relays took 6,355 items in a halt; one restarted as the chain went on, with a builder still down and a peer paused. Within 6 s all of a sample of the stories past their expiries were final, and in the end every story agreed with a builder. The network was not otherwise busy.
 
-**Left to try.** Neither of these was built. A builder could lend one relay the allowance that its other feeds don't use, which would raise what a hostile one can take.
+## Fates end what verdicts are slow to
+
+**Fix.** A relay asks for [the fates of overdue stories](bug-124-recounts-hold-up-searches.md#no-story-waits-for-a-recount), 1,000 at a time. An inherited story that is in no batch then goes into a sift.
+
+**Tests.** `TestARelayWithOneLinkThatRestartsInAHaltTellsItsStoriesInTime` now passes. `TestARelayWithOneLinkEndsTheStoriesOfAHaltInTimeHoweverLargeTheirCensus` has the same 10,000 stories and 25 s as the follower's test that it replaces, and no verdict at all.
+
+**Cost.** Those questions share the builders' budget with clients'. A relay whose verdicts keep pace asks none. A halt at full size was not played.
+
+**Still open.** That budget is 6,000 items a second for the whole network. Sifts share it. With one link and no verdicts, a restarted relay on the stage ended 42,488 of 160,000 stories in 25 s. `TestAGatewayWithOneLinkEndsTheStoriesOfAHaltInTime` is expected to fail. More would be speed work at every builder.
 Or denials by a third of the builders could stand in for openings, at a bit for each item. But `expired` would then rest on their word, where it has a proof.

@@ -14,4 +14,7 @@ Nor does the model count orphans. Hostile nodes can add 128 MiB of bequests, and
 
 **Test.** `TestABuilderFitsInItsMemoryWithAFullCacheOfSearchedBatches`.
 
-**Left to try.** Cache only the IDs and the offsets, about a tenth as much, and read each body from the batch's file.
+**Mended: the cache.** It now has only IDs and positions, and the index reads each body that an answer shows. Three batches of 200,000 items take 24 MiB, so the table's last row is 1,995 MB, and the test demands under 2 GB.
+The cost is up to 512 lookups in the index, and a pass over the IDs, for each batch in an answer. That was not timed.
+
+**Still open.** The batch that is being read, and the orphans. The first needs a decoder of batches that streams, which was not built. The test expects the first.

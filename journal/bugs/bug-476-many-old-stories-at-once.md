@@ -1,4 +1,4 @@
-# Bug 476: a relay that is asked for many old stories at once says 503 to some (open)
+# Bug 476: a relay that is asked for many old stories at once says 503 to some (closed)
 
 **Found** by [the outside check](../reviews/review-from-outside-of-fates.md). Nothing had failed for 40 s, and a relay that had lost its disk was asked for 32 stories at a time. It said `not_ready` to 13.
 
@@ -15,6 +15,12 @@ In the trace relay 4 is wiped and then cut off. When the cut heals at 218 s, cli
 
 Of the 42 stories that any relay withheld around then, 19 were read. Each was told as included and final by 232 s, at the height that it had had before, if any. The first 400 s pass with `--safety`.
 
-**What to do.** `POST /v1/fates` takes the builders' word and needs no commits, so use that for many items. Stories could be told in the same way.
+**Fix.** A story ends on any final fate that the relay hears, and the relay asks for the fates of the items that clients wait for. Those take no commit, so one answer tells 256 stories.
+The search goes out too, since it brings evidence, 404, and the relay's other stories of a batch. 256 clients may wait at once, where 64 could.
 
-**Expected failures:** `conformance/run old-stories-at-once`, and [a scenario](../../scenarios/open/a-wiped-relay-is-asked-for-many-old-stories.toml) with one wipe and no hostile node.
+**Cost.** An ending may now rest on a quorum's word, as a fate and `final` already did, where it had a proof. The relay's own tally must have reached the batch all the same.
+A relay that is asked about items that it lacks sends one more inquiry in a tick.
+
+**Not chosen: fates alone.** Every builder works for every fate, so the whole network gets 6,000 a second. A halt of a minute at the rating leaves 1.2 million stories, which would take 200 s. That is arithmetic, and was not built.
+
+**Tests.** `TestAWipedRelayTellsTheStoriesOfManyBatchesAtOnce`, `TestAStoryEndsOnAFateThatAClientAskedForButNotOnAWrongExpiry`, `conformance/run old-stories-at-once`, and [a scenario](../../scenarios/regressions/a-wiped-relay-is-asked-for-many-old-stories.toml).

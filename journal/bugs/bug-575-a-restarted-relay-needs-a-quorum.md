@@ -1,4 +1,4 @@
-# Bug 575: a restarted relay needs a quorum for `replicated` (open)
+# Bug 575: a restarted relay needs a quorum for `replicated` (closed)
 
 **Found** by [the outside check](../reviews/review-from-outside-of-order.md), in `chained-with-after`. Two builders of four were away for 4.5 s. The other two had each item within 0.7 s, and yet the requests ended `unconfirmed`.
 Those were 12 of the run's 16 such answers. At e9d4227, on busier cores, they were 28 of 48. Every item is carried.
@@ -9,6 +9,12 @@ So it has the builders search, which takes a quorum, and `replicated` waits for 
 **Test.** In `restarted-beside-half-the-builders`, on real processes, the restarted relay said `unconfirmed` to 17 requests of 17, and the others to 0 of 52.
 Three earlier forms of that script showed nothing. One had one mesh, and two had no long-lived item before the restart.
 
-**The mark.** `chained-with-after` may have 30 such answers, which is about all that its clients ask while it has no quorum. They used to count against the 5% of [bug 240](bug-240-too-many-unconfirmed.md), which its other answers still must keep.
+**The deeper cause.** A third's denials were meant to end the wait, and did on the stage. But a real builder that reaches no quorum can't rule out a higher batch, and so made no denial at all.
 
-**Left to try.** Vouchers make an item safe whether or not a batch has it, so the answer need not wait. But the story in that answer [must not deny an inclusion](bug-19-expired-of-an-included-item.md).
+**Fix.** Such a builder now makes a *tentative* denial, if it has every batch that it knows of. Those count only towards the third that ends the wait. The story stays `undecided`, and `replicated` takes the same vouchers as before.
+
+**Not chosen.** To wait for no search at all is simpler. But a wiped relay would then answer `undecided` to a resend of an item that it had told as included, which widens [bug 19](bug-19-expired-of-an-included-item.md).
+
+**Cost.** A flag in a denial's height, under another MAC. An older relay ignores such a denial, so the protocol's version stays. Builders now gather denials in a halt too.
+
+**Tests.** `TestARestartedRelayNeedsNoQuorumForReplicatedAndCallsNoIncludedItemPending`, and the script above. Both scripts have lost their marks.
