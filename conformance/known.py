@@ -19,9 +19,7 @@ KNOWN_BUGS = {
     "one-witness-wiped": {100: {41}},
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
-    "old-stories-at-once": {476: {33}},
     "removed-and-declined": {648: {11}},
-    "restarted-beside-half-the-builders": {575: {23}},
 }
 
 ANY = float("inf")
@@ -29,7 +27,7 @@ GOING_OVER = {"20: a late answer": ANY, "23: `not_ready`": ANY, "38: wait=includ
 BUSY = "at a busy relay with no quorum"
 HANDING_OVER = {"23: too many `unconfirmed` in all, while every builder's key changes": 25, "23: too many `unconfirmed` outside repair, while every builder's key changes": 12}
 
-# These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576, 577, 711 and 722 has a certain test elsewhere.
+# These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576, 711 and 722 has a certain test elsewhere.
 # A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
 # Beside it is the most misses that it excuses. docs/results/outside-10.txt says how many were seen.
 BY_CHANCE = {
@@ -46,8 +44,6 @@ BY_CHANCE = {
     "one-witness-wiped": {13: {"33: ended late, still `undecided`": 400, "33: never ended, still `undecided`": 200}, 576: {"32: in doubt, of an item of a lost batch": 20, "11: probably in a lost batch": 5}},
     "one-witness-rolled-back": {94: GOING_OVER},
     "bundles-over-the-rating": {360: {"22: under": 1}},
-    "exit-queue-in-churn": {476: {"33: still 503": 40}},
-    "chained-with-after": {575: {"23: too many `unconfirmed` in all, at a restarted relay with no quorum": 30}, 577: {"23: too many `unconfirmed` outside repair, for a copy": 2}},
     "only-a-new-builder-in-reach": {711: {"23: too many `unconfirmed`": 20}},
     "the-only-builder-is-replaced": {722: {**HANDING_OVER}},
     "a-new-key-loses-its-disk": {722: {**HANDING_OVER}},
