@@ -32,6 +32,8 @@ const (
 	Patience = 4 * time.Second
 	// askers is how many stories are asked for at once.
 	askers = 16
+	// retiredAskers is the same for the stories that relays may have dropped. A relay then asks the builders, which takes it a tick and no work to speak of.
+	retiredAskers = 1024
 )
 
 // A Generator is the clients of some relays.
@@ -217,18 +219,31 @@ func classify(err error) (outcome record.Outcome, code string) {
 }
 
 // AskStories asks the relays that are up what became of the items that they have
-// accepted so far: of one in every so many.
+// accepted so far: of one in every so many. Those whose stories the relays must still have come first.
 func (g *Generator) AskStories(ctx context.Context, every int) {
 	g.mu.Lock()
 	accepted := g.accepted
 	g.mu.Unlock()
 
+	var kept, retired []scenario.Send
+	for i, now := 0, g.Clock.Elapsed(); i < len(accepted); i += every {
+		if send := accepted[i]; now < send.Expiry+core.StoryRetention {
+			kept = append(kept, send)
+		} else {
+			retired = append(retired, send)
+		}
+	}
+	g.askAll(ctx, kept, askers)
+	g.askAll(ctx, retired, retiredAskers)
+}
+
+func (g *Generator) askAll(ctx context.Context, sends []scenario.Send, atOnce int) {
 	var asking sync.WaitGroup
 	var hung sync.Map // relays that let one question time out, or whose machines have ended their runs, are not asked the rest
-	for first := range askers {
+	for first := range atOnce {
 		asking.Go(func() {
-			for i := first * every; i < len(accepted) && ctx.Err() == nil; i += askers * every {
-				send := accepted[i]
+			for i := first; i < len(sends) && ctx.Err() == nil; i += atOnce {
+				send := sends[i]
 				now := g.Plan.Condition(genesis.Node(send.Relay), g.Clock.Elapsed())
 				if _, skip := hung.Load(send.Relay); !skip && !now.Killed && !now.Paused {
 					if _, inTime := g.ask(ctx, send); !inTime {
