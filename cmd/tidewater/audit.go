@@ -72,14 +72,7 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 }
 
 func failedAsMarked(out io.Writer, mark *knownbug.Mark, found []audit.Violation) error {
-	var violations []string
-	for _, v := range found {
-		if most, bounded := mark.Most[v.What]; bounded && v.Count > most {
-			return fmt.Errorf("%q came %d times, and bug %d accounts for %d", v.What, v.Count, mark.Number, most)
-		}
-		violations = append(violations, v.What)
-	}
-	if err := mark.Judge(violations); err != nil {
+	if err := mark.Judge(audit.Misses(found)); err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "Expected failure: bug %d.\n", mark.Number)

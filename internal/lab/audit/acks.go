@@ -110,10 +110,10 @@ func (a *audit) checkUnconfirmed(c requests, most float64, when string) {
 		what = unconfirmedWithNoQuorum
 	}
 	if c.share() > most {
-		a.found.add(Bounds, what, "%d of %d %s, %.3g%%, and may be %v%%; %d of those were in trouble", c.unconfirmed, c.all, when, 100*c.share(), 100*most, c.troubled)
+		a.found.add(Bounds, what, "%d of %d %s, %.3g%%, and may be %v%%; %d of those were in trouble", c.unconfirmed, c.all, when, 100*c.share(), 100*most, c.troubled).by(100 * (c.share() - most))
 	}
 	if others := c.unconfirmed - c.noQuorum; what == unconfirmedWithNoQuorum && float64(others) > most*float64(c.all) {
-		a.found.add(Bounds, unconfirmedInTrouble, "%d of %d %s, beside those that lacked a quorum, and may be %v%%", others, c.all, when, 100*most)
+		a.found.add(Bounds, unconfirmedInTrouble, "%d of %d %s, beside those that lacked a quorum, and may be %v%%", others, c.all, when, 100*most).by(100 * (float64(others)/float64(c.all) - most))
 	}
 }
 

@@ -56,6 +56,8 @@ func ticksOf(plan *scenario.Plan) ticked {
 	}
 }
 
+func (t ticked) ticks(length record.Time) float64 { return float64(length) / float64(t.tick) }
+
 // audit is the state of one Check.
 type audit struct {
 	ticked
@@ -214,18 +216,19 @@ func (a *audit) name(node int) string {
 func (a *audit) checkExpectations() {
 	e, r := a.plan.Expect, a.result
 	if accepted := r.Accepted - a.itemsLeftUnconfirmed(); e.MinAccepted != nil && accepted < *e.MinAccepted {
-		a.found.add(Expectations, "min_accepted", "%d accepted, want at least %d", accepted, *e.MinAccepted)
+		a.found.add(Expectations, "min_accepted", "%d accepted, want at least %d", accepted, *e.MinAccepted).by(float64(*e.MinAccepted - accepted))
 	}
 	if e.MaxRefusedShare != nil && r.RefusedShare > *e.MaxRefusedShare {
-		a.found.add(Expectations, "max_refused_share", "%.4f refused, want at most %v", r.RefusedShare, *e.MaxRefusedShare)
+		a.found.add(Expectations, "max_refused_share", "%.4f refused, want at most %v", r.RefusedShare, *e.MaxRefusedShare).by(100 * (r.RefusedShare - *e.MaxRefusedShare))
 	}
 	if most := e.MaxRefusedWithinRating; most != nil && a.refusedWithinRating() > *most {
-		a.found.add(Expectations, "max_refused_within_rating", "%.4f refused, want at most %v", a.refusedWithinRating(), *most)
+		a.found.add(Expectations, "max_refused_within_rating", "%.4f refused, want at most %v", a.refusedWithinRating(), *most).by(100 * (a.refusedWithinRating() - *most))
 	}
 	if e.MaxExpired != nil && r.Expired+r.Undecided-r.Betrayed > *e.MaxExpired {
-		a.found.add(Expectations, "max_expired", "%d expired and %d still pending, %d of them at hostile relays; want at most %d others", r.Expired, r.Undecided, r.Betrayed, *e.MaxExpired)
+		a.found.add(Expectations, "max_expired", "%d expired and %d still pending, %d of them at hostile relays; want at most %d others", r.Expired, r.Undecided, r.Betrayed, *e.MaxExpired).
+			by(float64(r.Expired + r.Undecided - r.Betrayed - *e.MaxExpired))
 	}
 	if e.P99Ticks != nil && r.WaitTicks.P99 > *e.P99Ticks {
-		a.found.add(Expectations, "p99_ticks", "%.2f ticks, want at most %v", r.WaitTicks.P99, *e.P99Ticks)
+		a.found.add(Expectations, "p99_ticks", "%.2f ticks, want at most %v", r.WaitTicks.P99, *e.P99Ticks).by(r.WaitTicks.P99 - *e.P99Ticks)
 	}
 }

@@ -34,10 +34,26 @@ func (a *audit) checkChainGoesOn() {
 			continue
 		}
 		if mostAway = max(mostAway, away); t-since > a.longestStall(mostAway) {
-			a.found.add(Inclusion, stoodStill, "no batch became final from %v to %v, with %d of the %d builders away at most", since, t, mostAway, a.plan.Network.Builders)
+			what, end := stoodStill, append(finals, a.seen.Machine.End)[before(finals, t+1)]
+			expired := a.expiredWaiting(since, end)
+			if expired > 0 {
+				what += andExpired
+			}
+			a.found.add(Inclusion, what, "no batch became final from %v to %v, with %d of the %d builders away at most; %d items expired",
+				since, end, mostAway, a.plan.Network.Builders, expired).by(a.ticks(end - since - a.longestStall(mostAway)))
 			since, mostAway = t, 0
 		}
 	}
+}
+
+// expiredWaiting counts the honest relays' items that had reached a builder, and expired between two times.
+func (a *audit) expiredWaiting(from, until record.Time) (count int) {
+	for i := range a.ledger.items {
+		if e := &a.ledger.items[i]; a.expired(e) && from < e.expiry && e.expiry <= until && a.owedByAnHonestRelay(int32(i), e) && a.coveredBetween(int32(i), 0, e.expiry) {
+			count++
+		}
+	}
+	return count
 }
 
 // longestStall allows a block interval for each builder that is away, up to lostTurnsTicks. Whatever

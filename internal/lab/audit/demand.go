@@ -125,13 +125,17 @@ type demand struct {
 	*audit
 	byRelay, byShard [][]record.Time // sorted; a hostile relay was offered only what it took
 	diskFull         [][]record.Time // by relay, sorted: the refusals that its disk excuses
+	uploads          [][]float64     // by relay: how many proofs its first so many items came under
 	injected         []tally         // by shard
 }
 
 func (a *audit) newDemand() *demand {
 	n := a.plan.Network
 	d := &demand{audit: a, byRelay: make([][]record.Time, n.Relays), byShard: make([][]record.Time, n.Shards), injected: make([]tally, n.Shards)}
-	d.diskFull = make([][]record.Time, n.Relays)
+	d.diskFull, d.uploads = make([][]record.Time, n.Relays), make([][]float64, n.Relays)
+	for relay := range d.uploads {
+		d.uploads[relay] = []float64{0}
+	}
 	for i := range a.ledger.items {
 		e := &a.ledger.items[i]
 		s := &a.ledger.sends[e.first]
@@ -142,6 +146,8 @@ func (a *audit) newDemand() *demand {
 			d.byShard[relay.shard] = append(d.byShard[relay.shard], e.intended)
 			if e.intended < relay.hostile || s.outcome == record.Accepted {
 				d.byRelay[s.relay] = append(d.byRelay[s.relay], e.intended)
+				sums := d.uploads[s.relay]
+				d.uploads[s.relay] = append(sums, sums[len(sums)-1]+1/float64(max(1, e.bundled)))
 			}
 		}
 	}
@@ -187,9 +193,9 @@ func (a *audit) shardLimit(from, until record.Time) float64 {
 }
 
 // provable is how many of the items offered to some relays in a window they could have
-// proven, with one core each, and no shard beyond its limit. Injected items are not in it.
+// proven, with one core each or a gateway's, and no shard beyond its limit. A bundle costs what one item does. Injected items are not in it.
 func (d *demand) provable(relays []int, from record.Time) (total float64) {
-	// A tenth of the core goes to the tick's own fold: hence 150 items a second at "rated".
+	// A tenth of the core goes to the tick's own fold: hence 150 uploads a second at "rated".
 	capacity, until := math.Inf(1), from+window
 	if profile := profileOf(d.plan); profile.PerInput > 0 {
 		capacity = 0.9 * float64(window.Duration()) / float64(profile.Check+profile.PerInput)
@@ -198,7 +204,9 @@ func (d *demand) provable(relays []int, from record.Time) (total float64) {
 	for _, relay := range relays {
 		n, times := &d.world.nodes[relay], d.byRelay[relay]
 		if n.hostile <= from || d.able(relay, from, min(until, n.hostile-1)) {
-			shards[n.shard] += min(float64(before(times, until)-before(times, from)), capacity)
+			first, end := before(times, from), before(times, until)
+			uploads, cores := d.uploads[relay][end]-d.uploads[relay][first], float64(max(1, d.gateways[relay]))
+			shards[n.shard] += float64(end-first) * min(1, cores*capacity/uploads)
 		}
 	}
 	for _, count := range shards {

@@ -29,6 +29,7 @@ type Violation struct {
 	Subject  Subject  `json:"subject"`
 	What     string   `json:"what"`
 	Count    int      `json:"count"`
+	Worst    float64  `json:"worst,omitempty"` // how far beyond its bound: in ticks for a time, in percent for a share, or else in the bound's unit
 	Examples []string `json:"examples"`
 }
 
@@ -50,17 +51,22 @@ func (f *findings) kind(subject Subject, what string) *Violation {
 	return &(*f)[i]
 }
 
-func (f *findings) add(subject Subject, what, format string, args ...any) {
+func (f *findings) add(subject Subject, what, format string, args ...any) *Violation {
 	v := f.kind(subject, what)
 	if v.Count++; len(v.Examples) < maxExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
+	return v
 }
+
+// by notes how far one failure was beyond its bound.
+func (v *Violation) by(excess float64) { v.Worst = max(v.Worst, excess) }
 
 func (f *findings) merge(other findings) {
 	for _, o := range other {
 		v := f.kind(o.Subject, o.What)
 		v.Count += o.Count
+		v.by(o.Worst)
 		v.Examples = append(v.Examples, o.Examples[:min(len(o.Examples), maxExamples-len(v.Examples))]...)
 	}
 }

@@ -11,6 +11,8 @@ import (
 // blocksToInclude is how many blocks after an item's deadline may pass before it is in one.
 const blocksToInclude = 2
 
+const missedTwoBlocks = "an item was not included within two blocks of its deadline"
+
 // inclusionAudit checks that no honest item is given up. A block counts against an
 // item if its proposer's deadline under promise 3 had passed when it was sealed.
 type inclusionAudit struct {
@@ -28,7 +30,11 @@ func (a *audit) checkNothingGivenUp(chain []*record.Batch) {
 				continue
 			}
 			if b := in.lastChanceMissed(e, &s); b != nil {
-				a.found.add(Inclusion, "an item was not included within two blocks of its deadline",
+				what := missedTwoBlocks
+				if a.expired(e) {
+					what += andExpired
+				}
+				a.found.add(Inclusion, what,
 					"item %d, accepted by relay %d at %v, was owed by height %d, of %v; included: %v", i, s.relay, s.answered, b.Height, b.Timestamp, e.included)
 				break
 			}
@@ -44,7 +50,7 @@ func (in inclusionAudit) lastChanceMissed(e *entry, s *send) *record.Batch {
 		if e.included != never && e.height <= b.Height || e.expiry <= b.Timestamp {
 			break
 		}
-		if !in.owes(b, s) {
+		if !in.owes(b, e, s) {
 			continue
 		}
 		if missed++; missed == blocksToInclude {
@@ -55,7 +61,7 @@ func (in inclusionAudit) lastChanceMissed(e *entry, s *send) *record.Batch {
 }
 
 // owes reports whether a block's proposer was honest, and bound to hold an item by then.
-func (in inclusionAudit) owes(b *record.Batch, s *send) bool {
+func (in inclusionAudit) owes(b *record.Batch, e *entry, s *send) bool {
 	pair, sealed, proposer := [2]int{int(s.relay), b.Proposer}, min(b.Sealed, b.Timestamp), &in.world.nodes[b.Proposer]
 	obstacles, known := in.obstacles[pair]
 	if !known {
@@ -66,7 +72,27 @@ func (in inclusionAudit) owes(b *record.Batch, s *send) bool {
 	if life < 0 || proposer.hostile <= max(b.Timestamp, min(b.Sealed, b.Seen)) {
 		return false
 	}
-	deadline := obstacles.run(max(s.answered, proposer.lives[life].Started), in.world.termsOf(s, b.Proposer).within).deadline
+	relay, within, covered := &in.world.nodes[s.relay], in.world.termsOf(s, b.Proposer).within, proposer.covered(s.item, sealed)
+	if s.replicated() && in.expired(e) && relay.hostile > e.expiry && after(covered, within) <= sealed && proposer.serving(covered, sealed) {
+		return true // though its relay may never be in reach again
+	}
+	deadline := obstacles.run(max(s.answered, proposer.lives[life].Started), within).deadline
 	// Whether a lost disk excuses an item that the proposer lacks is for promise 2 to say.
-	return deadline <= sealed && (in.world.nodes[s.relay].diskLoss(s, deadline) == nil || proposer.covered(s.item, sealed) <= deadline)
+	return deadline <= sealed && (relay.diskLoss(s, deadline) == nil || covered <= deadline && !in.onlyAHostileCopy(e, s, deadline))
+}
+
+// onlyAHostileCopy reports whether all that builders have of a logged item, whose relay has lost its disk, can be a hostile relay's copy.
+// The record doesn't say whose copy a builder has. This relay's counts as sent if an item that it alone took, no sooner, reached any builder.
+func (in inclusionAudit) onlyAHostileCopy(e *entry, s *send, deadline record.Time) bool {
+	toAHostileRelay := func(other send) bool {
+		return other.relay != s.relay && in.world.nodes[other.relay].hostile <= deadline
+	}
+	if s.replicated() || !slices.ContainsFunc(in.ledger.sendsOf(e), toAHostileRelay) {
+		return false
+	}
+	loss := record.At(in.world.nodes[s.relay].diskLoss(s, deadline).From)
+	return !slices.ContainsFunc(in.ledger.sends, func(later send) bool {
+		return later.relay == s.relay && later.outcome == record.Accepted && s.answered <= later.answered && later.sent < loss &&
+			onlyTaken(in.ledger.sendsOf(&in.ledger.items[later.item])) != nil && in.coveredBetween(later.item, 0, deadline)
+	})
 }

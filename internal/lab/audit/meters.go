@@ -99,7 +99,7 @@ func (a *audit) checkMeter(m meter, samples [][]*record.Sample) {
 		a.checkWindows(m, node, values)
 	}
 	if m.into.Mean = all.value(); m.mean > 0 && healthy.value() > m.mean {
-		a.found.add(Bounds, m.what, "%.3g while the network was healthy, and may be %v", healthy.value(), m.mean)
+		a.found.add(Bounds, m.what, "%.3g while the network was healthy, and may be %v", healthy.value(), m.mean).by(healthy.value() - m.mean)
 	}
 }
 
@@ -122,7 +122,7 @@ func (a *audit) checkWindows(m meter, node int, values []float64) {
 		mean := sum / float64(length)
 		m.into.Max = max(m.into.Max, mean)
 		if bound > 0 && mean > bound && !reported {
-			a.found.add(Bounds, m.what, "%s had %.4g in the %v from %v, and may have %.4g", a.name(node), mean, m.over, from, bound)
+			a.found.add(Bounds, m.what, "%s had %.4g in the %v from %v, and may have %.4g", a.name(node), mean, m.over, from, bound).by(mean - bound)
 			reported = true
 		}
 	}

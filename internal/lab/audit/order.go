@@ -8,8 +8,10 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 )
 
+const overtookBeforeTrouble = "before any fault or overload, an item overtook one that its relay had logged"
+
 // checkOrder checks that an item is in no earlier batch than one that its relay had answered as replicated before it was sent.
-// In a run with no fault, the same goes for one that the relay had logged, and that the proposer covered no later.
+// Before any fault or overload, the same goes for one that the relay had logged, and that the proposer covered no later.
 func (a *audit) checkOrder(final []*record.Batch) {
 	if a.plan.Network.Unordered {
 		return
@@ -22,6 +24,13 @@ func (a *audit) checkOrder(final []*record.Batch) {
 		a.found.add(Inclusion, what, "relay %d logged item %d at %v, which is in batch %d; item %d was sent at %v, and is in batch %d",
 			first.relay, first.item, first.answered, a.heightOf(first), second.item, second.sent, a.heightOf(second))
 	}
+	trouble, overtookLogged := a.healthyUntil(), "an item overtook one that its relay had logged before"
+	if len(a.offered) > 0 {
+		trouble = min(trouble, a.offered[0].from)
+	}
+	if trouble != never {
+		overtookLogged = overtookBeforeTrouble
+	}
 	for relay, sent := range a.sendsByRelay() {
 		slices.SortStableFunc(sent, func(x, y *send) int { return cmp.Compare(x.sent, y.sent) })
 		n := &a.world.nodes[relay]
@@ -31,15 +40,13 @@ func (a *audit) checkOrder(final []*record.Batch) {
 		}) {
 			breach("an item overtook one that its relay had called replicated before", first, second)
 		}
-		if a.world.disturbed() || len(a.offered) > 0 {
-			continue
-		}
+		sent = slices.DeleteFunc(sent, func(s *send) bool { return s.sent >= trouble })
 		for first, second := range a.overtaken(sent, sent, func(s *send) record.Time { return s.answered }, func(first, second *send) bool {
 			b := batches[a.heightOf(second)]
 			proposer, sealed := &a.world.nodes[b.Proposer], min(b.Sealed, b.Timestamp)
-			return proposer.covered(first.item, sealed) <= proposer.covered(second.item, sealed)
+			return sealed < trouble && proposer.covered(first.item, sealed) <= proposer.covered(second.item, sealed)
 		}) {
-			breach("an item overtook one that its relay had logged before", first, second)
+			breach(overtookLogged, first, second)
 		}
 	}
 }

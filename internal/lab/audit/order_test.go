@@ -46,3 +46,14 @@ func TestOnlyAnItemThatWasNotReplicatedMayBeOvertakenOnItsWay(t *testing.T) {
 	overtaking("1").passes()
 	overtaking("0").breaks(Inclusion, "called replicated")
 }
+
+func TestALaterFaultExcusesNoOvertakingOfALoggedItem(t *testing.T) {
+	overtaking := func(faultAt string) *run {
+		r := flawless(t, "2s", fault("skew", faultAt, "", "relays = \"1\"\nby = \"1ms\""))
+		r.seal(1, 5*second, r.accepted(0, second))
+		r.sealDue(2, 7*second)
+		return r
+	}
+	overtaking("6s").breaks(Inclusion, overtookBeforeTrouble)
+	overtaking("4s").passes()
+}

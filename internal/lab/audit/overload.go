@@ -96,12 +96,12 @@ func (a *audit) allowance(relays []int) tally {
 }
 
 // checkAccepted slides the window over each overload.
-func (d *demand) checkAccepted(g *group, overloads spans, what string, wrong func(*group, record.Time) (accepted float64, is bool)) {
+func (d *demand) checkAccepted(g *group, overloads spans, what string, wrong func(*group, record.Time) (accepted, excess float64, is bool)) {
 	for _, overload := range overloads {
 		for from := overload.from + overloadGrace; from+window <= min(overload.until, record.At(d.plan.End())); from += step {
-			if accepted, is := wrong(g, from); is {
+			if accepted, excess, is := wrong(g, from); is {
 				d.found.add(NeverDrop, what, "%.0f items, %.1f%%, in the 10 s from %v, by %d of the %d relays",
-					accepted, 100*accepted/d.rated(from, from+window), from, len(g.relays), d.plan.Network.Relays)
+					accepted, 100*accepted/d.rated(from, from+window), from, len(g.relays), d.plan.Network.Relays).by(100 * excess / d.rated(from, from+window))
 				from += second // one finding a second says enough
 			}
 		}
@@ -111,17 +111,17 @@ func (d *demand) checkAccepted(g *group, overloads spans, what string, wrong fun
 // rounding is that of a tally's sums, so that just 125% or 90% passes.
 const rounding = 1e-6
 
-func (d *demand) tooMuch(g *group, from record.Time) (float64, bool) {
+func (d *demand) tooMuch(g *group, from record.Time) (float64, float64, bool) {
 	until := from + window
-	accepted := g.acknowledged.between(from, until)
-	return accepted, accepted > mostOfRating*g.allowed.between(from, until)+rounding && g.cut.touch(from-d.healsWithin, until)
+	accepted, most := g.acknowledged.between(from, until), mostOfRating*g.allowed.between(from, until)+rounding
+	return accepted, accepted - most, accepted > most && g.cut.touch(from-d.healsWithin, until)
 }
 
-func (d *demand) tooLittle(g *group, from record.Time) (float64, bool) {
+func (d *demand) tooLittle(g *group, from record.Time) (float64, float64, bool) {
 	until, owed := from+window, leastOfRating*d.rated(from, from+window)-rounding
 	injected := g.injected.between(from, until)
 	taken := g.taken.between(from, until) + injected
-	return taken, taken < owed && !g.joined.touch(from, until-1) && d.provable(g.relays, from)+injected >= owed
+	return taken, owed - taken, taken < owed && !g.joined.touch(from, until-1) && d.provable(g.relays, from)+injected >= owed
 }
 
 // checkRefusalsEnded allows, for 10 s or until the next overload, no refusal for being
@@ -138,7 +138,7 @@ func (d *demand) checkRefusalsEnded(from, next record.Time) {
 		}
 	}
 	if share := d.refusedShare(func(s *send) bool { return judged(s) && d.world.mustAccept(s) }); share > ratedRefusals {
-		d.found.add(NeverDrop, what, "%.2f%% refused in the 10 s from %v", 100*share, from)
+		d.found.add(NeverDrop, what, "%.2f%% refused in the 10 s from %v", 100*share, from).by(100 * (share - ratedRefusals))
 	}
 }
 

@@ -191,3 +191,12 @@ func TestEachSideOfARaiseIsJudgedByItsOwnRating(t *testing.T) {
 	raised(400, 105, 300).passes()
 	raised(400, 105, 280).breaks(NeverDrop, "refusals went on")
 }
+
+func TestARelayOwesThe90PercentOfAllThatItCanProveInBundles(t *testing.T) {
+	offered := func(how string) *run {
+		network := strings.Replace(testNetwork, "rated_items_per_s = 100", "rated_items_per_s = 400", 1)
+		return flawlessOn(t, network, "0s", load("10s", "30s", 800, "relays = \"0\"\n"+how)).admit(80, 10*second, 33*second)
+	}
+	offered("").passes() // one core proves only 150 single items a second
+	offered("bundle_share = 1.0\nbundle_items = [10, 20]").breaks(NeverDrop, "less than 90%")
+}

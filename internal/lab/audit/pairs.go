@@ -48,7 +48,7 @@ func (c *pairCounts) merge(other *pairCounts) {
 		c.excused[why] += count
 	}
 	for i, l := range other.lateness {
-		c.lateness[i] = lateness{c.lateness[i].pairs + l.pairs, c.lateness[i].late + l.late}
+		c.lateness[i] = lateness{c.lateness[i].pairs + l.pairs, c.lateness[i].late + l.late, c.lateness[i].expired + l.expired}
 	}
 	c.onShortMachines.merge(&other.onShortMachines)
 	c.atGateways.merge(&other.atGateways)
@@ -210,6 +210,9 @@ func (b *builderAudit) countLateness(item int32, e *entry, s *send, l *lateness)
 		l.pairs++
 	case deadline < e.gone() && !b.lostWithDisk(item, e, s, deadline):
 		l.pairs, l.late = l.pairs+1, l.late+1
+		if b.expired(e) {
+			l.expired++
+		}
 	}
 }
 
@@ -269,19 +272,24 @@ func (b *builderAudit) checkDeadlines(item int32, e *entry, s *send, t terms, c 
 	return false, false
 }
 
+const coveredLate = "an item was covered late"
+
 func (b *builderAudit) reportLate(item int32, s *send, deadline, covered record.Time) {
 	b.slowest[s.relay].Late++
 	b.noteWait(item, s, covered)
-	subject, what := SixTicks, "an item was covered late"
+	subject, what, excess := SixTicks, coveredLate, b.ticks(covered-deadline)
+	if b.expired(&b.ledger.items[item]) {
+		what += andExpired
+	}
 	if covered == never {
-		what = "an item was never covered"
+		what, excess = "an item was never covered", 0
 		relay := &b.world.nodes[s.relay]
 		if life := relay.lifeAt(deadline); life > relay.lifeAt(s.sent) && !b.coveredBetween(item, relay.lives[life].Started, never) {
 			subject, what = Durable, "an item was gone after its relay restarted"
 		}
 	}
 	b.own.add(subject, what, "item %d, accepted by relay %d at %v, was due at %s by %v; covered: %v",
-		item, s.relay, s.answered, b.name(b.builder), deadline, covered)
+		item, s.relay, s.answered, b.name(b.builder), deadline, covered).by(excess)
 }
 
 // coveredBetween reports whether some life of some builder first covered the item from from until until.

@@ -17,7 +17,8 @@ func (w *world) readyBy(node int, start record.Time) clock {
 func (a *audit) checkReturn(node int, life record.Life) {
 	c := a.world.readyBy(node, life.Started)
 	if life.Ready > c.deadline && c.deadline < min(life.Ended, a.world.nodes[node].hostile, a.seen.Machine.End) {
-		a.found.add(SixTicks, "a node took more than 10 s to return", "%s started at %v; ready: %v", a.name(node), life.Started, life.Ready)
+		a.found.add(SixTicks, "a node took more than 10 s to return", "%s started at %v; ready: %v", a.name(node), life.Started, life.Ready).
+			by(a.ticks(min(life.Ready, life.Ended, a.seen.Machine.End) - c.deadline))
 	}
 	if life.Ready != never && c.first.why == noExcuse {
 		a.result.ReturnMsMax = max(a.result.ReturnMsMax, int(life.Ready-life.Started))
@@ -40,7 +41,7 @@ func (a *audit) checkLapses() {
 			}
 		}
 		if until > due {
-			a.found.add(SixTicks, "a builder was not ready, with no excuse", "%s from %v until %v, and was due at %v: %s", a.name(l.Builder), l.From, until, due, l.Why)
+			a.found.add(SixTicks, "a builder was not ready, with no excuse", "%s from %v until %v, and was due at %v: %s", a.name(l.Builder), l.From, until, due, l.Why).by(a.ticks(until - due))
 		}
 	}
 }

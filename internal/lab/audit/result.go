@@ -40,6 +40,8 @@ type Result struct {
 	Verdict    string          `json:"verdict"` // Pass, Fail or Void
 	Violations []Violation     `json:"violations"`
 	SafetyOnly bool            `json:"safety_only,omitempty"` // see CheckSafety
+	// InDoubt has the subjects in which CheckSafety left unjudged what may be a loss or a wrong answer.
+	InDoubt []Subject `json:"in_doubt,omitempty"`
 	// KnownBug is the scenario's mark. It changes no verdict.
 	KnownBug *knownbug.Mark `json:"known_bug,omitempty"`
 	// Warnings do not fail a run, but qualify its figures.

@@ -2,7 +2,9 @@ package audit
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 )
 
@@ -22,7 +24,8 @@ var (
 		"an item was gone after its relay restarted", // not covered before its expiry; the relay's story says if the disk lost it
 		slowToFindOut,
 		"a relay that could ask the builders told no story for 10 s",
-		"an item was not included within two blocks of its deadline",
+		missedTwoBlocks,
+		overtookBeforeTrouble,
 		replicasLost,
 		falselyReplicated, // or the lab was slow to hear of its coverage
 		stoodStill,
@@ -40,11 +43,11 @@ const leastAccepted = 0.1
 func (s Subject) OfSafety() bool { return slices.Contains(safetySubjects, s) }
 
 func (v Violation) ofSafety() bool {
-	return slices.Contains(alsoSafety, v.What) || v.Subject.OfSafety() && !slices.Contains(alsoTiming, v.What)
+	return slices.Contains(alsoSafety, v.What) || v.Subject.OfSafety() && !slices.Contains(alsoTiming, strings.TrimSuffix(v.What, andExpired))
 }
 
 // CheckSafety is like Check, but gives only the safety verdicts, and fails a run that gave them too little to judge.
-// Other violations become warnings. So do those that the scenario marks as a known bug's, which may or may not show.
+// Other violations become warnings. A scenario's mark excuses nothing here.
 func CheckSafety(records []*record.Record) (*Result, error) {
 	r, err := Check(withoutDenials(records))
 	if err != nil {
@@ -52,10 +55,12 @@ func CheckSafety(records []*record.Record) (*Result, error) {
 	}
 	var found findings
 	for _, v := range r.Violations {
-		if v.ofSafety() && (r.KnownBug == nil || !slices.Contains(r.KnownBug.Violations, v.What)) {
+		if v.ofSafety() {
 			found = append(found, v)
-		} else {
-			r.warn("not judged: %v", v)
+			continue
+		}
+		if r.warn("not judged: %v", v); v.harm() != knownbug.Service {
+			r.InDoubt = slices.Compact(append(r.InDoubt, v.Subject))
 		}
 	}
 	if float64(r.Accepted) < leastAccepted*float64(r.Sent) || r.BatchesVerified == 0 || r.StoriesChecked == 0 || r.Chain && r.Included == 0 {

@@ -56,13 +56,13 @@ func TestTheExceptionsNameViolationsThatExist(t *testing.T) {
 	for _, file := range files {
 		if text, err := os.ReadFile(file); err != nil {
 			t.Fatal(err)
-		} else if file != "safety.go" && !strings.HasSuffix(file, "_test.go") {
+		} else if file != "safety.go" && file != "harm.go" && !strings.HasSuffix(file, "_test.go") {
 			source += string(text)
 		}
 	}
-	for _, what := range slices.Concat(alsoSafety, alsoTiming) {
+	for _, what := range slices.Concat(alsoSafety, alsoTiming, ofService, ofLoss) {
 		if !strings.Contains(source, strconv.Quote(what)) {
-			t.Errorf("safety.go names %q, which the audit no longer reports", what)
+			t.Errorf("a list names %q, which the audit no longer reports", what)
 		}
 	}
 }

@@ -217,10 +217,14 @@ func (w *world) short(relay int, first, last record.Time) bool {
 const tooOftenLate = "under 99% of the pairs in a shortage kept the six ticks"
 
 // lateness counts the pairs of the items accepted in one shortage, after its onset.
-type lateness struct{ pairs, late int }
+type lateness struct{ pairs, late, expired int } // the last are among the late
 
 func (a *audit) checkLateness(l lateness, shortage string) {
 	if float64(l.pairs-l.late) < leastKeptInShortage*float64(l.pairs) {
-		a.found.add(SixTicks, tooOftenLate, "%d of %d were late in the %s", l.late, l.pairs, shortage)
+		what := tooOftenLate
+		if l.expired > 0 {
+			what += andExpired
+		}
+		a.found.add(SixTicks, what, "%d of %d were late in the %s", l.late, l.pairs, shortage).by(100 * (leastKeptInShortage - float64(l.pairs-l.late)/float64(l.pairs)))
 	}
 }

@@ -97,7 +97,7 @@ func (a *audit) checkTarget() {
 		{"the cores of all machines", float64(cores), t.machinesCores},
 	} {
 		if row.bound > 0 && row.got > row.bound {
-			a.found.add(Bounds, row.what, "%.4g, and may be %v", row.got, row.bound)
+			a.found.add(Bounds, row.what, "%.4g, and may be %v", row.got, row.bound).by(row.got - row.bound)
 		}
 	}
 }

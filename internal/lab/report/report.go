@@ -99,7 +99,7 @@ func promiseRows(r *audit.Result) []promiseRow {
 	var rows []promiseRow
 	for _, subject := range audit.Subjects {
 		row := promiseRow{Subject: subject, State: "kept", Evidence: evidence[subject]}
-		if r.SafetyOnly && subject.OfSafety() {
+		if r.SafetyOnly && subject.OfSafety() && !slices.Contains(r.InDoubt, subject) {
 			row.State = "safe"
 		} else if r.SafetyOnly {
 			row.State, row.Evidence = "-", "not judged"

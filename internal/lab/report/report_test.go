@@ -82,9 +82,9 @@ func TestThePageStandsAloneAndMarksFaults(t *testing.T) {
 }
 
 func TestARunThatJudgedOnlySafetyCallsNoPromiseKept(t *testing.T) {
-	r := &audit.Result{Verdict: audit.Pass, SafetyOnly: true}
+	r := &audit.Result{Verdict: audit.Pass, SafetyOnly: true, InDoubt: []audit.Subject{audit.Durable}}
 	table, page := written(t, WriteTable, r), written(t, WriteHTML, r)
-	if wantAll(t, table, "safe    promise 1", "-       promise 3"); strings.Contains(table, "kept ") || strings.Contains(page, ">kept<") {
+	if wantAll(t, table, "safe    promise 1", "-       promise 2", "-       promise 3"); strings.Contains(table, "kept ") || strings.Contains(page, ">kept<") {
 		t.Errorf("it says:\n%s", table)
 	}
 }

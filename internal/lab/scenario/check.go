@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -94,6 +95,7 @@ func (c *checker) checkScenario(s *Scenario) {
 		for violation := range mark.Most {
 			c.require(slices.Contains(mark.Violations, violation), "known_bug.most", "has %q, which is not among the violations", violation)
 		}
+		c.require(slices.Contains([]knownbug.Harm{knownbug.Service, knownbug.Loss, knownbug.Wrong}, mark.Harm), "known_bug.harm", "must be %q or %q, or be left out", knownbug.Loss, knownbug.Wrong)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
 	"github.com/tidewater-chain/tidewater/item"
@@ -114,6 +115,50 @@ func TestTheAuditCatchesABrokenNode(t *testing.T) {
 			}})
 			if !slices.ContainsFunc(result.Violations, func(v audit.Violation) bool { return v.Subject == promise }) {
 				t.Errorf("it went unnoticed; the audit found only %v", result.Violations)
+			}
+		})
+	}
+}
+
+// deafUntil ignores proofs from the fourth second of the load until some time in it.
+func deafUntil(until time.Duration) defect {
+	return func(m core.Machine, now core.Now, event core.Event) []core.Effect {
+		if e, ok := event.(core.Received); ok && now.Steady > 14*time.Second && now.Steady < 10*time.Second+until {
+			if _, ok := e.Message.(*wire.Proof); ok {
+				return nil
+			}
+		}
+		return m.Step(now, event)
+	}
+}
+
+// The mark is as wide as one for lateness can be: it lists all that the run shows, at any size.
+func TestAMarkForLatenessCoversAPlantedDelayAndNoPlantedLoss(t *testing.T) {
+	const relay, builder = 0, 4
+	for name, planted := range map[string]struct {
+		node int
+		defect
+		faults  string
+		covered bool
+	}{
+		"late":                  {builder, deafUntil(8 * time.Second), "", true},
+		"so late that they die": {builder, deafUntil(18 * time.Second), "", false},
+		"never written":         {relay, neverWrites, fault(scenario.Partition, "0", "0s", "4s") + fault(scenario.PowerLoss, "0", "3s", "1s"), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, result := run(t, file(4, 1, "2s", planted.faults), sim.Options{Threads: 1, Wrap: func(cfg core.Config, m core.Machine) core.Machine {
+				if cfg.Self != planted.node {
+					return m
+				}
+				return broken{m, planted.defect}
+			}})
+			mark := knownbug.Mark{Number: 1, Most: map[string]int{}, Worst: map[string]float64{}}
+			for _, v := range result.Violations {
+				mark.Violations, mark.Most[v.What], mark.Worst[v.What] = append(mark.Violations, v.What), v.Count, v.Worst
+			}
+			if err := mark.Judge(audit.Misses(result.Violations)); result.Passed() || (err == nil) != planted.covered {
+				t.Errorf("the audit found %v, and the mark says %v", result.Violations, err)
 			}
 		})
 	}
