@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
+	"slices"
 
 	"github.com/alecthomas/kong"
 
@@ -15,8 +16,8 @@ import (
 type searchCmd struct {
 	Seed     uint64          `default:"1" help:"The first seed."`
 	Count    uint64          `default:"100" help:"How many seeds to try, each in every family."`
-	Family   []search.Family `default:"basic,harsh" enum:"basic,harsh,members,traitors,wide" help:"The families of scenarios to draw from: ${enum}."`
-	KnownBug []audit.Excuse  `placeholder:"BUG:PERCENT" help:"Let up to this share of the seeds fail by one of the known issues, 240, 241 or 700."`
+	Family   []search.Family `default:"basic,harsh" enum:"basic,harsh,members,traitors,wide,sequels" help:"The families of scenarios to draw from: ${enum}."`
+	KnownBug []audit.Excuse  `placeholder:"BUG:PERCENT" help:"Let up to this share of the seeds fail by one of the known issues, each only under its trigger and up to its cap. None excuses a loss or a wrong answer."`
 	Print    bool            `help:"Only print the first seed's scenario file in the first family, for 'tidewater run'."`
 }
 
@@ -32,16 +33,16 @@ func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 	meter := progress.New(k.Stderr, 0, float64(total))
 	err := search.Run(ctx, c.Family, c.Seed, c.Count, func(family search.Family, seed uint64, result *audit.Result) {
 		accepted, pairs, excused = accepted+result.Accepted, pairs+result.PairsChecked, excused+result.PairsExcused
-		var excused []int
+		unexpected := slices.Clone(result.Violations)
 		for i, e := range c.KnownBug {
-			if result.Shows(e.Bug) {
+			explained := func(v audit.Violation) bool { return search.Explains(e.Bug, result, v) }
+			if slices.ContainsFunc(unexpected, explained) {
 				shown[i]++
 			}
 			if float64(100*shown[i]) <= e.Percent*float64(total) {
-				excused = append(excused, e.Bug)
+				unexpected = slices.DeleteFunc(unexpected, explained)
 			}
 		}
-		unexpected := result.Unexpected(excused...)
 		for _, v := range unexpected {
 			fmt.Fprintf(k.Stdout, "%s seed %d: %v\n", family, seed, v)
 		}

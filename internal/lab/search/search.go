@@ -27,10 +27,11 @@ const (
 	Members  Family = "members"  // relays that join, leave, move and change keys, among faults
 	Traitors Family = "traitors" // hostile builders, with all of the above
 	Wide     Family = "wide"     // hundreds of relays, long cuts and halts, longer ticks, and shortages at builders
+	Sequels  Family = "sequels"  // a fault that strikes what an earlier one has left half done
 )
 
 // Families lists them all.
-var Families = []Family{Basic, Harsh, Members, Traitors, Wide}
+var Families = []Family{Basic, Harsh, Members, Traitors, Wide, Sequels}
 
 // Scenario returns the scenario file that a seed stands for.
 func (f Family) Scenario(seed uint64) []byte {
@@ -43,6 +44,8 @@ func (f Family) Scenario(seed uint64) []byte {
 		return traitors(seed)
 	case Wide:
 		return wide(seed)
+	case Sequels:
+		return sequels(seed)
 	}
 	return basic(seed)
 }
