@@ -182,6 +182,7 @@ func (p *Peer) Send(m wire.Message) {
 	case *wire.Proof:
 		p.proofs.sentAt = p.table.sendingTime()
 		p.proofs.firstAt = cmp.Or(p.proofs.firstAt, p.proofs.sentAt)
+		p.proofs.unheard = append(p.proofs.unheard[max(0, len(p.proofs.unheard)+1-wire.MaxUnheardOffers):], p.proofs.sentAt)
 		p.ProofsOut++
 	}
 	p.setBytes += wire.Split(m).Set
@@ -240,13 +241,14 @@ func (p *Peer) mayChange() bool {
 func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
 	p.In.note(p.table.now-b.Time.Sub(0), b.Sure) // by our steady clock, which is never set
 	echoes := b.Echo != 0 && (p.Beat == nil || b.Echo != p.Beat.Echo)
+	sinceLast := b.Time.Sub(cmp.Or(p.Beat, b).Time)
 	p.Beat, p.BeatAt = b, p.table.now
 	late := p.table.cadence.Of(SilentAfter)
 	p.RoundTrip = at.Sub(b.Echo) - b.Held
 	if echoes {
 		p.Out.note(max(0, p.RoundTrip-p.In.Wait), b.Sure)
 	}
-	p.notePassage()
+	p.notePassage(sinceLast)
 	p.lagging = !p.table.thin() && (b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late))
 	if p.dial.failed, p.dial.refusals = false, 0; p == p.table.tries.builder && b.Subscribed {
 		p.table.tries.served = true

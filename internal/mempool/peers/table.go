@@ -57,6 +57,7 @@ type Table struct {
 	tries   tries
 	far     farDials
 	uplink  uplink
+	stalls  stalls
 	feeds   int // see UsualFeeds; 0 until they are counted
 
 	pairUntil time.Duration // until then a relay wants two builders
@@ -71,6 +72,7 @@ func NewTable(g *genesis.Genesis, shape overlay.Shape, self genesis.Node, emit f
 func (t *Table) Advance(now, stalled time.Duration) {
 	t.now = now
 	if stalled > 0 {
+		t.stalls.add(now-stalled, now, t.cadence)
 		for _, p := range t.linked {
 			p.heardAt += stalled
 		}

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/set"
@@ -40,19 +41,46 @@ type passage struct {
 	heardTo time.Duration // the peer has had all that was sent before
 	jamAt   time.Duration // when a beat last showed one
 	jams    set.Ticks     // that have shown one since the line's jam began
+
+	unheard []time.Duration // when each was sent that has yet to arrive; at most wire.MaxUnheardOffers
+	burstAt time.Duration   // when several last arrived within a tick
 }
 
 // jammed reports whether our beats wait for over a tick, and ever longer. A delay is no jam, though it wavers as much as any line does that carries its load.
 func (p *Peer) jammed() bool {
 	q, tick := p.ahead(), p.table.cadence
-	return q.Wait > tick.Length() && q.Growth > tick.Of(LongestWait)
+	return q.Wait-p.table.stalls.after(p.proofs.heardTo, tick) > tick.Length() && q.Growth > tick.Of(LongestWait)
 }
 
-// notePassage is for each beat that is heard.
-func (p *Peer) notePassage() {
+// stalls is when this node has not run, of late. Each lasts over a tick, so relinkedWithin bounds their number.
+type stalls []struct{ from, to time.Duration }
+
+func (ss *stalls) add(from, to time.Duration, tick set.Cadence) {
+	for len(*ss) > 0 && to-(*ss)[0].to > tick.Of(relinkedWithin) {
+		*ss = (*ss)[1:]
+	}
+	*ss = append(*ss, stalls{{from, to}}...)
+}
+
+// after is how late a stall made the beat that followed one of some time. That beat was not waiting on the line.
+func (ss stalls) after(beat time.Duration, tick set.Cadence) time.Duration {
+	for _, s := range ss {
+		if due := beat + tick.Length(); s.from <= due && due < s.to {
+			return s.to - due
+		}
+	}
+	return 0
+}
+
+// notePassage is for each beat that is heard, which its sender made some time after the last.
+func (p *Peer) notePassage(sinceLast time.Duration) {
 	t, u, x := p.table, &p.table.uplink, &p.proofs
 	if p.Beat.Echo != 0 {
 		x.heardTo = t.now - p.RoundTrip - p.Beat.Held
+	}
+	arrived, _ := slices.BinarySearch(x.unheard, x.heardTo)
+	if x.unheard = x.unheard[arrived:]; arrived > 1 && sinceLast < t.cadence.Of(quietAfter) {
+		x.burstAt = t.now
 	}
 	if x.firstAt == 0 {
 		return
@@ -110,7 +138,7 @@ func (t *Table) judgeUplink() {
 // jamLasts reports whether all who hear the relay and take its proofs show a jam, which is neither a cut nor the start of a delay.
 func (t *Table) jamLasts() bool {
 	u, all, lasts := &t.uplink, true, false
-	if !t.within(u.jamAt, relinkedWithin) {
+	if !t.within(u.jamAt, relinkedWithin) || t.bursts() {
 		*u = uplink{}
 	}
 	began := u.jamSince
@@ -129,6 +157,19 @@ func (t *Table) jamLasts() bool {
 		}
 	}
 	return all && lasts
+}
+
+// bursts reports whether most who take the relay's proofs have lately had several in one tick. A line that stalls does that, and a thin one can't.
+func (t *Table) bursts() bool {
+	lead := 0
+	for _, p := range t.linked {
+		if t.within(p.proofs.burstAt, thinAfter) {
+			lead++
+		} else if p.Beat == nil || p.Beat.Subscribed {
+			lead--
+		}
+	}
+	return lead > 0
 }
 
 // within reports whether a time is less than so long ago. One of 0 never was.

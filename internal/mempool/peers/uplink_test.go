@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -124,5 +123,30 @@ func TestADelayThatWaversIsNoThinLine(t *testing.T) {
 
 func TestALineThatStallsAgainAndAgainIsNoThinLine(t *testing.T) {
 	untilItMoves := func(tick int) time.Duration { return time.Duration((6-tick%6)%6) * set.DefaultTick }
-	knownbug.Expect(t, 774, holdsBack(untilItMoves), "the relay takes its line for thin")
+	if holdsBack(untilItMoves) {
+		t.Error("the relay takes its line for thin")
+	}
+}
+
+// The relay runs for one tick in four. It then reads its peers' beats, which have had nothing new to echo.
+func TestARelayThatIsPausedAgainAndAgainHasNoThinLine(t *testing.T) {
+	const pause = 4
+	s := newNode()
+	for range 25 {
+		last := s.now
+		s.now += pause * set.DefaultTick
+		s.Advance(s.now, s.now-last)
+		for _, p := range s.Linked() {
+			for held := set.DefaultTick; last+held <= s.now; held += set.DefaultTick {
+				s.beat(p, &wire.Beat{Time: fixture.Now.Add(last + held), Echo: fixture.Now.Add(last), Held: held, Sure: true, Wanted: true, Subscribed: true})
+			}
+		}
+		s.Tick()
+		for _, p := range s.Linked() {
+			if !p.HasTurn() {
+				t.Fatal("the relay takes its line for thin")
+			}
+			p.Send(&wire.Proof{})
+		}
+	}
 }
