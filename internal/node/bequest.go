@@ -20,7 +20,11 @@ import (
 
 // bequeath makes one call to a builder, and tells the machine how that went.
 func (n *node) bequeath(offer bequest.Offer) {
-	n.host.Bequeath(offer.Heir, func(call func([]byte) ([]byte, error)) {
+	dial := n.host.Bequeath
+	if offer.Appeal {
+		dial = n.host.Appeal
+	}
+	dial(offer.Heir, func(call func([]byte) ([]byte, error)) {
 		outcome := offer.Make(call)
 		n.log.Debug("offered segments to a builder", "heir", n.opts.Genesis.Describe(offer.Heir), "segments", len(offer.Assets), "bytes", outcome.Bytes, "failed", outcome.Failed)
 		n.post(outcome)

@@ -17,7 +17,7 @@ type parked struct {
 	until time.Duration
 }
 
-// bequeath has a call cost both ends its bytes and its round trips, and a handshake unless a connection is parked. It takes no time on a line, and a hostile heir takes nothing.
+// bequeath has a call cost both ends its bytes and its round trips, and a handshake unless a connection is parked. Only an appeal takes time on a line, and a hostile heir takes nothing.
 func (p *process) bequeath(offer bequest.Offer) {
 	heir, giver, trip := p.hosts[offer.Heir], p.host, p.plan.RoundTrip(p.node, offer.Heir)
 	key, ended := bequest.Giver{Seat: p.node}, false
@@ -30,7 +30,11 @@ func (p *process) bequeath(offer bequest.Offer) {
 			p.step(e)
 		}
 	}
-	p.later(bequestPatience, func() { end(offer.Failure()) })
+	patience := bequestPatience
+	if offer.Appeal {
+		patience = 2 * handshakeTimeout // as in package p2p
+	}
+	p.later(patience, func() { end(offer.Failure()) })
 	if p.plan.Cut(p.node, heir.node, p.now) || p.plan.Cut(heir.node, p.node, p.now) {
 		return
 	}
@@ -45,6 +49,22 @@ func (p *process) bequeath(offer bequest.Offer) {
 	answer := func(to *process) {
 		reply, ok := to.builder.Answer(key, offer.Listed())
 		b, outcome := offer.Draw(reply)
+		if offer.Appeal && outcome.Bytes > 0 {
+			to.post(giver.actor, trip/2, func() {
+				giver.uplink.run(float64(listed+outcome.Bytes), func() {
+					if ended || giver.process != p || giver.plan.Cut(giver.node, heir.node, giver.now) {
+						return
+					}
+					p.countOut(heir, outcome.Bytes)
+					p.later(trip, func() { end(outcome) })
+					p.post(heir.actor, trip/2, func() {
+						heir.countIn(giver, listed+outcome.Bytes)
+						to.later(0, func() { to.step(bequest.Received{From: key, Bequest: b}) })
+					})
+				})
+			})
+			return
+		}
 		if heir.countIn(giver, listed+outcome.Bytes); outcome.Bytes > 0 {
 			to.later(trip, func() { to.step(bequest.Received{From: key, Bequest: b}) })
 		} else if !ok {

@@ -221,10 +221,10 @@ func TestAnHeirThatDoesNotAnswerIsCalledAgain(t *testing.T) {
 	}
 }
 
-func TestNoRelayHandsOnTheSegmentOfAKeyThatHasItsSeat(t *testing.T) {
+func TestNoRelayHandsOnAnotherSeatsSegment(t *testing.T) {
 	const member = 3
 	s, _ := removedInACut(t)
-	for _, giver := range []int{0, member} {
+	for _, giver := range []int{0, member + 1} {
 		if give(s, giver, forge(s, ripeName(s, member), 1, newItems(s))) {
 			t.Errorf("relay %d may hand on a member's segment", giver)
 		}

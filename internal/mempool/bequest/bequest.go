@@ -90,6 +90,8 @@ type (
 		Assets []Asset
 		// Paced says that for now the giver may send this heir only what that has room for.
 		Paced bool
+		// Appeal says that the giver is a relay which has its seat, and which no link serves.
+		Appeal bool
 
 		turn uint64 // differs between givers, and rises with each bequest to this heir
 	}

@@ -16,6 +16,7 @@ import (
 //
 // Invariant: a relay's key that has left the roster gives a builder only segments of ticks in which it had the seat, whose items expire
 // within 121 s of the last such tick. No such key, nor a former builder's, gives a builder more than one relay can hold.
+// A relay that has its seat has paid no credit for what it gives in an appeal, so the builder takes only what it can reserve room for.
 const (
 	// inheritedBytes bounds what all givers have at one builder.
 	inheritedBytes = 128 << 20
@@ -23,12 +24,15 @@ const (
 	inheritedOrphans = 1 << 15
 	// listsInTick is a giver's list of this tick, and one that was held up.
 	listsInTick = 2
+	// A builder hears one appeal of a relay in appealTicks for each builder there is. An honest relay takes twice as long to go round them.
+	appealTicks = 4
 )
 
 type giver struct {
 	lists, questions int     // in this tick
 	given            float64 // items since its key left the roster
 	ahead            int     // bytes by which it has passed twice the pace of a builder that has its seat
+	rest             int     // ticks until its next appeal
 }
 
 func (p *Pool) giver(key bequest.Giver) *giver {
@@ -41,7 +45,7 @@ func (p *Pool) giver(key bequest.Giver) *giver {
 func (p *Pool) tickGivers() {
 	g := p.mesh.Rated()
 	for key, from := range p.givers {
-		from.ahead = max(0, from.ahead-2*bequest.Pace(g))
+		from.ahead, from.rest = max(0, from.ahead-2*bequest.Pace(g)), max(0, from.rest-1)
 		if from.lists, from.questions = 0, 0; *from == (giver{}) {
 			delete(p.givers, key)
 		}
@@ -62,8 +66,11 @@ func (p *Pool) Answer(key bequest.Giver, list []bequest.Listed) (a bequest.Answe
 	if question {
 		calls, most = &from.questions, listsInTick*(1+bequest.QuestionsInTick)
 	}
-	if *calls++; *calls > most || p.spent(from) || p.mesh.Removed() {
+	if *calls++; *calls > most || from.rest > 0 || p.spent(from) || p.mesh.Removed() {
 		return a, false
+	}
+	if p.appeals(key) {
+		from.rest = appealTicks * p.mesh.Roster().Builders()
 	}
 	a.Busy = question || from.ahead > bequest.MaxBytes(p.cfg.Genesis)/2
 	type claim struct {
@@ -110,9 +117,19 @@ func (p *Pool) former(key bequest.Giver) bool {
 	return p.mesh.Roster().Latest(key.Seat).Follows(key.Term)
 }
 
+func (p *Pool) appeals(key bequest.Giver) bool {
+	return p.cfg.Genesis.IsRelay(key.Seat) && !p.former(key)
+}
+
+// mayGive is for a whole segment that the builder lacks.
+func (p *Pool) mayGive(key bequest.Giver, s *set.Segment) bool {
+	seats := p.mesh.Roster()
+	return !p.cfg.Genesis.IsRelay(key.Seat) || (p.appeals(key) || seats.Former(s)) && !seats.Void(s)
+}
+
 // inherit takes what the builder lacks of a bequest. A node that has left may reach only this builder, so its segments are offered on.
 func (p *Pool) inherit(e bequest.Received) {
-	seats, from := p.mesh.Roster(), p.giver(e.From)
+	from := p.giver(e.From)
 	former, settled := p.former(e.From), p.settlements()
 	segments, bytes := e.Segments(), e.Size()
 	if !former {
@@ -123,7 +140,7 @@ func (p *Pool) inherit(e bequest.Received) {
 		return
 	}
 	segments = slices.DeleteFunc(segments, func(s *set.Segment) bool {
-		if !p.lacks(e.From, s, settled) || s.Expiry() <= p.mesh.Time() || p.lapsed(s) || p.spent(from) || p.cfg.Genesis.IsRelay(e.From.Seat) && (!seats.Former(s) || seats.Void(s)) {
+		if !p.lacks(e.From, s, settled) || s.Expiry() <= p.mesh.Time() || p.lapsed(s) || p.spent(from) || !p.mayGive(e.From, s) {
 			return true
 		}
 		if former {
@@ -136,6 +153,9 @@ func (p *Pool) inherit(e bequest.Received) {
 	}
 	g, covered := &gift{e.From, bytes}, core.Covered{}
 	for _, a := range bequest.Under(nil, e.Input, segments) {
+		if p.appeals(e.From) && !p.mayReserve(e.From, a.Segment) {
+			continue
+		}
 		o := p.find(a.Segment)
 		if o != nil {
 			o.Asset, o.Secondhand, o.gift = a, false, g

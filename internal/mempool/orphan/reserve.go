@@ -82,14 +82,17 @@ func (p *Pool) hasRoom(from bequest.Giver, name set.Name, weight int, excess boo
 		r.unmerged[from] < unmergedBytes && r.weight+weight <= chain.ForRating(p.mesh.Rated(), reservedWeight)
 }
 
+func (p *Pool) mayReserve(from bequest.Giver, s *set.Segment) bool {
+	return p.hasRoom(from, s.Name(), bequest.Weight(s), s.Excess()) && !p.isLive(s) && chain.Fits(s, p.mesh.Time())
+}
+
 // reserve gives an inherited orphan room, if it needs some and its origin has enough.
 func (p *Pool) reserve(o *Orphan) {
-	weight := bequest.Weight(o.Segment)
-	if o.Own() || o.Reserved || !p.hasRoom(o.from, o.Name(), weight, o.Excess()) || p.isLive(o.Segment) || !chain.Fits(o.Segment, p.mesh.Time()) {
+	if o.Own() || o.Reserved || !p.mayReserve(o.from, o.Segment) {
 		return
 	}
 	o.Reserved, o.Segment = true, o.Unpacked()
-	p.allowances.draw(genesis.SeatOf(o.Name()), weight, o.Excess())
+	p.allowances.draw(genesis.SeatOf(o.Name()), bequest.Weight(o.Segment), o.Excess())
 	p.reserved.count(o)
 }
 

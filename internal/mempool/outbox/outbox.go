@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
@@ -85,6 +86,11 @@ func (o *Outbox) Handle(event core.Event) bool {
 	switch e := event.(type) {
 	case core.Logged:
 		o.tookRelogged(e)
+	case bequest.Offered:
+		if !e.Appeal {
+			return false
+		}
+		o.mesh.Peers().Appealed()
 	case bundled:
 		o.bundled(e)
 	case fold.Prefolded:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/set"
@@ -116,6 +117,34 @@ func (o *Outbox) Pursue() {
 	default:
 		o.mesh.Peers().Try(voucherWait)
 	}
+}
+
+// appeal is for each tick. It offers one builder all that lacks vouchers, once a try has had its time and no link will do. With no chain, builders keep no orphans.
+func (o *Outbox) appeal() {
+	longOverdue := func(u unvouched) bool {
+		wait := 2 * voucherWait
+		if u.backlog {
+			wait += slowTry
+		}
+		return o.mesh.Steady()-u.since >= o.cfg.Genesis.Tick().Of(wait)
+	}
+	if !o.mesh.Chain().Exists() || o.mesh.TermIsOver() || !o.overdue() || !slices.ContainsFunc(o.unvouched, longOverdue) {
+		return
+	}
+	builder, due := o.mesh.Peers().Appeal()
+	if !due {
+		return
+	}
+	var segments []*set.Segment
+	for _, u := range o.unvouched {
+		segments = append(segments, o.mesh.Live(u.name))
+	}
+	slices.SortFunc(segments, func(a, b *set.Segment) int { return a.Name().Compare(b.Name()) })
+	offer := bequest.Offer{Heir: builder, Paced: true, Appeal: true}
+	for _, e := range o.mesh.Folder().Holding(slices.Compact(segments)) {
+		offer.Assets = bequest.Under(offer.Assets, e.Inputs[0], e.Segments)
+	}
+	o.mesh.Emit(offer)
 }
 
 // ShowColumn has each dial name the segments that wait for vouchers, if those are overdue. That is the relay's claim to a place at a builder,

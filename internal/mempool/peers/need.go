@@ -109,5 +109,8 @@ func (t *Table) hasBuilder() bool {
 func (t *Table) refused(p *Peer) {
 	if p.dialled { // or a peer could put off a whole lane's dials by its own
 		p.dial.refusals, p.dial.refusedAt = p.dial.refusals+1, t.now
+		if !p.IsRelay() {
+			t.appeals.turnedAwayAt = t.now
+		}
 	}
 }

@@ -55,6 +55,7 @@ type Table struct {
 	wanted  []*Peer                // as of the last Plan
 	shunned []*Peer                // oldest first
 	tries   tries
+	appeals appeals
 	far     farDials
 	uplink  uplink
 	stalls  stalls
@@ -305,7 +306,7 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		taken := 0
 		for _, p := range order {
 			take := taken < inputs || !ailing(p) && stranded(p) || taken < inputs+spare && ailing(p) && p.Subscribed
-			if take = take && !(t.Short && !p.Needed() && !t.isHome(p)); take {
+			if take = take && !t.appealHasLine() && !(t.Short && !p.Needed() && !t.isHome(p)); take {
 				taken++
 			}
 			if take != p.Subscribed && p.mayChange() {

@@ -36,7 +36,7 @@ func (t *Table) Try(patience set.Ticks) {
 	x := &t.tries
 	anew := x.lateAt == 0 || t.now-x.lateAt > 2*t.cadence.Length()
 	t.claimPlace()
-	if x.lateAt = t.now; t.trying(patience) || !x.made.Spend(t.cadence, t.now, 0, 1.0/tryEvery, tryBurst-1) {
+	if x.lateAt = t.now; t.trying(patience) || t.appealHasLine() || !x.made.Spend(t.cadence, t.now, 0, 1.0/tryEvery, tryBurst-1) {
 		return
 	}
 	if next := t.nextToTry(anew); next != nil {
@@ -83,10 +83,7 @@ func (t *Table) trying(patience set.Ticks) bool {
 // After that the order is the relay's secret, so that nobody can have arranged for all to be hostile.
 func (t *Table) nextToTry(anew bool) *Peer {
 	x, lane := &t.tries, t.lanes[len(t.lanes)-1]
-	free := func(p *Peer) bool {
-		down := p.dial.unreachable && t.now-p.dial.at < t.cadence.Of(doubtFor)
-		return p.Link == nil && !p.dial.active && !down && t.now >= p.bannedUntil
-	}
+	free := func(p *Peer) bool { return p.Link == nil && !p.dial.active && !p.down() && t.now >= p.bannedUntil }
 	if anew && x.served && free(x.builder) {
 		return x.builder
 	}
@@ -102,6 +99,10 @@ func (t *Table) nextToTry(anew bool) *Peer {
 		}
 	}
 	return nil
+}
+
+func (p *Peer) down() bool {
+	return p.dial.unreachable && p.table.now-p.dial.at < p.table.cadence.Of(doubtFor)
 }
 
 // held reports whether a builder has the relay's second place by a try.

@@ -12,6 +12,7 @@ import (
 // before its proof has come, and a new link starts from nothing. So a relay that finds its own line thin sends fewer proofs at once, and keeps its links.
 //
 // Invariant: a line is not found thin, and does not stay so, while any one peer gets its proofs in time. On a thin line, no peer keeps its turn for longer than DeadAfter.
+// An appeal has a choked line to itself, for as long as a call may last.
 const (
 	// thinAfter is more ticks with a jam on one link than a one-way cut can show, or the start of a delay: the peers hang up before that.
 	thinAfter = DeadAfter + 1
@@ -30,8 +31,10 @@ type uplink struct {
 	jamAt    time.Duration // when any link last showed a jam
 	clearAt  time.Duration // when the last proof was sent that arrived without one
 
-	turns   int           // how many links may carry a proof at once, or 0 if the line is not thin
-	turnsAt time.Duration // when that was set
+	turns    int           // how many links may carry a proof at once, or 0 if the line is not thin
+	turnsAt  time.Duration // when that was set
+	thinAt   time.Duration // when the line was found thin
+	wastedAt time.Duration // when the last proof was sent that was lost with its link
 }
 
 // passage is how the proofs on one link fare. Its times are 0 for never.
@@ -102,7 +105,7 @@ func (p *Peer) notePassage(sinceLast time.Duration) {
 // noteEnd is for a link that ends. If others' proofs have been arriving in time on a thin line, its loss says nothing of the line.
 func (p *Peer) noteEnd() {
 	if t := p.table; p.carrying() && !(t.thin() && t.within(t.uplink.clearAt, roundOfTurns)) {
-		t.uplink.lostAt = t.now
+		t.uplink.lostAt, t.uplink.wastedAt = t.now, max(t.uplink.wastedAt, p.proofs.sentAt)
 	}
 }
 
@@ -121,7 +124,7 @@ func (t *Table) judgeUplink() {
 	switch u := &t.uplink; {
 	case !t.thin():
 		if t.jamLasts() {
-			u.turns, u.turnsAt, u.clearAt = 1, t.now, 0
+			u.turns, u.turnsAt, u.thinAt, u.clearAt = 1, t.now, t.now, 0
 		}
 	case t.draining():
 		u.turns, u.turnsAt = max(1, u.turns/2), t.now
@@ -184,8 +187,15 @@ func (t *Table) thin() bool { return t.uplink.turns > 0 }
 // Choked reports whether a relay's line is so thin that its links end before their proofs arrive.
 func (t *Table) Choked() bool { return t.thin() && t.uplink.lostAt != 0 }
 
-// draining reports whether what was written to such a link may still be taking up the line.
-func (t *Table) draining() bool { return t.thin() && t.within(t.uplink.lostAt, DeadAfter) }
+// tooThin reports whether that has befallen a proof which was sent in its turn, and after some time.
+func (t *Table) tooThin(since time.Duration) bool {
+	return t.Choked() && t.uplink.wastedAt > max(t.uplink.thinAt, since)
+}
+
+// draining reports whether what was written to such a link, or an appeal, may still be taking up the line.
+func (t *Table) draining() bool {
+	return t.thin() && t.within(t.uplink.lostAt, DeadAfter) || t.appealHasLine()
+}
 
 // HasTurn reports whether the line has room for a proof to a peer. On a thin one builders come first, and then whoever has waited longest.
 func (p *Peer) HasTurn() bool {

@@ -150,3 +150,26 @@ func TestARelayThatIsPausedAgainAndAgainHasNoThinLine(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatLosesALoneProofIsLeftToAnAppeal(t *testing.T) {
+	s := newSender()
+	for !s.Choked() {
+		s.run(1, everywhere)
+	}
+	if _, due := s.Appeal(); due {
+		t.Fatal("it appeals before a proof has had the line to itself")
+	}
+	called := map[int]bool{}
+	for range 2 {
+		s.run(20, everywhere)
+		builder, due := s.Appeal()
+		if !due || called[builder] {
+			t.Fatalf("an appeal is due: %v, to %d, after those to %v", due, builder, called)
+		}
+		if _, sent := s.run(32, everywhere); sent > 0 || !s.Choked() {
+			t.Fatalf("during the appeal choked is %v, and %d proofs are sent in a tick", s.Choked(), sent)
+		}
+		called[builder] = true
+		s.Appealed()
+	}
+}

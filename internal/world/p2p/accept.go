@@ -42,6 +42,8 @@ func (h *Host) greet(raw net.Conn) {
 			h.tasks.Go(func() { h.hearIntroduction(c) })
 		case c.service == bequestService:
 			h.tasks.Go(func() { h.inherit(c) })
+		case c.service == appealService:
+			h.tasks.Go(func() { h.hearAppeal(c) })
 		case c.peer == h.cfg.Self:
 			c.close()
 		case c.service == callBackService, c.service == pingService:

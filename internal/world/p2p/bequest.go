@@ -41,9 +41,13 @@ func (cfg Config) giverSeat(key item.Hash) (genesis.Node, bool) {
 
 // Bequeath calls a node, and has give make its requests. Each fails if the node was not reached.
 func (h *Host) Bequeath(heir genesis.Node, give func(call func(request []byte) ([]byte, error))) {
+	h.giveBy(bequestService, heir, give)
+}
+
+func (h *Host) giveBy(service string, heir genesis.Node, give func(call func(request []byte) ([]byte, error))) {
 	ctx, cancel := context.WithTimeout(h.ctx, 2*handshakeTimeout)
 	defer cancel()
-	c, err := h.callHeir(ctx, heir)
+	c, err := h.callHeir(ctx, service, heir)
 	if err != nil {
 		give(func([]byte) ([]byte, error) { return nil, err })
 		return
@@ -84,7 +88,7 @@ func (h *Host) park(c *conn) {
 	}}
 }
 
-func (h *Host) callHeir(ctx context.Context, heir genesis.Node) (*conn, error) {
+func (h *Host) callHeir(ctx context.Context, service string, heir genesis.Node) (*conn, error) {
 	h.mu.Lock()
 	p, found := h.heirs[heir]
 	delete(h.heirs, heir)
@@ -96,7 +100,7 @@ func (h *Host) callHeir(ctx context.Context, heir genesis.Node) (*conn, error) {
 		}
 		p.close()
 	}
-	return h.connect(ctx, heir, bequestService, wire.Column{})
+	return h.connect(ctx, heir, service, wire.Column{})
 }
 
 func (h *Host) inherit(c *conn) {
@@ -131,15 +135,23 @@ func writeSized(w io.Writer, b []byte) error {
 	return err
 }
 
-func readSized(r io.Reader, most int) ([]byte, error) {
+func readSize(r io.Reader, most int) (int, error) {
 	var size uint32
 	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
-		return nil, err
+		return 0, err
 	}
 	if int64(size) > int64(most) {
-		return nil, fmt.Errorf("%d bytes, at most %d", size, most)
+		return 0, fmt.Errorf("%d bytes, at most %d", size, most)
+	}
+	return int(size), nil
+}
+
+func readSized(r io.Reader, most int) ([]byte, error) {
+	size, err := readSize(r, most)
+	if err != nil {
+		return nil, err
 	}
 	b := make([]byte, size)
-	_, err := io.ReadFull(r, b)
+	_, err = io.ReadFull(r, b)
 	return b, err
 }

@@ -114,6 +114,7 @@ type Host struct {
 	challenges                 *edge.Pool
 	introductions              *edge.Pool
 	bequests, buildersBequests *edge.Pool
+	appeals                    *edge.Pool
 	decoder                    *wire.Decoder
 	traffic                    Traffic
 	// events is unbuffered: a link has one message in memory at most, and
@@ -157,7 +158,7 @@ func Start(cfg Config) (*Host, error) {
 		standbys: make(map[genesis.Node]standby),
 	}
 	h.challenges, h.introductions = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions)
-	h.heirs = map[genesis.Node]parked{}
+	h.heirs, h.appeals = map[genesis.Node]parked{}, edge.NewPool(appealBytes)
 	h.bequests, h.buildersBequests = edge.NewPool(maxBequests), edge.NewPool(maxBequests+len(cfg.Genesis.Builders))
 	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)
 	h.door = newDoor(cmp.Or(cfg.Handshakes, maxHandshakes), NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))

@@ -47,6 +47,9 @@ func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net
 func (h *Host) offers(peer genesis.Node) []string {
 	offered := []string{linkService, pingService}
 	if h.cfg.Genesis.IsRelay(peer) {
+		if h.cfg.Heir != nil && !h.cfg.Genesis.IsRelay(h.cfg.Self) {
+			offered = append(offered, appealService)
+		}
 		return append(offered, callBackService)
 	}
 	h.mu.Lock()

@@ -1,0 +1,80 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// Relay 0's peers pass nothing on, and every builder ends its links at once, as one does whose places liars have taken.
+func TestARelayThatGetsNoPlaceHasItsItemsIncluded(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(4)
+	s.Intercept = func(from int, effect core.Effect) core.Effect {
+		send, sends := effect.(core.Send)
+		switch {
+		case sends && min(from, send.Peer) == 0 && max(from, send.Peer) >= sagaBuilder:
+			return core.Hangup{Peer: send.Peer}
+		case sends && from == 0 && send.Message.Kind() != wire.KindBeat:
+			return nil
+		}
+		if dial, dials := effect.(core.Dial); dials && from == 0 && dial.Peer >= sagaBuilder {
+			s.Post(0, core.Connected{Peer: dial.Peer})
+			s.Post(0, core.Disconnected{Peer: dial.Peer})
+			return nil
+		}
+		return effect
+	}
+	var bodies []item.Body
+	for range 3 {
+		bodies = append(bodies, lasting(s.Stage, 15*time.Second))
+		accept(t, s.Stage, 0, bodies[len(bodies)-1])
+		s.Ticks(1)
+	}
+	s.blocks(15)
+	for i, body := range bodies {
+		if s.included[body.ID()] == 0 {
+			t.Errorf("item %d has expired", i)
+		}
+	}
+}
+
+func TestAppealsGetARelayNoMoreThanItsAllowance(t *testing.T) {
+	t.Parallel()
+	const rating, ticks, each = 8, 100, 16 // the rating is for a tick
+	network := fixture.NewChain(4, 1, time.Second)
+	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 2*rating, 4<<10
+	s := stage.New(network)
+	s.Kill(0)
+	next, given := newItems(s), 0
+	for range ticks {
+		if give(s, 0, forge(s, ripeName(s, 0), each, next)) {
+			given += each
+		}
+	}
+	allowance := 2*bequest.BaseClaim(s.Genesis)*17/16/bequest.ItemWeight + 4*rating + ticks*rating/20
+	if given == 0 || given > allowance {
+		t.Errorf("the builder took %d items, and the allowance is %d", given, allowance)
+	}
+}
+
+func TestABuilderHearsARelaysAppealsOnlyNowAndThen(t *testing.T) {
+	const builders, ticks = 4, 32
+	s := stage.New(fixture.NewChain(4, builders, time.Second))
+	s.Kill(0)
+	next, heard := newItems(s), 0
+	for range ticks {
+		if give(s, 0, forge(s, ripeName(s, 0), 1, next)) {
+			heard++
+		}
+	}
+	if want := ticks / (4 * builders); heard != want {
+		t.Errorf("it heard %d in %d ticks, want %d", heard, ticks, want)
+	}
+}
