@@ -25,7 +25,22 @@ func (b *Builder) tendOrphans() {
 		b.resubmitter.Tick(lapsed, b.mesh.Roster(), b.mesh.Time())
 		b.will.Tick(append(b.estate(orphans), b.probes()...), b.mesh.Roster())
 		b.replicas.Covered(b.will.Released())
+		b.survey.Tick(b.inReach)
 	}
+}
+
+func (b *Builder) inReach(builder genesis.Node) bool {
+	p := b.mesh.Peers().Find(builder)
+	return p != nil && p.Live()
+}
+
+func (b *Builder) offered(e bequest.Offered) {
+	if len(e.Assets) == 0 {
+		b.orphans.Owe(b.survey.Offered(e, b.mesh.Roster()))
+		return
+	}
+	b.will.Offered(e)
+	b.replicas.Overdue(b.will.ReleasedBy(e))
 }
 
 func (b *Builder) equivocates(seat genesis.Seat) bool {

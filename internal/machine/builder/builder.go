@@ -64,6 +64,7 @@ type Builder struct {
 	replicas *replica.Log
 	orphans  *orphan.Pool
 	will     *bequest.Will
+	survey   *bequest.Survey
 
 	resubmitter *resubmit.Sender
 	ration      ration
@@ -105,6 +106,7 @@ func New(cfg core.Config) *Builder {
 	b.exchange.line = line{tick: g.Tick(), uplink: cmp.Or(cfg.Uplink, usualUplink)}
 	b.exporter = export.New(g, cfg.Cores, b.schedule.aligned, role{b})
 	b.orphans, b.will, b.resubmitter = orphan.New(cfg, b.mesh), bequest.NewWill(cfg, b.mesh.Emit), resubmit.New(cfg, b.mesh.Emit)
+	b.survey = bequest.NewSurvey(cfg, b.mesh.Emit)
 	b.replicas = replica.New(cfg, b.mesh, b.orphans, b.courier.Synced)
 	return b
 }
@@ -150,8 +152,7 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 		b.finality.Finalized(e)
 		b.ration.spend(b.mesh.Rated(), b.mesh.Time(), e.Notice, b.orphans.Drop(e.Notice.Settlement.Settles))
 	case bequest.Offered:
-		b.will.Offered(e)
-		b.replicas.Overdue(b.will.ReleasedBy(e))
+		b.offered(e)
 	case resubmit.Answered:
 		b.resubmitter.Answered(e)
 	default:

@@ -124,3 +124,24 @@ func TestARelayClaimsHalfOfItsAllowanceForWhatSomeBuilderMayLack(t *testing.T) {
 		}
 	}
 }
+
+func TestABuilderThatRestartsLearnsWhoHasDrawnAnAllowance(t *testing.T) {
+	t.Parallel()
+	for items, want := range map[int]bool{10: true, 1000: false} {
+		network := fixture.NewChain(hostileBuilder, 4, time.Second)
+		network.Genesis.RatedItemsPerS = 1000 // so that an allowance is repaid slowly
+		s := stage.New(network)
+		s.Kill(0)
+		maker := burstStage{Stage: s}
+		twins := []*set.Segment{maker.segmentFor(4*time.Second, ripeName(s, 0), items)}
+		give(s, hostileBuilder, bequest.Under(nil, maker.prove(twins).Input(), twins))
+		s.Ticks(9)
+		restart(s, len(s.Nodes)-1)
+		if s.Ticks(6); len(s.Builder().Orphans(twins[0].Name())) > 0 {
+			t.Fatal("the orphan has yet to expire")
+		}
+		if got := vouchesAtOnce(s); got != want {
+			t.Errorf("after an orphan of %d items, the builder vouches at once: %v", items, got)
+		}
+	}
+}

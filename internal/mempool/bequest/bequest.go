@@ -108,6 +108,8 @@ type (
 		// Room has what the heir will keep and propose whatever else comes, or would if it were sent now.
 		Room set.Bitmap
 		Busy bool // it takes no bequest from this giver now
+		// Debts answer an empty list: see Survey.
+		Debts []Debt
 	}
 	// Offered is an event at the giver.
 	Offered struct {
@@ -266,7 +268,7 @@ type Call func(request []byte) (answer []byte, _ error)
 func (o Offer) Make(call Call) Offered {
 	encoded, err := call(o.List())
 	r := codec.NewReader(encoded)
-	answer := Answer{r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bool()}
+	answer := Answer{r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bool(), readDebts(&r)}
 	if cmp.Or(err, r.Finish()) != nil {
 		return o.Failure()
 	}
@@ -314,5 +316,6 @@ func (h *Heir) Answer(request []byte) ([]byte, error) {
 	w.Bitmap(answer.Rivalled)
 	w.Bitmap(answer.Room)
 	w.Bool(answer.Busy)
+	writeDebts(&w, answer.Debts)
 	return w.Buffer(), nil
 }

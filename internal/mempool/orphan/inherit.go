@@ -73,6 +73,9 @@ func (p *Pool) Answer(key bequest.Giver, list []bequest.Listed) (a bequest.Answe
 		from.rest = appealTicks * p.mesh.Roster().Builders()
 	}
 	a.Busy = question || from.ahead > bequest.MaxBytes(p.cfg.Genesis)/2
+	if len(list) == 0 {
+		a.Debts = p.debts()
+	}
 	type claim struct {
 		genesis.Seat
 		excess bool

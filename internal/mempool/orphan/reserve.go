@@ -1,6 +1,7 @@
 package orphan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -75,6 +76,27 @@ func (p *Pool) Exposed() (seats []genesis.Seat) {
 
 // Strained reports whether an origin's orphans may have left too little room for its next segments, should those be orphans too.
 func (p *Pool) Strained(seat genesis.Seat) bool { return p.allowances.strained(seat) }
+
+// debts lists what the strained origins have drawn, the largest first.
+func (p *Pool) debts() (debts []bequest.Debt) {
+	for seat, d := range p.allowances.drawn {
+		if p.Strained(seat) {
+			debts = append(debts, bequest.Debt{Relay: p.cfg.Genesis.RelayAt(seat), Weight: d.own + d.adopted})
+		}
+	}
+	slices.SortFunc(debts, func(a, b bequest.Debt) int { return cmp.Or(b.Weight-a.Weight, a.Relay-b.Relay) })
+	return debts[:min(len(debts), bequest.MostDebts)]
+}
+
+// Owe takes what origins have drawn at other builders. That strains them here too, and takes none of their room.
+func (p *Pool) Owe(debts []bequest.Debt) {
+	for _, debt := range debts {
+		seat := p.cfg.Genesis.Seat(debt.Relay)
+		d := p.allowances.drawn[seat]
+		d.adopted = max(d.adopted, debt.Weight-d.own)
+		p.allowances.drawn[seat] = d
+	}
+}
 
 func (p *Pool) hasRoom(from bequest.Giver, name set.Name, weight int, excess bool) bool {
 	r, seat := &p.reserved, genesis.SeatOf(name)
