@@ -42,3 +42,17 @@ But every shard has liars, and all 400 kept the relay out for 28 s, where 25 do 
 **Left to try.** Take a needy relay's segments on a short call that needs no place, within a budget of checks.
 
 **Since then** [tries](../repair-budget.md) have replaced the round of all builders. A relay whose builder declines it dials no other unless its vouchers are overdue, so the spare places stay free. Liars can still take them.
+
+## Appeals
+
+The short call is built. A relay that a builder has turned away, and whose segments are long overdue, [gives them to one builder after another](../../docs/protocol/mempool.md#appeals) as orphans.
+They draw on the relay's own allowance, which no liar can use, and the builder passes them on to the others.
+
+**Tests,** in virtual time. In `TestARelayThatGetsNoPlaceHasItsItemsIncluded` no peer passes anything on and no builder gives a place, and items with lives of 15 s are included.
+`TestAppealsGetARelayNoMoreThanItsAllowance` and `TestABuilderHearsARelaysAppealsOnlyNowAndThen` bound what a liar gains. They replace the assertion that no relay with a seat may hand on its own segment.
+On real processes an appeal was seen only on [a thin line](bug-770-a-line-too-thin-for-one-proof.md).
+
+**Cost.** A hostile relay can now spend its allowance with no builder's help. At full size a hostile tenth can have each builder check 2.5 more proofs a tick, and hold 128 MiB of calls.
+
+**Still open.** Liars still keep the places, so the relay gets no vouchers and answers `unconfirmed`. Each hostile builder that it calls costs it 4 to 20 s.
+After about 1,100 such items its segments are excess, and have only the common room, which liars can fill. With no chain there are no appeals.

@@ -39,3 +39,14 @@ The test has no twin process and no client: it counts a segment as `replicated` 
 `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` is expected to fail. Three processes with one key have 10,000 items each, and each one's are at one builder.
 
 **Left to try.** Prints in the builders' announcements would show a twin within a tick. A quota at the door for former keys.
+
+## A voucher that restarts
+
+A builder that starts now asks the others what each origin has drawn, and believes as much as over a third report (`bequest.Survey`). So it no longer vouches at once for a segment that they have no room for.
+`TestABuilderThatRestartsLearnsWhoHasDrawnAnAllowance` fails without that.
+
+The loss itself was not reproduced. In virtual time, among 40 builders and 25 hostile relays, a restarted builder vouched for a bundle of a twin whose allowance was spent, and the ration got it into the next block. It now withholds that voucher.
+
+**Cost.** One short call to each other builder after a start. An older builder answers it with no debts.
+
+**Left of that row:** a builder that restarts in a cut, or vouches before the answers have come, and a relay's third process. To vouch for nothing until a quorum has answered would close the first two, and end `replicated` after any restart in a halt.

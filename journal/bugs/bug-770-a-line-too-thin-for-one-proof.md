@@ -1,4 +1,4 @@
-# Bug 770: items expire behind a line that is too thin for one proof (open)
+# Bug 770: items expire behind a line that is too thin for one proof (partly fixed)
 
 **Found by** trying the fix of [bug 750](bug-750-a-thin-uplink-delivers-nothing.md) on thinner lines, on real processes.
 
@@ -10,6 +10,21 @@ In the simulator, items with lives of 25 s also expire at 500 kbit/s, behind wha
 **Tried.** The fix of bug 750 ends the accepting, which used to go on for ever. Remembering a jam for longer, and ignoring peers that have yet to hear the relay, took it from 14 s to between 8 and 10 s at 250 kbit/s.
 It can't go to nothing: for the first 3 s the relay sees just what it would in a one-way cut, in which it must accept.
 
-**Left to try.** Let the transport report a message that is still arriving, and count that as hearing the peer. The relay's turn would then have to last as long as its proof does. That lowers the limit, and doesn't remove it.
+**Partly fixed** by the [appeals](../../docs/protocol/mempool.md#appeals) of [bug 118](bug-118-builders-that-decline.md). A call has no beats, and may take 16 s. A relay makes one once it has lost a proof that had the line to itself.
 
-**Expected failure:** `open/a-line-too-thin-for-one-proof`.
+| real processes, lives of 60 s, one run each | items after the first 5 s that expired |
+| --- | --- |
+| 250 kbit/s, before | 18 of 18 |
+| 250 kbit/s, now | 0 of 14 |
+| 120 kbit/s, now | 15 of 15: four appeals failed |
+
+**Trials that failed.** At first the line seemed clear while no proof was sent, so the relay went back to all its links in the middle of the call.
+And while it went on taking its peers' proofs and trying builders, the first appeal timed out even at 250 kbit/s.
+
+**Test.** `TestALineThatLosesALoneProofIsLeftToAnAppeal`.
+
+**Cost.** A choked relay takes no proofs during an appeal, and a hostile builder can draw one out for 16 s.
+
+**Still open.** The relay can't know its line before it has tried it, so some line is always too thin for what it took meanwhile. What fills a line of 120 kbit/s, on which a proof should take 9 s, was not traced.
+
+**Expected failure:** `open/a-line-too-thin-for-one-proof`, whose items live for 25 s. The simulator also lets closed links send all that they had begun, so no appeal gets through there.
