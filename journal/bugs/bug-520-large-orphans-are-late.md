@@ -50,3 +50,9 @@ The loss itself was not reproduced. In virtual time, among 40 builders and 25 ho
 **Cost.** One short call to each other builder after a start. An older builder answers it with no debts.
 
 **Left of that row:** a builder that restarts in a cut, or vouches before the answers have come, and a relay's third process. To vouch for nothing until a quorum has answered would close the first two, and end `replicated` after any restart in a halt.
+
+## An attempt on the first row
+
+A builder was made to ask the others about an origin's live segments as soon as they passed two claims, so as to find a twin before any block does.
+In `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` that left 15,000 items for further blocks, in place of 9,500, so it was not kept.
+The likely cause, which was not traced: a block has only 2,048 items of a known equivocator until a quorum holds them, and takes an unknown one's whole. Prints in the announcements would meet the same limit.

@@ -52,3 +52,19 @@ The tests wipe the honest builder where the argument cuts it off, which changes 
 | A relay refuses B unless it outlives A by two blocks. | Clients with equal lifetimes could send only once in two blocks. |
 
 None saves B from a hostile builder that keeps both items back. **Verdict:** the wording of both promises could be kept, but no fix keeps both the order and the item. The bug rightly stays open, and listed.
+
+## An attempt: B repeats A
+
+The first of those ways was built, since it alone could save the item. A new segment repeated the live items of each followed segment that lacked a quorum's vouchers, and linked to what those waited for, in place of them. Beyond 64 such items it linked as before.
+
+In `TestADeliveredItemWaitsForNoSegmentThatEveryHonestBuilderLacks` B was then included, and the relay's tests of order passed.
+
+| simulated, one run each | without | with repeats |
+| --- | --- | --- |
+| `inclusion`: what the worst relay sends | 3.4 MB/s | 5.3 MB/s |
+| 64 relays at 94% of the rating, with two builders of four paused for 20 s: items refused | none | 1,810 of 15,044, as `pool_full` |
+
+**It was not kept.** While no quorum vouches, each segment repeats all the earlier ones, so the pools fill in the very halt that needs their room. And after some seconds of such a halt every relay is past the limit, and links again.
+A busy relay is past it at once. So the bug stays wherever builders are away for long, and a higher limit only fills the pools sooner. A hostile builder could still keep both items back.
+
+The other two ways were not built. One changes only a word, and the other refuses nearly every item of a steady client.
