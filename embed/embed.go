@@ -63,6 +63,9 @@ type Config struct {
 	// Engine takes the place of CometBFT. Every node needs it if Genesis names one, and none may have it otherwise.
 	Engine Engine
 
+	// KeyFile is a path outside Dir, such as that of the key. It is not read: a builder makes an empty file beside it once a batch is final.
+	// Builders that have none take the loss of every node's Dir for a launch, and begin the chain again.
+	KeyFile string
 	// Listen is the host:port for peers, if not the one in Genesis.
 	Listen string
 	// Join lists the API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one.
@@ -96,7 +99,7 @@ func Run(ctx context.Context, c Config) error {
 	defer log.Close()
 	opts := node.Options{
 		Genesis: c.Genesis, Key: c.Key, Dir: c.Dir, API: c.API, Address: c.Listen, Token: c.Token, Origins: c.Origins,
-		Join: c.Join, Checkpoint: c.Checkpoint,
+		Join: c.Join, Checkpoint: c.Checkpoint, KeyFile: c.KeyFile,
 		Gateway: c.Gateway, Limits: c.Limits, KeepBatches: c.KeepBatches, Log: log.Logger(), Seams: node.Seams{Prover: c.Prover},
 	}
 	if opts.Certificate = c.GetCertificate; c.Certificate != nil {

@@ -2,10 +2,26 @@
 
 import random
 import shutil
+from typing import Any
 
+from record import now
 from spec.turns import turns
 
 from .play import play, sleep, together
+
+
+async def vouch(n: Any, waiting: list[Any]) -> None:
+    """Plays the operator of docs/operations.md, once a builder asks for one: most disks are lost, and the first relay has kept its own."""
+    give_up, why = now() + 30_000, ""
+    while "--renew" not in why and now() < give_up:
+        await sleep(0.1)
+        if (answer := await waiting[0].api.call("/v1/status")).status == 200:
+            why = answer.json().get("chain", {}).get("not_voting", "")
+    n.expect(24, "--renew" in why, "builders on empty disks went on by the word of a few nodes that may have been away")
+    _, checkpoint, _ = await n.command("checkpoint", "--renew", "--api", f"{n.relays[0].api.host}:{n.relays[0].api.port}")
+    for builder in waiting:
+        builder.flags = ["--checkpoint", checkpoint.strip()]
+    await n.bounce(waiting, 0)
 
 
 @play(lifetime=(20, 60))
@@ -45,6 +61,7 @@ async def most_disks_lost(n):
     await n.at(12)
     await n.next("batch")
     await n.bounce(n.builders + n.relays[2:], 1, n.wipe)
+    await vouch(n, n.builders)
     await n.at(60)
 
 
@@ -77,7 +94,10 @@ async def a_slow_survivor(n):
     """Three builders of four, and four relays of six, are wiped. The fourth builder has every batch, and all that it sends takes half a second longer."""
     await n.at(24)
     await n.next("batch")
-    await together(n.slow_down(n.builders[3:], 500, 25), n.bounce(n.builders[:3] + n.relays[2:], 1, n.wipe))
+    slow = n.spawn(n.slow_down(n.builders[3:], 500, 25))
+    await n.bounce(n.builders[:3] + n.relays[2:], 1, n.wipe)
+    await vouch(n, n.builders[:3])
+    await slow
     await sleep(20)
 
 

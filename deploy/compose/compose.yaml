@@ -17,6 +17,7 @@ x-node: &node
 # A builder is healthy once it has all its batches. Wipe or replace one only while the others are.
 x-builder: &builder
   <<: *node
+  volumes: ["network:/etc/tidewater", /data] # it notes the launch beside its key
   healthcheck:
     test: [CMD, wget, -qO, /dev/null, "http://127.0.0.1:7400/syncz"]
     interval: 5s

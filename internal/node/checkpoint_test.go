@@ -63,6 +63,7 @@ func TestABuilderNeitherVotesNorDeniesBelowItsCheckpoint(t *testing.T) {
 	j.wantWaiting(c.Height)
 
 	j.up(2) // it has only a notice, which is enough to go on from
+	j.vouch()
 	j.awaitStatus("its vote", j.apis[juryBuilder], func(s client.Status) bool { return s.Ready && s.Height > c.Height && s.Chain.NotVoting == "" })
 }
 

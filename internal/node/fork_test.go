@@ -39,8 +39,9 @@ func TestARelayThatHasLeaptToARivalBringsItsOwnChainBackIfThatIsChosen(t *testin
 		j.wipe(n)
 	}
 	for n := range j.apis {
-		j.apis[n], _ = j.start(n, vfs.Default, func(o *Options) { o.Checkpoint = chosen })
+		j.apis[n], j.stops[n] = j.start(n, vfs.Default, func(o *Options) { o.Checkpoint = chosen })
 	}
+	j.vouch()
 	for _, api := range j.apis {
 		s := j.awaitStatus("the cure", api, func(s client.Status) bool {
 			return s.Chain != nil && (s.Chain.Fork != "" || s.Ready && witnessedBy(s) > chosen.Height+3)

@@ -31,6 +31,7 @@ type memoryFile struct {
 	birth    uint64
 	voteless bool // it started with no record of votes, and none of a witnessed batch
 	launched bool // see launchMark
+	unmarked bool // it has no such mark, and could make none
 }
 
 // An origin is the folder in which a builder last saw the chain go on, and its first start since then in the folder that it has now.
@@ -77,6 +78,7 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 	if n.opts.KeyFile != "" {
 		_, err := n.opts.FS.Stat(f.launchMark())
 		f.launched = !errors.Is(err, fs.ErrNotExist)
+		f.unmarked = !f.launched && !f.canMark()
 	}
 	return f, nil
 }
@@ -88,6 +90,13 @@ func (f *memoryFile) copied() bool {
 // launchMark is an empty file that says that the network has had a final batch. It lies beside the key, which outlives the folder.
 func (f *memoryFile) launchMark() string {
 	return fmt.Sprintf("%s.%v.launched", f.opts.KeyFile, f.owner.Network)
+}
+
+// canMark reports whether the builder can write beside its key. If it can't, the lack of a mark shows nothing.
+func (f *memoryFile) canMark() bool {
+	trial := f.launchMark() + ".trial"
+	file, err := f.opts.FS.Create(trial, vfs.WriteCategoryUnspecified)
+	return err == nil && errors.Join(file.Close(), f.opts.FS.Remove(trial)) == nil
 }
 
 // review is called on the loop, again and again, and starts the writes that are due. It is told whether the chain has gone on
@@ -110,6 +119,8 @@ func (f *memoryFile) review(outlived, doubted bool) witness.Memory {
 		return witness.Intact
 	case f.launched:
 		return witness.Wiped
+	case f.unmarked:
+		return witness.Unmarked
 	}
 	return witness.Empty
 }
@@ -137,7 +148,7 @@ func (f *memoryFile) markLaunch() {
 		err = synced(f.opts.FS.OpenDir(filepath.Dir(f.launchMark())))
 	}
 	if err != nil {
-		f.log.Warn("cannot note the launch beside the key; make this empty file, or the loss of every node's folder would pass for a launch", "file", f.launchMark(), "err", err.Error())
+		f.log.Warn("cannot note the launch beside the key; make this empty file if the key's folder may become writable, or the loss of every node's folder would then pass for a launch", "file", f.launchMark(), "err", err.Error())
 	}
 }
 

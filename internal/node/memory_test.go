@@ -52,6 +52,27 @@ func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *tes
 	}
 }
 
+func TestABuilderThatCannotNoteALaunchTakesNoLossForOne(t *testing.T) {
+	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "no such folder", "node.key")
+	j.stopAfterCheckpoint()
+	for n := range j.apis {
+		j.wipe(n)
+	}
+	j.up(0, 1, 2)
+	var word chain.Checkpoint
+	settings := func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, word }
+	builder, stop := j.start(juryBuilder, vfs.Default, settings)
+	s := j.awaitStatus("the survey", builder, votesOrAsksForAWord)
+	if !strings.Contains(s.Chain.NotVoting, "beside its key") {
+		t.Fatalf("it begins the chain again, or doesn't say why not: %+v", s.Chain)
+	}
+	fixture.Must(0, word.UnmarshalText([]byte(s.Chain.Unwitnessed)))
+	word.AsOf = item.TimeOf(time.Now())
+	stop()
+	builder, _ = j.start(juryBuilder, vfs.Default, settings)
+	j.awaitFile(builder, 1)
+}
+
 // No older release wrote chain/origin.
 func TestAnUpgradeOnTheNodesOwnFoldersNeedsNoWord(t *testing.T) {
 	j := newJury(t)
@@ -74,6 +95,18 @@ func TestABackupFromBeforeTheUpgradeIsACopyEvenWithoutItsVotes(t *testing.T) {
 	if copiesShow := store.Birth(vfs.Default, j.dir) != 0; copiesShow && s.Chain.NotVoting == "" {
 		t.Fatalf("it votes after height %d, on the word of one relay", s.Height)
 	}
+}
+
+// vouch waits until the builder asks for its operator's word, and restarts it with that.
+func (j *jury) vouch() {
+	s := j.awaitStatus("its request for a word", j.apis[juryBuilder], func(s client.Status) bool {
+		return s.Chain != nil && strings.Contains(s.Chain.NotVoting, "--renew")
+	})
+	j.down(juryBuilder)
+	j.apis[juryBuilder], j.stops[juryBuilder] = j.start(juryBuilder, vfs.Default, func(o *Options) {
+		fixture.Must(0, o.Checkpoint.UnmarshalText([]byte(s.Chain.Unwitnessed)))
+		o.Checkpoint.AsOf = item.TimeOf(time.Now())
+	})
 }
 
 func votesOrAsksForAWord(s client.Status) bool {

@@ -18,6 +18,8 @@ const (
 	Wiped
 	// Copied is a copy of a folder, of any age.
 	Copied
+	// Unmarked is Empty, of a builder that would have had nowhere to note a final batch.
+	Unmarked
 )
 
 // NoteMemory says what a builder's disk is worth, until the chain has gone on since its start.
@@ -35,14 +37,16 @@ func (t *Tally) unvouched(jurors int) string {
 			builders++
 		}
 	}
-	// One disk may be all that is left of a final batch, and empty builders must go on from it.
-	enough, disk := jurors+builders > 0, "has lost its record of votes"
-	if t.memory == Copied {
-		enough, disk = jurors >= inEveryQuorum(len(t.latest.relays)) || builders > len(t.builders())-t.quorumOfBuilders(), "is a copy"
-	}
-	if enough {
+	// Fewer may all have been away, or cut off, while the others made a batch final.
+	if jurors >= inEveryQuorum(len(t.latest.relays)) || builders > len(t.builders())-t.quorumOfBuilders() {
 		return ""
 	}
-	return fmt.Sprintf("its folder %s, and too few nodes have their own disks to rule out a final batch above %d; start a node that has the later batches, "+
-		"or if there are none, restart the builders with the --checkpoint that `tidewater checkpoint --renew` prints", disk, tip)
+	loss := "its folder has lost its record of votes"
+	if t.memory == Copied {
+		loss = "its folder is a copy"
+	} else if t.memory == Unmarked && tip == 0 {
+		loss = "it can't write beside its key, so it can't tell a launch from the loss of its folder"
+	}
+	return fmt.Sprintf("%s, and too few nodes have their own disks to rule out a final batch above %d; start a node that has the later batches, "+
+		"or if there are none, restart the builders with the --checkpoint that `tidewater checkpoint --renew` prints", loss, tip)
 }

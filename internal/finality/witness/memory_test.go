@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // A loss is of the disks of all but the first so many of four relays and four builders. Every node is up, with the same tip.
@@ -36,7 +35,11 @@ func TestNodesThatMayAllHaveForgottenWaitForAnOperator(t *testing.T) {
 		{memory: witness.Wiped}:                       true,
 		{memory: witness.Wiped, builders: 1}:          true, // which takes it for a launch
 		{memory: witness.Empty, tip: 1}:               true,
-		{memory: witness.Empty, tip: 1, builders: 1}:  false,
+		{memory: witness.Empty, tip: 1, builders: 1}:  true, // the other three may have decided more
+		{memory: witness.Empty, tip: 1, builders: 2}:  false,
+		{memory: witness.Wiped, tip: 1, relays: 2}:    false,
+		{memory: witness.Unmarked}:                    true,
+		{memory: witness.Unmarked, tip: 1, relays: 2}: false,
 		{memory: witness.Copied}:                      true,
 		{memory: witness.Copied, tip: 1}:              true,
 		{memory: witness.Copied, tip: 1, relays: 1}:   true, // the other three may have witnessed more
@@ -53,5 +56,7 @@ func TestNodesThatMayAllHaveForgottenWaitForAnOperator(t *testing.T) {
 
 // The relay that kept its disk may have been away while the others witnessed batch 2.
 func TestEmptyBuildersGoByNoRelayThatMayHaveBeenAway(t *testing.T) {
-	knownbug.Expect(t, 720, loss{memory: witness.Wiped, tip: 1, relays: 1}.survey() == "", "one relay of four has ended the survey")
+	if why := (loss{memory: witness.Wiped, tip: 1, relays: 1}).survey(); !strings.Contains(why, "--renew") {
+		t.Errorf("one relay of four has its disk, and it says %q", why)
+	}
 }
