@@ -95,7 +95,7 @@ func (t *Tally) countRelays() {
 	t.raise(t.byOtherBuilders(t.oneIsHonest()))
 	r := t.chain.Roster()
 	t.draw(&t.latest, r.Number())
-	t.draw(&t.oldest, max(t.oldest.number, r.InForceAfter(max(t.recalled, t.witnessed.Height(), t.byFeeds()))))
+	t.draw(&t.oldest, max(t.oldest.number, r.InForceAfter(max(t.recalled, t.witnessed.Height(), t.byJurors()))))
 	for range rostersInTick {
 		begins, ends := term(r, t.oldest.number)
 		if reached := t.reached(t.oldest, false); reached >= begins {
@@ -148,18 +148,6 @@ func (t *Tally) byOtherBuilders(count int) uint64 {
 		}
 	}
 	return reachedBy(count, heights)
-}
-
-// byFeeds is the height that so many of the latest jury take as witnessed that one is honest. So an honest builder once did,
-// and the juries from before it have done their part. That is all it shows here: the builder still counts its own quorum.
-func (t *Tally) byFeeds() uint64 {
-	var heights []uint64
-	for relay, key := range t.latest.all {
-		if w := t.words.of(relay); w.memberKey == key && w.witnessed > 0 {
-			heights = append(heights, w.witnessed)
-		}
-	}
-	return reachedBy(len(t.latest.relays)/10+1, heights)
 }
 
 // Unsurveyed says why a batch that was witnessed before this builder started may be above its tip, or returns "".

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // growing is a court whose first blocks take it from three relays to more, by one each.
@@ -36,6 +35,13 @@ func grown(t *testing.T, builders int) *court {
 	c.tick(roundTicks)
 	c.wantWitnessed(t, 7, c.all()[2:]...)
 	return c
+}
+
+// giveUpOnFounders has builders count the unsure pledges of the relays that joined, so that only the old juries are in the way.
+func (c *court) giveUpOnFounders() {
+	for _, builder := range c.builders {
+		c.start(builder, 0, 1)
+	}
 }
 
 func (c *court) giveUpTo(top uint64, to ...genesis.Node) {
@@ -70,6 +76,7 @@ func TestTheWordOfFeedsPassesOldJuriesAndWitnessesNothing(t *testing.T) {
 
 func TestATenthOfTheRelaysCannotPassAnOldJury(t *testing.T) {
 	c := growing(20, 1)
+	c.giveUpOnFounders()
 	c.setDown(true, 0, 1)
 	c.giveUpTo(18, c.all()[2:]...)
 	lie := func(n *chain.Notice, relays ...genesis.Node) {
@@ -87,6 +94,7 @@ func TestATenthOfTheRelaysCannotPassAnOldJury(t *testing.T) {
 
 func TestNoBuilderCanPassAnOldJuryInTheNameOfItsFeeds(t *testing.T) {
 	c := growing(8, 4)
+	c.giveUpOnFounders()
 	c.setDown(true, 0, 1)
 	c.giveUpTo(6, c.all()[2:]...)
 	c.nodes[c.builders[0]].tamper = func(_ genesis.Node, b *wire.Beat) { b.Witnessed = markOf(notice(6)) }
@@ -112,7 +120,7 @@ func TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo(t *testing.T) {
 	c := grown(t, 1)
 	c.forget(c.builders...)
 	for _, relay := range c.relays[2:] {
-		c.start(relay)
+		c.start(relay).RecallSureAt(0) // which is saved with the notice
 		c.giveUpTo(8, relay)
 	}
 	for _, builder := range c.builders { // the chain has gone on since
@@ -120,9 +128,18 @@ func TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo(t *testing.T) {
 	}
 	c.tick(4 * roundTicks)
 	c.wantSurveyed(t, true, c.builders...)
-	knownbug.Expect(t, 214, c.nodes[c.builders[0]].Witnessed() == nil, "six relays of eight have pledged, and nothing is witnessed")
+	c.wantWitnessed(t, 8, c.all()[2:]...)
+}
 
-	c.setDown(false, 0)
+func TestABuilderNeedsNoFoundersThoughItsFeedsAreUnderATenthOfTheRelays(t *testing.T) {
+	const top = 39
+	c := growing(39, 13)
+	c.giveUpTo(top, c.all()...)
+	c.tick(2 * roundTicks)
+	c.wantWitnessed(t, top, c.all()...)
+	c.setDown(true, 0, 1)
+	c.wipe(c.builders...)
+	c.giveUpTo(top, c.builders...)
 	c.tick(4 * roundTicks)
-	c.wantWitnessed(t, 8, c.builders...) // so a founder was what it waited for
+	c.wantWitnessed(t, top, c.builders...)
 }

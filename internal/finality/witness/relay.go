@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
 
 const (
@@ -23,9 +24,7 @@ const (
 // saving is what a relay pledges, and how long it has waited for word.
 type saving struct {
 	saved, pledged *chain.Notice
-	blank          bool   // see NoteBlank
-	filledAt       uint64 // the height that it had saved when that ended
-	forgotUntil    uint64 // no pledge that it has lost with its disk is above this height
+	past           past
 	unfedFor       uint64 // ticks with no link to a builder
 	asking         bool   // the builders, for the time
 	gap            gap
@@ -34,9 +33,22 @@ type saving struct {
 	remembered chain.Checkpoint // see RecallWitnessed
 }
 
+// past is what a relay may have forgotten of its pledges.
+type past struct {
+	blank       bool   // see NoteBlank
+	filledAt    uint64 // the height that it had saved when that ended
+	forgotUntil uint64 // no pledge that it has lost with its disk is above this height
+	wasSure     bool   // by its disk, at its start
+}
+
 // RecallWitnessed takes from a relay's disk the batch that an earlier life took as witnessed. It names that to
-// builders, which may have forgotten that older juries have done their part (see byFeeds). It serves for FirmEpoch too.
+// builders, which may have forgotten that older juries have done their part (see byJurors). It serves for FirmEpoch too.
 func (t *Tally) RecallWitnessed(c chain.Checkpoint) { t.remembered = c }
+
+func (t *Tally) rememberedMark() wire.Mark {
+	c := t.remembered
+	return wire.Mark{Height: c.Height, Time: c.Time, Hash: [wire.MarkBytes]byte(c.Head[:])}
+}
 
 // FirmEpoch has the amendments that a relay knows to be witnessed, in this life or an earlier. An operator's checkpoint doesn't count, since one that is renewed may have no witness.
 func (t *Tally) FirmEpoch() roster.Epoch {
@@ -78,17 +90,17 @@ func (t *Tally) NoteSaved(n *chain.Notice) {
 // NoteBlank says, after NoteSaved, whether that notice may be lower than one that the relay pledged before it lost its disk.
 func (t *Tally) NoteBlank(blank bool) {
 	switch {
-	case t.blank && !blank:
-		t.filledAt = t.saved.Height()
-		t.forgotUntil = min(t.forgotUntil, t.filledAt)
-	case blank && !t.blank:
-		t.forgotUntil = never
+	case t.past.blank && !blank:
+		t.past.filledAt = t.saved.Height()
+		t.past.forgotUntil = min(t.past.forgotUntil, t.past.filledAt)
+	case blank && !t.past.blank:
+		t.past.forgotUntil = never
 	}
-	t.blank = blank
+	t.past.blank = blank
 }
 
 // isBlank is of the pledged notice, which may lag behind the saved one.
-func (t *Tally) isBlank() bool { return t.blank || t.pledged.Height() < t.filledAt }
+func (t *Tally) isBlank() bool { return t.past.blank || t.pledged.Height() < t.past.filledAt }
 
 // advancePledge first looks for the hashes from one pledge to the next. A rival chain shows only at
 // the height where it parts, and the relay pledges for that only once it is witnessed without it.

@@ -26,21 +26,21 @@ const absentShown = 16
 // SureAt is the height that must be witnessed for a relay's pledge of a notice to rule out a rival, or 0. It is saved with that notice.
 func (t *Tally) SureAt(n *chain.Notice) uint64 {
 	switch {
-	case n.Height() < min(t.forgotUntil, t.filledAt): // it still pledges a notice from when it was blank
+	case n.Height() < min(t.past.forgotUntil, t.past.filledAt): // it still pledges a notice from when it was blank
 		return never
-	case t.forgotUntil > t.witnessed.Height():
-		return t.forgotUntil
+	case t.past.forgotUntil > t.witnessed.Height():
+		return max(t.past.forgotUntil, t.seatSureAt())
 	}
-	return 0
+	return t.seatSureAt()
 }
 
 // RecallSureAt takes, after NoteBlank, what a relay's last life saved.
 func (t *Tally) RecallSureAt(height uint64) {
 	switch {
 	case height != never:
-		t.forgotUntil = height
-	case !t.blank:
-		t.forgotUntil = t.saved.Height()
+		t.past.forgotUntil, t.past.wasSure = height, height == 0
+	case !t.past.blank:
+		t.past.forgotUntil = t.saved.Height()
 	}
 }
 

@@ -95,7 +95,7 @@ type word struct {
 	memberKey item.Hash
 	reached   uint64 // the highest that it has named, of the notices that this node has
 	sure      uint64 // the same, of the pledges that rule out a rival
-	// witnessed is the highest of them that a relay has named as that, on its own link with this builder.
+	// witnessed is the highest of them that a relay has named as that, on its own link with this builder; or see shownBySure.
 	witnessed uint64
 	// early came before its notice did. It is looked at again until earlyUntil, or a node that lags could miss every one.
 	early      wire.Mark
@@ -234,8 +234,8 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	switch relay := t.g.IsRelay(t.self); {
 	case t.chain.Fork() != "", relay && t.chain.Short() != "": // its pledge would say that it knows of nothing higher
 	case relay && !t.g.IsRelay(peer):
-		if c := t.remembered; c.Height > b.Witnessed.Height {
-			b.Witnessed = wire.Mark{Height: c.Height, Time: c.Time, Hash: [wire.MarkBytes]byte(c.Head[:])}
+		if t.remembered.Height > b.Witnessed.Height {
+			b.Witnessed = t.rememberedMark()
 		}
 		b.Pledges = t.pledge(l, t.mark(t.pledged), t.audience(), func(builder genesis.Node) (life, clock uint64) { return l.echoes[builder].asOf(t.ticks) })
 	case !relay && t.g.IsRelay(peer):
@@ -311,6 +311,9 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	case p.Life == t.life:
 		if by == t.links[p.From] { // the tag doesn't cover it, so no builder may pass it on
 			w.witnessed = max(w.witnessed, t.place(by.named))
+		}
+		if p.SureAt == 0 {
+			w.witnessed = max(w.witnessed, t.shownBySure(p.From))
 		}
 		made := min(p.Clock, t.hearing())
 		if w.answeredAt = max(w.answeredAt, made); sure || !p.Blank {

@@ -178,6 +178,16 @@ func (r *Roster) Holder(n genesis.Node, e Epoch) Holder {
 // Latest returns a seat's newest entry, which may not be in force yet.
 func (r *Roster) Latest(n genesis.Node) Holder { return r.Holder(n, Epoch{r.Number(), r.Number()}) }
 
+// FirstFilled is the height of the block that first gave away a seat which genesis left vacant. For any other seat it is 0.
+func (r *Roster) FirstFilled(n genesis.Node) uint64 {
+	for _, h := range r.history[n] {
+		if r.g.Member(n).Vacant() && !h.Vacant() {
+			return r.amendments[h.Since-1].Height
+		}
+	}
+	return 0
+}
+
 // Members lists every seat's entry in an epoch, by node.
 func (r *Roster) Members(e Epoch) []genesis.Member {
 	members := slices.Concat(r.g.Relays, r.g.Builders)
