@@ -219,6 +219,7 @@ type Chain struct {
 	Unwitnessed  string `json:"unwitnessed"`              // the same of the newest that it believes, which may yet be replaced
 	NotVoting    string `json:"not_voting,omitempty"`     // why a builder is silent
 	Unsure       string `json:"unsure,omitempty"`         // why finality may wait for every node
+	NotFinal     string `json:"not_final,omitempty"`      // what an overdue batch waits for, and what an operator can do
 	Missing      int    `json:"batches_missing"`          // finalized batches that a builder should serve, and lacks
 	// LostHeight is the latest batch that the chain has had to go on without. While it lacks a notice too, it includes no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`

@@ -98,6 +98,9 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if c := s.Chain; c != nil && c.Missing > 0 {
 		state += fmt.Sprintf("; it lacks %d batches", c.Missing)
 	}
+	if c := s.Chain; c != nil && c.NotFinal != "" {
+		state += "; " + c.NotFinal
+	}
 	if c := s.Chain; c != nil && c.Unsure != "" {
 		state += "; " + c.Unsure
 	}

@@ -55,6 +55,7 @@ type ChainStatus struct {
 	Unwitnessed  string `json:"unwitnessed"`              // of the newest that is believed
 	NotVoting    string `json:"not_voting,omitempty"`     // why a builder is silent
 	Unsure       string `json:"unsure,omitempty"`         // why finality may wait for every node
+	NotFinal     string `json:"not_final,omitempty"`      // what an overdue batch waits for, and what an operator can do
 	Missing      int    `json:"batches_missing"`          // finalized batches that a builder should serve, and lacks
 	// LostHeight is the latest batch that the chain has had to go on without. While it lacks a notice too, it includes no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`

@@ -197,7 +197,7 @@ func (n *node) chainStatus() *core.ChainStatus {
 	}
 	f := n.protocol.Follower()
 	status := &core.ChainStatus{Fork: f.Alarm(), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Of(n.owner.Network).String()}
-	status.Unsure = n.protocol.Tally().Unsure()
+	status.Unsure, status.NotFinal = n.protocol.Tally().Unsure(), n.protocol.Tally().NotFinal()
 	// After a start the first word of witnesses may be of relays that were away, and so be lower than what an earlier life knew.
 	if witnessed := n.witnessed.Load(); witnessed != nil && witnessed.Height() >= n.firm.saved.Load().Height {
 		status.Checkpoint = witnessed.Head.Checkpoint().Of(n.owner.Network).String()

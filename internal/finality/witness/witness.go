@@ -95,7 +95,8 @@ type word struct {
 	memberKey item.Hash
 	reached   uint64 // the highest that it has named, of the notices that this node has
 	sure      uint64 // the same, of the pledges that rule out a rival
-	// witnessed is the highest of them that a relay has named as that, on its own link with this builder; or see shownBySure.
+	opposed   uint64 // the highest at which it has named another notice than this node has
+	// witnessed is the highest that a relay has named as that, on its own link with this builder; or see shownBySure.
 	witnessed uint64
 	// early came before its notice did. It is looked at again until earlyUntil, or a node that lags could miss every one.
 	early      wire.Mark
@@ -172,6 +173,7 @@ func (t *Tally) Tick() {
 	case t.g.IsRelay(t.self):
 		t.advancePledge()
 		t.countBuilders()
+		t.noteTip()
 		t.asking = !t.BearsOutClock()
 	default:
 		t.countRelays()
@@ -334,6 +336,9 @@ func (t *Tally) told(from genesis.Node, m wire.Mark, sure bool) {
 		*w = word{memberKey: key}
 	}
 	w.reached = max(w.reached, t.place(m), t.place(w.early))
+	if m.Height > w.reached && t.chain.Kept(m.Height) != nil {
+		w.opposed = max(w.opposed, m.Height)
+	}
 	if sure {
 		w.sure = max(w.sure, t.place(m))
 	}

@@ -204,7 +204,7 @@ func (e *Engine) hindered(by error) {
 
 // bound says in the status, and once in the log, that a block which the builder can't use keeps it from voting.
 func (e *Engine) bound(how error) {
-	why := fmt.Sprint(Bound, ": ", how)
+	why := fmt.Sprint(Bound, ": ", how, "; if this lasts a minute with every builder up, release them as under \"A halt with every builder present\" in the guide")
 	if was := e.hindrance.Swap(&why); *was != why {
 		e.Log.Warn("not voting", "reason", why)
 	}

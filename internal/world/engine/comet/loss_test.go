@@ -216,7 +216,10 @@ func lockAndRelease(t *testing.T, locks int32) {
 	c, height := lockedCouncil(t, locks)
 	c.restartWithNoLogs((*seat).forgetLockedBlock)
 	c.await("a builder to say why it can't vote", func() bool {
-		return slices.ContainsFunc(c.seats, func(s *seat) bool { return strings.HasPrefix(s.engine.Silent(), Bound) })
+		return slices.ContainsFunc(c.seats, func(s *seat) bool {
+			why := s.engine.Silent()
+			return strings.HasPrefix(why, Bound) && strings.Contains(why, "release them")
+		})
 	})
 	c.outwait()
 	knownbug.Expect(t, 56, c.hearsay().Tip.Height() < uint64(height), "every builder is up, and the chain waits for operators at height %d", height)
@@ -243,7 +246,7 @@ func TestOperatorsGiveUpOnABuilderThatNeverTestifies(t *testing.T) {
 	c.advance(2, c.seats[:3]...)
 	wiped.stop()
 	wiped.wipe()
-	c.wantSilent("not heard from: [3]", wiped)
+	c.wantSilent("not heard from: [3]; bring those back, or if they are gone for good, see --give-up-on", wiped)
 
 	wiped.stop()
 	c.forgetUnwitnessed(wiped, c.seats[1])

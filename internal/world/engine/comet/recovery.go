@@ -227,7 +227,7 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 	case r.allTogether(0):
 		v.silent = fmt.Sprintf("%s; all have answered, and it gives the chain %v to go on without it", doubt, r.stall)
 	default:
-		v.silent = fmt.Sprintf("%s, and %d of %d builders have answered; it waits for all, or for the chain to go on without it; not heard from: %v", doubt, present, r.builders, r.unheard())
+		v.silent = fmt.Sprintf("%s, and %d of %d builders have answered; it waits for all, or for the chain to go on without it; not heard from: %v; bring those back, or if they are gone for good, see --give-up-on", doubt, present, r.builders, r.unheard())
 	}
 	return v
 }
