@@ -33,6 +33,9 @@ const (
 
 var errBusy = errors.New("the caller has had its share")
 
+// ErrRefused is a builder's answer that it won't serve a request.
+var ErrRefused = errors.New("refused")
+
 // A frame is a status, a big-endian uint32 length, and that many bytes.
 const (
 	statusOK      = 0
@@ -180,11 +183,15 @@ func (c *caller) serve(conn watched, limit int, answer func(request []byte) (Fil
 // Call sends a request to a builder's service, and returns a reply of at most limit bytes.
 // A reply can drip for ever without stalling, so it gives up after Patience, unless ctx has a deadline of its own.
 func (b *Backbone) Call(ctx context.Context, to int, service string, request []byte, limit int) ([]byte, error) {
-	return b.CallWatched(ctx, to, service, request, limit, func(int) {})
+	reply, err := b.CallWatched(ctx, to, service, request, limit, func(_, _ int) {})
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
 }
 
-// CallWatched is Call, and tells of the reply's bytes as they arrive.
-func (b *Backbone) CallWatched(ctx context.Context, to int, service string, request []byte, limit int, arrived func(bytes int)) (reply []byte, err error) {
+// CallWatched is Call, and tells of the reply's bytes as they arrive, and of its whole size. If the reply breaks off, it returns the start with the error.
+func (b *Backbone) CallWatched(ctx context.Context, to int, service string, request []byte, limit int, arrived func(bytes, size int)) (reply []byte, err error) {
 	if _, bounded := ctx.Deadline(); !bounded {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, Patience)
@@ -207,7 +214,7 @@ func (b *Backbone) CallWatched(ctx context.Context, to int, service string, requ
 	if err := writeFrame(c, statusOK, InMemory(request)); err != nil {
 		return nil, err
 	}
-	return readFrame(counted{c, arrived}, limit)
+	return watchFrame(c, limit, arrived)
 }
 
 type counted struct {
@@ -231,6 +238,10 @@ func writeFrame(w io.Writer, status byte, payload File) error {
 }
 
 func readFrame(r io.Reader, limit int) ([]byte, error) {
+	return watchFrame(r, limit, func(_, _ int) {})
+}
+
+func watchFrame(r io.Reader, limit int, arrived func(bytes, size int)) ([]byte, error) {
 	var header [5]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
@@ -244,12 +255,15 @@ func readFrame(r io.Reader, limit int) ([]byte, error) {
 	for len(payload) < size {
 		had := len(payload)
 		payload = append(payload, make([]byte, min(size-had, max(7*had, 1<<20)))...)
-		if _, err := io.ReadFull(r, payload[had:]); err != nil {
+		n, err := io.ReadFull(counted{r, func(bytes int) { arrived(bytes, size) }}, payload[had:])
+		if err != nil && header[0] != statusOK {
 			return nil, err
+		} else if err != nil {
+			return payload[:had+n], err
 		}
 	}
 	if header[0] != statusOK {
-		return nil, fmt.Errorf("refused: %.200q", payload)
+		return nil, fmt.Errorf("%w: %.200q", ErrRefused, payload)
 	}
 	return payload, nil
 }

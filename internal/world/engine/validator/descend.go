@@ -135,7 +135,8 @@ func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor u
 		defer beside.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		if width := uint64(v.width()); top > floor+width && !v.Batches.Has(top-width) {
+		// Runs are for a line that is idle. One on which batches break off would carry those twice.
+		if width := uint64(v.width()); top > floor+width && !v.Batches.Has(top-width) && !v.suppliers.line.unfinished() {
 			atHorizon := func(head chain.Head) bool { return tip.Head.BygoneBelow(head, 0) }
 			beside.Go(func() { v.fetchRuns(ctx, top, floor, runsAtOnce, atHorizon) })
 		}

@@ -53,22 +53,6 @@ func (v *Validator) serve() {
 	v.Backbone.HandleFiles(batchService, v.answerBatch)
 }
 
-// answerBatch tries the staged name first, because publishing renames it to the other.
-func (v *Validator) answerBatch(_ int, request []byte) (backbone.File, error) {
-	head, err := chain.ParseHead(request)
-	if err != nil {
-		return nil, err
-	}
-	if file, err := v.Batches.OpenStaged(head.Height, head.Hash()); err == nil {
-		return file, nil
-	}
-	if file, err := v.Batches.Open(head.Height); err == nil {
-		return file, nil
-	}
-	file, err := orNothing(v.File(head.Height)) // which reports it, if it is damaged
-	return backbone.InMemory(file), err
-}
-
 func orNothing(file []byte, err error) ([]byte, error) {
 	if errors.Is(err, store.ErrNoBatch) {
 		return nil, nil
@@ -271,6 +255,7 @@ func (v *Validator) retrieve(ctx context.Context, head chain.Head, final bool) (
 	if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), head.Height), q); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(unchecked, err))
 	}
+	v.suppliers.line.forget(request())
 	return cmp.Or(rebuilt, b), nil
 }
 

@@ -47,7 +47,6 @@ func (v *Validator) Run(ctx context.Context) {
 	}
 	tending := time.NewTicker(step)
 	defer tending.Stop()
-	defer v.holes.lingering.Wait()
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	filling.Go(func() { v.repair(ctx) })
@@ -90,6 +89,7 @@ func (v *Validator) Run(ctx context.Context) {
 		case <-tending.C:
 			v.tendServings()
 			v.saveServings()
+			v.suppliers.line.forget(nil)
 			if step < servingStep {
 				step = min(2*step, servingStep)
 				tending.Reset(step)
@@ -122,8 +122,6 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 		err = v.skip(ctx, tip, unsupplied.Head, unsupplied)
 	case errors.Is(err, ErrLost) && len(notices) > 0: // nobody has that head, and the next tells enough of it
 		err = v.skip(ctx, tip, standIn(notices[0].Head.LossBelow()), nil)
-	case err != nil && unsupplied != nil:
-		v.linger(ctx, unsupplied.Height())
 	case err != nil || below == v.ledger.Tip().Height:
 	case below == tip.Head.Lost.Height:
 		err = v.skip(ctx, tip, standIn(tip.Head.Lost), nil)
@@ -158,7 +156,6 @@ func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*
 		}
 		for i := above; i < len(group); i++ {
 			if errs[i] != nil {
-				v.linger(ctx, group[i].Head.Height)
 				return errs[i]
 			}
 			v.announce(group[i], v.ledger.Apply(group[i].Head, batches[i]))

@@ -144,7 +144,8 @@ func (r *ruin) has(builder int, drafts ...*chain.Draft) {
 	})
 	r.hasHeads(builder, drafts...)
 	r.other(builder).Handle(batchService, func(_ int, request []byte) ([]byte, error) {
-		return at(fixture.Must(chain.ParseHead(request)).Height, func(d *chain.Draft) ([]byte, error) { return d.Batch.MarshalBinary() })
+		head, offset, err := parseBatchRequest(request)
+		return at(head.Height, func(d *chain.Draft) ([]byte, error) { return fixture.Must(d.Batch.MarshalBinary())[offset:], err })
 	})
 }
 

@@ -23,9 +23,8 @@ const maxRepairPause = time.Minute
 
 // holes is what the backfill knows of the batches that the builder lacks.
 type holes struct {
-	unheard   atomic.Bool    // the last pass lacked something, and some builder has that, or did not say what it has
-	tried     uint64         // see fill
-	lingering sync.WaitGroup // the calls that outlast a pass
+	unheard atomic.Bool // the last pass lacked something, and some builder has that, or did not say what it has
+	tried   uint64      // see fill
 
 	reviews chan chan error // see Review
 
@@ -142,8 +141,10 @@ func (v *Validator) repair(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		began := time.Now()
 		err := v.backfill(ctx)
-		if v.History().Filling != 0 { // clients are waiting
+		cutOff := time.Since(began) >= holdOut && v.suppliers.line.unfinished()
+		if v.History().Filling != 0 || cutOff { // clients are waiting, or a sender is
 			pause = min(pause, 2*retryPause)
 		}
 		if retry = nil; err != nil {
@@ -188,9 +189,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 			v.fetchAhead(ctx, height, time.Since(began))
 			continue
 		}
-		if v.linger(ctx, height); failure == nil {
-			failure = err
-		}
+		failure = cmp.Or(failure, err)
 		unheard = unheard || v.offered(ctx, height)
 		if i := slices.Index(offers, height); i >= 0 { // so a liar costs a pass one fetch
 			guides = slices.Delete(guides, i, i+1)

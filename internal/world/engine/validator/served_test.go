@@ -107,7 +107,7 @@ func TestBatchesCountAsMissingWhileTheirOnlyHolderIsSlowToSendThem(t *testing.T)
 					return nil, nil
 				})
 				r.other(1).HandleFiles(batchService, func(int, []byte) (backbone.File, error) {
-					return slowFile{backbone.InMemory(make([]byte, 1<<10))}, nil
+					return slowFile{backbone.InMemory(make([]byte, 1<<10)), 1 << 10}, nil
 				})
 				r.join(t, 0)
 				defer r.run(t)()

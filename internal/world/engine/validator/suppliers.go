@@ -57,8 +57,6 @@ type supplier struct {
 	lacked   bool      // its last answer since the keeper began to catch up
 	usefulAt time.Time // see veryLate
 	calls    map[string]chan struct{}
-	// unfinished says that the last batch which it began to send has not come whole. See linger.go.
-	unfinished, lingering bool
 }
 
 // of is called with s.mu held.
@@ -197,7 +195,7 @@ func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, 
 	}
 	began := time.Now()
 	for left := slices.Concat(silent, failed); len(left) > 0; {
-		if q.service == batchService && v.keeper.behindSince.Load() != nil { // the keeper skips nothing for want of asking
+		if q.service == batchService { // nothing is lost for want of asking
 			v.suppliers.line.hear(left)
 		}
 		var usefulAt time.Time
@@ -263,47 +261,39 @@ func (v *Validator) ask(ctx context.Context, builder int, q query, request []byt
 	case <-ctx.Done():
 		return
 	}
-	reply, err := v.call(ctx, builder, q, request, holdOut, func() {})
+	call := v.call
+	if q.service == batchService {
+		call = v.callForBatch
+	}
+	reply, err := call(ctx, builder, q, request)
 	answers <- answer{builder, reply, err}
 }
 
-// call has a time to end by, since a reply can drip for ever. That is put off while it is useful, up to the longest.
-func (v *Validator) call(ctx context.Context, builder int, q query, request []byte, longest time.Duration, useful func()) (reply []byte, err error) {
-	wanted, stop := context.WithTimeout(ctx, max(longest, q.patience()))
-	defer stop()
-	onLine := func(int) {}
-	if q.service == batchService {
-		t := v.suppliers.line.begin(wanted, builder)
-		defer func() { t.end(len(reply) > 0, err != nil && wanted.Err() == nil) }()
-		onLine = t.arrived
-	}
-	ctx, cancel := context.WithCancel(wanted)
+// call has a time to end by, since a reply can drip for ever. That is put off while it is useful, up to holdOut.
+func (v *Validator) call(ctx context.Context, builder int, q query, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(holdOut, q.patience()))
 	defer cancel()
-	end, arrived := time.Now().Add(q.patience()), 0
+	end, useful := time.Now().Add(q.patience()), v.suppliers.meter(builder)
 	overdue := time.AfterFunc(q.patience(), cancel)
 	defer overdue.Stop()
-	unfinished := func(is bool) {
-		if q.service == batchService {
-			v.suppliers.each(func(b *supplier) { b.unfinished = is }, builder)
-		}
-	}
-	reply, err = v.Backbone.CallWatched(ctx, builder, q.service, request, q.limit, func(bytes int) {
-		onLine(bytes)
-		if arrived += bytes; arrived >= usefulBytes {
-			arrived = 0
-			v.suppliers.wasUseful(builder)
-			if longest > holdOut { // nothing waits for this call, so it may save up for a spell in which the line is busy
-				end = end.Add(veryLate * answerTime)
-			}
+	return v.Backbone.CallWatched(ctx, builder, q.service, request, q.limit, func(bytes, _ int) {
+		if useful(bytes) {
 			overdue.Reset(max(time.Until(end), veryLate*answerTime))
-			unfinished(true)
-			useful()
 		}
 	})
-	if err == nil {
-		unfinished(false)
+}
+
+// meter returns a function that counts the bytes of a builder's answer, and reports whether they have just been useful.
+func (s *suppliers) meter(builder int) func(bytes int) bool {
+	arrived := 0
+	return func(bytes int) bool {
+		if arrived += bytes; arrived < usefulBytes {
+			return false
+		}
+		arrived = 0
+		s.wasUseful(builder)
+		return true
 	}
-	return reply, err
 }
 
 func (q query) patience() time.Duration { return backbone.Patience + 4*veryLate*(q.due()-answerTime) }

@@ -1,7 +1,10 @@
 package validator
 
 import (
+	"bytes"
+	"encoding/binary"
 	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,17 +12,19 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// slowFile takes a minute to read.
-type slowFile struct{ backbone.File }
+// slowFile is some or all of a file that takes a minute to read.
+type slowFile struct {
+	backbone.File
+	whole int
+}
 
 func (f slowFile) Read(p []byte) (int, error) {
 	time.Sleep(time.Second / 2)
-	return f.File.Read(p[:min(len(p), int(f.Size()/120))])
+	return f.File.Read(p[:min(len(p), f.whole/120)])
 }
 
 type zeros struct{ backbone.File }
@@ -50,8 +55,16 @@ func slowlySupplied() (*ruin, *chain.Ledger, []byte) {
 	}
 	r.has(1, r.chain[1:]...)
 	file := fixture.Must(r.chain[1].Batch.MarshalBinary())
-	r.other(1).HandleFiles(batchService, func(int, []byte) (backbone.File, error) { return slowFile{backbone.InMemory(file)}, nil })
+	r.sends(1, func(f backbone.File) backbone.File { return slowFile{f, len(file)} })
 	return r, ledger, file
+}
+
+// sends has another builder send the chain's batches in some way.
+func (r *ruin) sends(builder int, way func(backbone.File) backbone.File) {
+	r.other(builder).HandleFiles(batchService, func(_ int, request []byte) (backbone.File, error) {
+		head, offset, err := parseBatchRequest(request)
+		return way(backbone.InMemory(fixture.Must(r.chain[head.Height].Batch.MarshalBinary())[offset:])), err
+	})
 }
 
 // A liar that is asked beside it sends for an hour.
@@ -104,9 +117,7 @@ func TestASlowBatchComesThoughTwoBuildersSendItOnOneLine(t *testing.T) {
 		r.has(2, r.chain[1:]...)
 		line := make(chan struct{}, 1)
 		for builder := 1; builder <= 2; builder++ {
-			r.other(builder).HandleFiles(batchService, func(int, []byte) (backbone.File, error) {
-				return sharedFile{slowFile{backbone.InMemory(file)}, line}, nil
-			})
+			r.sends(builder, func(f backbone.File) backbone.File { return sharedFile{slowFile{f, len(file)}, line} })
 		}
 		r.silence(5)
 		if err := r.v.Finalize(r.notice(r.chain[1])); err != nil {
@@ -122,45 +133,121 @@ func TestASlowBatchComesThoughTwoBuildersSendItOnOneLine(t *testing.T) {
 // A brokenFile ends after a second, and one piece.
 type brokenFile struct{ backbone.File }
 
-func (brokenFile) Read(p []byte) (int, error) {
+func (f brokenFile) Read(p []byte) (int, error) {
 	time.Sleep(time.Second)
-	return len(p), io.ErrUnexpectedEOF
+	n, _ := f.File.Read(p)
+	return n, io.ErrUnexpectedEOF
 }
 
 // The only honest builder that has the batch breaks off twice, beside a liar that sends for an hour.
-func TestALiarCannotKeepABuilderThatYieldsFromBeingAsked(t *testing.T) {
-	for name, c := range map[string]struct {
-		othersLack bool
-		within     time.Duration
-	}{"the chain waits": {false, firstYield + 2*holdOut}, "the batch would be skipped": {true, holdOut}} {
+func TestALiarCannotKeepABuilderThatBreaksOffFromBeingAsked(t *testing.T) {
+	for name, othersLack := range map[string]bool{"the chain waits": false, "the batch would be skipped": true} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := newRuin()
 				r.has(1, r.chain[1])
-				file := fixture.Must(r.chain[1].Batch.MarshalBinary())
 				var calls atomic.Int32
-				r.other(1).HandleFiles(batchService, func(int, []byte) (backbone.File, error) {
-					if calls.Add(1) <= crowdedBreaks {
-						return brokenFile{backbone.InMemory(file)}, nil
+				r.sends(1, func(f backbone.File) backbone.File {
+					if calls.Add(1) <= 2 {
+						return brokenFile{f}
 					}
-					return backbone.InMemory(file), nil
+					return f
 				})
-				if !c.othersLack {
+				if !othersLack {
 					r.silence(5)
 				}
-				r.v.suppliers.line.begin(t.Context(), 2).arrived(1) // the liar's answer
-				if err := r.v.Finalize(r.notice(r.chain[1])); err != nil {
-					t.Fatal(err)
-				}
-				defer r.run(t)()
-				time.Sleep(c.within)
-				r.v.mu.Lock()
-				defer r.v.mu.Unlock()
-				if r.v.applied != 1 || r.v.losses.skipped.height != 0 {
-					t.Errorf("after %d calls it has applied %d batches, and skipped %d", calls.Load(), r.v.applied, r.v.losses.skipped.height)
-				}
+				liar := r.v.suppliers.line.take(2, r.chain[1].Head.Append(nil))
+				liar.arrived(1<<20, 1<<20+1)
+				r.wantApplied(t, 1, holdOut)
 			})
 		})
+	}
+}
+
+// wantApplied runs the keeper for a while, in which it must reach a height and skip nothing.
+func (r *ruin) wantApplied(t *testing.T, height uint64, within time.Duration) {
+	t.Helper()
+	if err := r.v.Finalize(r.notice(r.chain[height])); err != nil {
+		t.Fatal(err)
+	}
+	defer r.run(t)()
+	time.Sleep(within)
+	r.v.mu.Lock()
+	defer r.v.mu.Unlock()
+	if r.v.applied != height || r.v.losses.skipped.height != 0 {
+		t.Errorf("after %v it has applied %d batches, and skipped %d: %v", within, r.v.applied, r.v.losses.skipped.height, r.v.keeper.stuck)
+	}
+}
+
+// A teasingFile is zeros that are always about to end.
+type teasingFile struct {
+	backbone.File
+	sent *int64
+}
+
+func (f teasingFile) Read(p []byte) (int, error) {
+	n := min(int64(len(p)), f.Size()-1000-*f.sent)
+	if n <= 0 {
+		time.Sleep(time.Second)
+		n = 1
+	}
+	*f.sent += n
+	return int(n), nil
+}
+
+func TestALiarThatSeemsTheQuickerHoldsASlowBatchUpOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, _ := slowlySupplied()
+		r.other(2).HandleFiles(batchService, func(int, []byte) (backbone.File, error) {
+			return teasingFile{backbone.InMemory(make([]byte, 1<<20)), new(int64)}, nil
+		})
+		r.silence(5)
+		r.wantApplied(t, 1, 3*time.Minute)
+	})
+}
+
+func TestABatchComesFromABuilderThatTakesNoOffset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.has(1, r.chain[1])
+		var calls atomic.Int32
+		r.other(1).HandleFiles(batchService, func(_ int, request []byte) (backbone.File, error) {
+			file := backbone.InMemory(fixture.Must(r.chain[1].Batch.MarshalBinary()))
+			if calls.Add(1) == 1 {
+				return brokenFile{file}, nil
+			}
+			_, err := chain.ParseHead(request)
+			return file, err
+		})
+		r.wantApplied(t, 1, holdOut)
+	})
+}
+
+func TestABatchComesThoughEveryCallBreaksOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, _ := slowlySupplied()
+		r.sends(1, func(f backbone.File) backbone.File { return brokenFile{f} })
+		r.silence(4)
+		r.silence(5)
+		r.wantApplied(t, 1, 3*time.Minute)
+	})
+}
+
+func TestABuilderSendsABatchFromAnyOffsetWithinIt(t *testing.T) {
+	r := newRuin()
+	r.store(t, r.chain[1])
+	file := fixture.Must(r.chain[1].Batch.MarshalBinary())
+	from := func(offset int) (backbone.File, error) {
+		return r.v.answerBatch(1, binary.BigEndian.AppendUint32(r.chain[1].Head.Append(nil), uint32(offset)))
+	}
+	for _, offset := range []int{0, 1, len(file) - 1} {
+		rest := fixture.Must(from(offset))
+		if got := fixture.Must(io.ReadAll(rest)); !bytes.Equal(got, file[offset:]) || rest.Size() != int64(len(got)) || rest.Close() != nil {
+			t.Errorf("from byte %d of %d it sends %d", offset, len(file), len(got))
+		}
+	}
+	if _, err := from(len(file)); err == nil {
+		t.Error("it answers for an offset beyond the file, as if it lacked the batch")
 	}
 }
 
@@ -180,14 +267,11 @@ func (f unevenFile) Read(p []byte) (int, error) {
 
 func TestALongAnswerIsListenedToWhileItsMeanRateIsUseful(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRuin()
-		r.other(1).HandleFiles(batchService, func(int, []byte) (backbone.File, error) {
-			return unevenFile{backbone.InMemory(make([]byte, 2<<20)), time.Now()}, nil
-		})
-		if _, err := r.v.call(t.Context(), 1, query{service: batchService, limit: 2 << 20}, nil, time.Hour, func() {}); err != nil {
-			t.Error(err)
-		}
-		time.Sleep(2 * holdOut) // for the sender to notice
+		r, _, _ := slowlySupplied()
+		r.sends(1, func(f backbone.File) backbone.File { return unevenFile{f, time.Now()} })
+		r.silence(4)
+		r.silence(5)
+		r.wantApplied(t, 1, 2*holdOut)
 	})
 }
 
@@ -206,7 +290,6 @@ func (f thinFile) Read(p []byte) (int, error) {
 	return f.File.Read(p[:min(len(p), thinBytesPerS/10)])
 }
 
-// The first answers are each too slow and are cut off, twice, which alone wastes over 20 ticks.
 func TestManyBatchesComeInTimeThoughTwoBuildersSendThemOnOneThinLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, ledger, line := newRuin(), new(chain.Ledger), make(chan struct{}, 1)
@@ -225,9 +308,7 @@ func TestManyBatchesComeInTimeThoughTwoBuildersSendThemOnOneThinLine(t *testing.
 		}
 		for builder := 1; builder <= 2; builder++ {
 			r.has(builder, r.chain[1:]...)
-			r.other(builder).HandleFiles(batchService, func(_ int, request []byte) (backbone.File, error) {
-				return thinFile{backbone.InMemory(files[fixture.Must(chain.ParseHead(request)).Height-1]), line}, nil
-			})
+			r.sends(builder, func(f backbone.File) backbone.File { return thinFile{f, line} })
 		}
 		r.silence(5)
 		if err := r.v.Finalize(r.notice(r.chain[len(files)])); err != nil {
@@ -235,6 +316,38 @@ func TestManyBatchesComeInTimeThoughTwoBuildersSendThemOnOneThinLine(t *testing.
 		}
 		defer r.run(t)()
 		time.Sleep(needed + set.DefaultCadence.Of(20))
-		knownbug.Expect(t, 187, len(r.v.Batches.Heights()) < len(files), "the line could carry them in %v, and 20 ticks after that it has %v", needed, r.v.Batches.Heights())
+		if len(r.v.Batches.Heights()) < len(files) {
+			t.Errorf("the line could carry them in %v, and 20 ticks after that it has %v", needed, r.v.Batches.Heights())
+		}
+	})
+}
+
+// A crowdedConn has no whole record to read while over four share the line.
+type crowdedConn struct {
+	net.Conn
+	open *atomic.Int32
+}
+
+func (c crowdedConn) Write(p []byte) (int, error) {
+	for time.Sleep(2 * time.Second); c.open.Load() > 4; {
+		time.Sleep(time.Second)
+	}
+	return c.Conn.Write(p)
+}
+
+func TestBatchesComeThoughManyCallsAtOnceStallEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, open := newRuin(), new(atomic.Int32)
+		for builder := 1; builder <= 2; builder++ {
+			r.has(builder, r.chain[1:]...)
+			serve := r.services[2+builder][batchService]
+			r.services[2+builder][batchService] = func(from int, c net.Conn) {
+				open.Add(1)
+				defer open.Add(-1)
+				serve(from, crowdedConn{c, open})
+			}
+		}
+		r.silence(5)
+		r.wantApplied(t, tipHeight, 2*holdOut)
 	})
 }
