@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -66,10 +67,13 @@ func (s Socket) Order(ctx context.Context, b *batch.Batch) (order batch.Order, _
 
 // post returns as much of the answer as is within a limit.
 func (s Socket) post(ctx context.Context, path string, bodies net.Buffers, limit int64) (status int, answer []byte, _ error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://app"+path, &bodies)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://app"+path, new(slices.Clone(bodies)))
 	if err != nil {
 		return 0, nil, err
 	}
+	// The application may close a kept connection just as it is used. With these the transport asks again on another, and sends no such header.
+	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(new(slices.Clone(bodies))), nil }
+	request.Header["Idempotency-Key"] = nil
 	request.Header.Set("Content-Type", "application/octet-stream")
 	for _, body := range bodies { // the simplest servers can't read chunks
 		request.ContentLength += int64(len(body))
