@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,7 +11,6 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // Relay 0 has the only copy of the first chain. It returns to a longer one, and leaps to that before it can tell.
@@ -53,13 +53,20 @@ func TestARelayThatHasLeaptToARivalBringsItsOwnChainBackIfThatIsChosen(t *testin
 }
 
 func TestARelayRaisesTheAlarmForAForkWithOtherAmendments(t *testing.T) {
+	for raises := range 3 {
+		t.Run(fmt.Sprint("it has one, and the rival ", raises), func(t *testing.T) { meetOtherAmendments(t, raises) })
+	}
+}
+
+func meetOtherAmendments(t *testing.T, raises int) {
 	j := newJury(t)
 	raise := func(by, relay int) {
+		before := j.awaitTicks(relay, 0).Roster
 		q := j.Raise(j.Genesis.RatedItemsPerS+by, 0, fixture.Key(juryBuilder))
 		j.eventually("the request", func(ctx context.Context) error {
 			return j.apis[juryBuilder].RequestChange(ctx, fixture.Must(json.Marshal(q)))
 		})
-		height := j.awaitStatus("the raise", j.apis[relay], func(s client.Status) bool { return s.Roster == 1 }).Height
+		height := j.awaitStatus("the raise", j.apis[relay], func(s client.Status) bool { return s.Roster > before }).Height
 		j.awaitStatus("its finality", j.apis[relay], func(s client.Status) bool { return witnessedBy(s) > height+3 })
 	}
 	raise(100, 0)
@@ -71,10 +78,14 @@ func TestARelayRaisesTheAlarmForAForkWithOtherAmendments(t *testing.T) {
 	j.up(1, 2)
 	j.giveUp(0)
 	j.awaitFile(j.apis[juryBuilder], 1)
-	raise(200, 1)
+	for i := range raises {
+		raise(200+i, 1)
+	}
 	j.awaitFile(j.apis[juryBuilder], own+30)
 	j.up(0)
 	j.awaitTicks(juryBuilder, 70)
 	s := j.awaitStatus("an answer", j.apis[0], func(s client.Status) bool { return s.Chain != nil })
-	knownbug.Expect(t, 780, s.Chain.Fork == "", "it has no alarm, and says %q", s.NotReady)
+	if s.Chain.Fork == "" {
+		t.Errorf("it has no alarm, and says %q", s.NotReady)
+	}
 }

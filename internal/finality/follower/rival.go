@@ -210,7 +210,7 @@ func (h *Follower) weigh() {
 	})
 	disowned := func(from uint64) bool { return h.jury.Attest(func(m wire.Mark) bool { return h.disowns(m, from) }) }
 	switch stalled := h.spurnedAt > 0 && h.ticks-h.spurnedAt >= h.stallTicks; {
-	case upheld >= 0 && h.outranked(h.rivals[upheld]), h.jury.Attest(func(m wire.Mark) bool { return h.forks(m, firmest) }):
+	case upheld >= 0 && h.outranked(h.rivals[upheld]), h.jury.Attest(func(m wire.Mark) bool { return h.forks(m, firmest) }), h.tracesFork(firmest):
 		h.fork, h.tornAt = fmt.Sprintf("%v: batch %d (%v) is witnessed, and so is one of another branch", chain.ErrForked, firmest.Height, firmest.Head), 0
 	case disowned(h.linkedFrom()),
 		h.tornAt > 0 && h.jury.Attest(func(m wire.Mark) bool { return m.Height >= h.tornAt }),

@@ -148,6 +148,9 @@ func (h *Follower) amendmentChecked(c Checked) Outcome {
 	if c.err != nil {
 		if c.from.unread = nil; c.from.theirs != nil {
 			h.endComparing(c.from)
+		} else if errors.Is(c.err, chain.ErrOtherAmendments) {
+			c.err = chain.ErrForked
+			return h.disbelieved(c, c.from.pulledAt)
 		}
 		return h.convict(c, c.from.pulledAt)
 	}

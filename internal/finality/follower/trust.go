@@ -58,7 +58,11 @@ func (h *Follower) believe(head chain.Head) error {
 	if same != nil && same.Head == head || child != nil && child.Head.Parent == head.Hash() {
 		return nil
 	}
-	return h.trust.Check(head, h.now)
+	err := h.trust.Check(head, h.now)
+	if err != nil {
+		h.noteForeign(head)
+	}
+	return err
 }
 
 // disbelieved blames a peer only for what is known to be false: it may be further behind, or on the other side of a fork.

@@ -15,7 +15,13 @@ type wariness struct {
 	waryUntil uint64               // in ticks
 	parted    uint64               // a tip below this height may have a replaced child
 	anchors   map[uint64]wire.Mark // each was named by so many builders that one is honest
-	unchecked chain.Head           // the highest of those that has come before the amendments that it counts
+	beyond    beyond
+}
+
+// beyond is what a relay has of the anchors that its roster does not bear out.
+type beyond struct {
+	unchecked chain.Head // the highest that has come before the amendments that it counts
+	foreign   *descent   // see noteForeign; or nil
 }
 
 // Parted is for Beware, in the next life of a node that is astray. The branches may have parted anywhere up to the last batch that it believed.
@@ -65,8 +71,9 @@ func (h *Follower) distrusts(head chain.Head) bool {
 
 // noteUnread takes a head whose commit can't be checked yet. If it is an anchor, it needs none.
 func (h *Follower) noteUnread(head chain.Head) {
-	if anchor, anchored := h.anchors[head.Height]; anchored && names(anchor, head) && head.Height > h.unchecked.Height {
-		h.unchecked = head
+	h.noteForeign(head)
+	if anchor, anchored := h.anchors[head.Height]; anchored && names(anchor, head) && head.Height > h.beyond.unchecked.Height {
+		h.beyond.unchecked = head
 	}
 }
 
@@ -83,7 +90,7 @@ func (h *Follower) basis(p *peer) *roster.Roster {
 
 // amendWarily takes a peer's amendments all at once, when they reach the last that a head of the chain's names. Each names the one before.
 func (h *Follower) amendWarily(p *peer, r *roster.Roster) {
-	c := h.unchecked.Checkpoint()
+	c := h.beyond.unchecked.Checkpoint()
 	if h.tip.Height() > c.Height {
 		c = h.tip.Head.Checkpoint()
 	}

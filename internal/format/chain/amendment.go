@@ -80,8 +80,11 @@ func OpenAmendment(r *roster.Roster, certificate []byte, v Verifier) (*roster.Ro
 }
 
 func amend(r *roster.Roster, head Head, certificate []byte) (*roster.Roster, error) {
-	if !head.Amends() || head.Roster != r.Number()+1 || !TrustIn(r).leadsTo(head) {
+	if !head.Amends() || head.Roster != r.Number()+1 || head.Height <= TrustIn(r).Height {
 		return nil, fmt.Errorf("%w: block %d does not have amendment %d, after the one before", ErrMalformed, head.Height, r.Number()+1)
+	}
+	if !TrustIn(r).leadsTo(head) {
+		return nil, fmt.Errorf("%w: amendment %d, in block %d: %w", ErrMalformed, head.Roster, head.Height, ErrOtherAmendments)
 	}
 	grants, err := roster.ParseGrants(head.Grants, r.Genesis().Nodes())
 	if err != nil {

@@ -24,6 +24,9 @@ var (
 	ErrForked         = errors.New("the chain has forked")
 )
 
+// ErrOtherAmendments is for an amendment that the right builders signed, on another branch.
+var ErrOtherAmendments = errors.New("it does not come after the one before")
+
 // Trust is the state of a light client, as CometBFT specifies one: the highest head that is believed,
 // and the roster after it. The builders who vote on the next block are the present ones.
 //
