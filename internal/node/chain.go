@@ -110,6 +110,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		cfg.Order = app.NewOrderer(b.opts.Order, b.watchApp()).Order
 	}
 	c.app = validator.New(cfg)
+	c.dealer.Genuine = c.app.Genuine
 	b.builder.Follower().Recall(c.app.Tip())
 	c.engine, err = b.openVoter(comet.Config{
 		Genesis: b.opts.Genesis, Key: b.opts.Key, Trust: b.roster.Trust,

@@ -24,6 +24,9 @@ var ErrNoGroup = errors.New("it has no relays to deal to")
 
 // Dealer is a builder's side. It is safe for concurrent use.
 type Dealer struct {
+	// Genuine reports whether builders committed a batch at a height. It is set before any call, or else no survey finds a batch that needs its covers.
+	Genuine func(height uint64, notice, file []byte) bool
+
 	grouping
 	self   genesis.Node
 	host   Host
@@ -36,6 +39,8 @@ type Dealer struct {
 	// one takes pieces again that had refused some, as it does on the same stream while its disk is full; and when a height is passed over.
 	unchecked atomic.Bool
 	lookedAt  time.Time // when the last round of mending began
+	// coversWork says that the last deal which needed covers got them. Until then every relay is waited for.
+	coversWork atomic.Bool
 
 	mu     sync.Mutex
 	newest uint64            // that it has dealt
@@ -82,13 +87,14 @@ func (d *Dealer) holders() (holders []*holder) {
 	return holders
 }
 
-// Deal sends all the pieces, evenly spread. It returns once half of the group have synced theirs, which is enough to rebuild the batch. The others' are still on their way.
+// Deal sends all the pieces, evenly spread. It returns once half of them are synced, which is enough to rebuild the batch. The others are still on their way.
 func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) error {
 	holders := d.holders()
 	if len(holders) == 0 {
 		return ErrNoGroup
 	}
-	pieces, err := d.recut(height, notice, file, len(holders)).pieces()
+	cut := d.recut(height, notice, file, len(holders))
+	pieces, err := cut.pieces()
 	if err != nil {
 		return err
 	}
@@ -103,16 +109,26 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 		wait.For(ctx, time.Until(began.Add(time.Duration(i)*gap)))
 		return frame{height: height, piece: pieces[i]}
 	}
-	kept := 0
-	for answer := range d.askAll(ctx, holders, inTurn) {
-		if answer.height != height {
-			continue
-		}
-		if kept++; kept == half(len(holders)) {
-			return nil
+	awaited := map[int]bool{} // one that missed the last piece may be silent, and would cost each deal its whole time
+	for i, h := range holders {
+		if !h.missed.Load() {
+			awaited[i] = true
 		}
 	}
-	return fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
+	var present []int
+	for answer := range d.askAll(ctx, holders, inTurn) {
+		if delete(awaited, answer.from); answer.height == height {
+			present = append(present, answer.from)
+		}
+		if len(present) == half(len(holders)) {
+			return nil
+		} else if len(awaited) == 0 && len(pieces[0]) <= maxPiece && d.coversWork.Load() && d.mayCover(len(present), len(holders)) {
+			break
+		}
+	}
+	err = d.cover(ctx, holders, present, frame{height: height}, cut)
+	d.coversWork.Store(err == nil)
+	return err
 }
 
 func (d *Dealer) note(h *holder, kept bool) {
@@ -135,9 +151,9 @@ func (d *Dealer) Withdraw(ctx context.Context, height uint64, fits func(notice, 
 	if ctx.Err() != nil {
 		return nil, nil
 	}
-	holders, pieces := d.holders(), puzzle{}
-	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height, wanted: true} }) {
-		if notice, file = pieces.add(height, answer.piece); notice != nil && fits(notice, file) {
+	pieces := puzzle{}
+	for piece := range d.recall(ctx, height) {
+		if notice, file = pieces.add(height, piece); notice != nil && fits(notice, file) {
 			return notice, file
 		}
 	}
@@ -174,7 +190,12 @@ func (d *Dealer) Survey(ctx context.Context, height uint64) (below uint64, err e
 	if slices.Sort(heights); len(heights) < enough {
 		return 0, err
 	}
-	return heights[len(heights)-enough], err
+	if below = heights[len(heights)-enough]; len(heights) == len(holders) {
+		if covered := d.covered(ctx, heights, below); covered > below {
+			return covered, nil
+		}
+	}
+	return below, err
 }
 
 // InReach reports whether so many relays have a height's pieces, or so many lack them, that those which are away can't matter.
@@ -204,6 +225,7 @@ func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i i
 			if len(f.piece) > 0 && !f.wanted && f.part == 0 {
 				d.note(h, answer.height == f.height)
 			}
+			answer.from = i
 			answers <- answer
 		})
 	}

@@ -55,10 +55,11 @@ func (g grouping) group(builder genesis.Node) []genesis.Node {
 // A piece that comes with wanted set is an old one, and must not push out those of later heights. An answer has that set if there is no room for it.
 type frame struct {
 	height uint64
-	part   uint16 // 0 for a piece, a number for a part of a large one, or headsPart
+	part   uint16 // 0 for a piece, a number for a part of a large one or for a cover, or headsPart
 	wanted bool
 	piece  []byte
 	came   bool // it was read, and does not stand for a failure
+	from   int  // which of the relays that were asked together gave it
 }
 
 type header struct {

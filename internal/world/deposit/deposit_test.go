@@ -86,6 +86,10 @@ func (b *bank) shelf(relay genesis.Node) *shelf { return b.vaults[relay].shelves
 // dealer begins a life of a builder, with nothing but its key.
 func (b *bank) dealer(self genesis.Node) *Dealer {
 	d := NewDealer(network.Genesis, self, plug{b, self}, seated)
+	d.Genuine = func(height uint64, notice, _ []byte) bool {
+		want, _ := contents(height, 0)
+		return bytes.Equal(notice, want)
+	}
 	b.t.Cleanup(d.Close)
 	return d
 }
@@ -192,15 +196,15 @@ func TestWhereGroupsOverlapAThirdOfOneRebuildABatch(t *testing.T) {
 	})
 }
 
-func TestADealFailsUntilHalfOfTheGroupHaveSyncedIt(t *testing.T) {
+func TestADealFailsUntilHalfOfThePiecesAreSynced(t *testing.T) {
 	inBank(t, func(b *bank) {
 		d := b.dealer(dealerNode)
 		b.deal(d, 1, 10)
-		for _, relay := range []genesis.Node{0, 2, 4, 6} {
+		for _, relay := range []genesis.Node{0, 2, 4, 6, 8, 10} {
 			b.stop(relay)
 		}
 		if d.Deal(b.t.Context(), 2, []byte{1}, []byte{2}) == nil {
-			b.t.Error("it is content with three of seven")
+			b.t.Error("it is content with two pieces of seven")
 		}
 		b.start(0, b.disks[0])
 		time.Sleep(redialPause)
@@ -397,11 +401,11 @@ func TestRestoringAnOldBatchPushesOutNoLaterOne(t *testing.T) {
 		if synctest.Wait(); !b.returns(2, 10) || !b.returns(3, 10) || !b.returns(4, 10) {
 			b.t.Errorf("a relay has %v", b.shelf(0).files.Heights())
 		}
-		for _, relay := range []genesis.Node{0, 2, 4, 6} {
+		for _, relay := range []genesis.Node{0, 2, 4, 6, 8, 10} {
 			b.stop(relay)
 		}
 		if _, err := d.Restore(b.t.Context(), 4, []byte("another"), nil); err == nil {
-			b.t.Error("three relays of seven are up, and it is content")
+			b.t.Error("one relay of seven is up, and it is content")
 		}
 	})
 }
@@ -416,13 +420,14 @@ func BenchmarkCutARatedBatch(b *testing.B) {
 	b.ReportMetric(float64(len(pieces[0])), "piece-B")
 }
 
-func TestASurveyFailsJustWhenADealWould(t *testing.T) {
+func TestASurveyFailsJustWhenADealWouldFailOrNeedCovers(t *testing.T) {
 	inBank(t, func(b *bank) {
 		for _, relay := range b.dealer(dealerNode).group(dealerNode) {
 			b.stop(relay)
 			notice, file := contents(5, 10)
 			_, surveyed := b.dealer(dealerNode).Survey(b.t.Context(), 3)
-			if dealt := b.dealer(dealerNode).Deal(b.t.Context(), 5, notice, file); (surveyed == nil) != (dealt == nil) {
+			d := b.dealer(dealerNode)
+			if dealt := d.Deal(b.t.Context(), 5, notice, file); (surveyed == nil) != (dealt == nil && !d.coversWork.Load()) {
 				b.t.Errorf("with the relays up to %d away, a survey gives %v, and a deal %v", relay, surveyed, dealt)
 			}
 		}

@@ -23,7 +23,7 @@ func (g grouping) mostParts(builder genesis.Node) int {
 	limits := chain.LimitsOf(g.g)
 	count := max(1, len(g.group(builder)))
 	if size := pieceBytes(ShareBytes(limits.NoticeBytes+limits.BatchBytes, count, overlay.GroupsOverlap(g.g)), count); size > maxPiece {
-		return min(size/partBytes+1, headsPart-1)
+		return min(size/partBytes+1, firstCover-1)
 	}
 	return 0
 }
@@ -65,12 +65,15 @@ func (d *Dealer) gather(h *holder, height uint64, seal []byte) (piece []byte) {
 
 // answerPart has nothing for a part that no batch could need.
 func (s *shelf) answerPart(request frame) frame {
+	if len(request.piece) > partBytes || len(request.piece) > 0 && int(request.part) > s.mostParts(s.dealer) {
+		return frame{}
+	}
+	return s.answerFromParts(request)
+}
+
+func (s *shelf) answerFromParts(request frame) frame {
 	if len(request.piece) > 0 {
-		most := s.mostParts(s.dealer)
-		if int(request.part) > most || len(request.piece) > partBytes {
-			return frame{}
-		}
-		s.parts.spare = 2 * most * (partBytes + leastBytes)
+		s.parts.spare = 2 * s.mostParts(s.dealer) * (partBytes + leastBytes)
 		s.parts.room = s.parts.spare + s.room
 		s.partsAllowed.SetLimit(s.partsRate(s.dealer))
 	}

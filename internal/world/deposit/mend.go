@@ -3,7 +3,6 @@ package deposit
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 )
@@ -68,33 +67,36 @@ func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte
 		return false, ErrNoGroup
 	}
 	old := d.recut(height, notice, file, len(holders))
-	type result struct{ has, full bool }
-	results, kept, refused := make(chan result, len(holders)), 0, 0
+	type result struct {
+		from      int
+		has, full bool
+	}
+	results, present, refused := make(chan result, len(holders)), []int(nil), 0
 	for i, h := range holders {
 		d.exchanges.Go(func() {
 			has, full := d.mend(h, height, old, i)
-			results <- result{has, full}
+			results <- result{i, has, full}
 		})
 	}
 	for range holders {
 		select {
 		case r := <-results:
 			if r.has {
-				kept++
+				present = append(present, r.from)
 			} else if r.full {
 				refused++
 			}
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
-		if kept == half(len(holders)) {
+		if len(present) == half(len(holders)) {
 			return false, nil
 		}
 	}
-	if kept+refused >= half(len(holders)) {
+	if len(present)+refused >= half(len(holders)) {
 		return true, nil
 	}
-	return false, fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
+	return false, d.cover(ctx, holders, present, frame{height: height, wanted: true}, old)
 }
 
 // mend reports whether a relay has a piece in the end, or else has no room for it. One of another deal has another seal, and is replaced.

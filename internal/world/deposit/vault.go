@@ -232,6 +232,8 @@ func (s *shelf) serve(stream net.Conn) {
 			answer = s.answer(request)
 		case request.part == headsPart:
 			answer = answerWithHeads(s.heads, request)
+		case request.part >= firstCover:
+			answer, allowed = s.answerCover(request), s.partsAllowed
 		default:
 			answer, allowed = s.answerPart(request), s.partsAllowed
 		}

@@ -232,6 +232,18 @@ func (v *Validator) withdrawBatch(ctx context.Context, head chain.Head) (b *batc
 	return b, nil
 }
 
+// Genuine reports whether a notice and a file are those of a batch that was committed at a height. It may have been replaced since.
+func (v *Validator) Genuine(height uint64, notice, file []byte) bool {
+	n, err := v.named(height)(notice)
+	if err != nil {
+		n, err = chain.OpenNotice(notice, v.Verifier)
+	}
+	if err == nil {
+		_, err = n.Head.Open(file, v.Network, anyProof{v.Prover}, nil)
+	}
+	return err == nil && n.Height() == height
+}
+
 // named takes only the notice that the heads above it name.
 // Batches are dealt before they are witnessed, so relays may have the pieces of one that was replaced.
 func (v *Validator) named(height uint64) opener {

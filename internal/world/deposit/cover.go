@@ -1,0 +1,139 @@
+package deposit
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/wait"
+)
+
+// Over half of a group can be away while most of the network's relays are up. Those that are left then cover for them: each takes one absent relay's piece beside its own.
+//
+// Invariant: a deal still ends only when half of its pieces are synced. A cover is of the same cut, and has a name and room of its own, so it replaces and pushes out no relay's own piece.
+
+const (
+	// firstCover is the part under which a relay keeps piece 0 for another. The others follow.
+	firstCover = headsPart - maxGroup
+	// maxCovers of one height are taken back from a relay. It has more than one only if the deal was repeated, with others away.
+	maxCovers = 4
+	// coverPause spares relays the question whenever their own pieces are enough.
+	coverPause = 500 * time.Millisecond
+)
+
+// quarter of a group can hold half of the pieces.
+func quarter(pieces int) int { return half(half(pieces)) }
+
+// mayCover reports whether so many of a group may cover for the rest. If it has every relay, nothing is final without half of them anyway.
+func (d *Dealer) mayCover(present, group int) bool {
+	if present < quarter(group) {
+		return false
+	}
+	seated := 0
+	for relay := range d.relays {
+		if d.seated(relay) {
+			seated++
+		}
+	}
+	return group < seated
+}
+
+// cover makes up half of a height's pieces, given the places in the group of the relays that have their own.
+func (d *Dealer) cover(ctx context.Context, holders []*holder, present []int, like frame, cut recut) error {
+	kept, want := len(present), half(len(holders))
+	short := fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
+	if !d.mayCover(kept, len(holders)) {
+		return short
+	}
+	pieces, err := cut.pieces()
+	if err != nil || len(pieces[0]) > maxPiece {
+		return short
+	}
+	slices.Sort(present)
+	var helpers []*holder
+	var absent []int
+	for i, h := range holders {
+		if _, here := slices.BinarySearch(present, i); here {
+			helpers = append(helpers, h)
+		} else {
+			absent = append(absent, i)
+		}
+	}
+	for answer := range d.askAll(ctx, helpers, func(i int) frame { // they are the fewer
+		return frame{height: like.height, wanted: like.wanted, part: uint16(firstCover + absent[i]), piece: pieces[absent[i]]}
+	}) {
+		if answer.height != like.height {
+			continue
+		}
+		if kept++; kept == want {
+			return nil
+		}
+	}
+	return short
+}
+
+// recall yields the pieces of a height as they come: each relay's own, and then those that it keeps for others.
+func (d *Dealer) recall(ctx context.Context, height uint64) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		holders := d.holders()
+		pieces := make(chan []byte, len(holders)*(1+maxCovers))
+		var asking sync.WaitGroup
+		for _, h := range holders {
+			asking.Go(func() {
+				own := d.convey(h, frame{height: height, wanted: true}).piece
+				if pieces <- own; len(own) > 0 && wait.For(ctx, coverPause) {
+					d.recallCovers(ctx, h, height, pieces)
+				}
+			})
+		}
+		d.exchanges.Go(func() { asking.Wait(); close(pieces) })
+		for {
+			select {
+			case piece, more := <-pieces:
+				if !more || !yield(piece) {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// recallCovers begins no exchange after exchangeTime, so a relay that is slow on purpose gains little.
+func (d *Dealer) recallCovers(ctx context.Context, h *holder, height uint64, pieces chan<- []byte) {
+	for below, left, began := maxGroup, maxCovers, time.Now(); below > 0 && left > 0 && ctx.Err() == nil && time.Since(began) < exchangeTime; left-- {
+		piece := d.exchange(h, frame{height: height, part: uint16(firstCover + below - 1), wanted: true}).piece
+		if len(piece) <= labelBytes {
+			return
+		}
+		pieces <- piece
+		below = int(piece[labelBytes])
+	}
+}
+
+// covered returns a height above a floor that under half of the group have, and that comes back all the same; or else the floor.
+// So few may all lie, so only the batch itself shows that. The one below is tried too, since the last deal may have ended before its covers.
+func (d *Dealer) covered(ctx context.Context, rising []uint64, floor uint64) uint64 {
+	top := rising[len(rising)-quarter(len(rising))]
+	for height := top; height > floor && height+1 >= top && d.Genuine != nil; height-- {
+		if notice, _ := d.Withdraw(ctx, height, func(notice, file []byte) bool { return d.Genuine(height, notice, file) }); notice != nil {
+			return height
+		}
+	}
+	return floor
+}
+
+// answerCover keeps another relay's piece, or gives the height's highest up to the part that is asked for.
+func (s *shelf) answerCover(request frame) frame {
+	first := request.height<<16 | firstCover
+	if name := s.parts.answer(frame{height: request.height<<16 | uint64(request.part)}).height; len(request.piece) == 0 && name >= first {
+		request.part = uint16(name)
+	}
+	return s.answerFromParts(request)
+}
