@@ -252,9 +252,10 @@ func (e *Engine) runSessions(ctx context.Context, signing bool, attend func(*ses
 // builder up to date only from blocks that its peers still have in memory.
 func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 	last, since := e.App.Tip().Height(), time.Now()
+	var overslept time.Duration // by its looks, so that a pause of the process doesn't count
 	for wait.For(ctx, 2*retryPause) {
 		if tip := e.App.Tip().Height(); tip != last {
-			last, since = tip, time.Now()
+			last, since, overslept = tip, time.Now(), 0
 		} else if time.Since(since) > e.overdue() {
 			if newer := e.newerTip(ctx, e.latest.Load().board.linked()); newer != nil {
 				return newer
@@ -262,8 +263,13 @@ func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 			if e.log.readable() {
 				return nil // the next session has all of it
 			}
-			if state := e.latest.Load().consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && state.ProposalBlock == nil {
+			switch state := e.latest.Load().consensus.GetRoundState(); {
+			case state.Step == cstypes.RoundStepCommit && state.ProposalBlock == nil:
 				e.bound(errors.New("a quorum has precommitted it, and it has not come"))
+			case state.Step == cstypes.RoundStepNewHeight: // CometBFT times this pause by the wall clock, which may have been set back
+				if overslept += 2 * retryPause; overslept > e.Genesis.Tick().Of(chain.MaxAge) {
+					return nil
+				}
 			}
 		}
 	}
