@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -21,6 +22,8 @@ import (
 const (
 	// askPause spaces out a recovering builder's questions to each of the others.
 	askPause = 500 * time.Millisecond
+	// askDoublings of that at most, so a builder that returns is soon heard.
+	askDoublings = 2
 )
 
 // recovery is a starting builder's inquiry into its own past. An old disk looks
@@ -232,12 +235,16 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 	return v
 }
 
-// question asks a witness again and again, until ctx ends. An answer that doesn't come holds up no later one.
+// question asks a witness again and again, until ctx ends. An answer that doesn't come stops no later question.
+// But it spaces them out, since their handshakes could fill a thin line, so that none ever ended.
 func (e *Engine) question(ctx context.Context, r *recovery, witness int) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	for more := true; more; more = wait.For(ctx, askPause) {
+	var unanswered atomic.Int32
+	for pause := time.Duration(0); pause == 0 || wait.For(ctx, pause); {
+		pause = askPause << min(unanswered.Add(1)-1, askDoublings)
 		asking.Go(func() {
+			defer unanswered.Add(-1)
 			asked := time.Now()
 			if f, err := e.ask(ctx, witness); err == nil {
 				r.hear(witness, f, asked, time.Now())
