@@ -32,7 +32,7 @@ HANDING_OVER = {"23: too many `unconfirmed` in all, while every builder's key ch
 # Beside it is the most misses that it excuses. docs/results/outside-10.txt says how many were seen.
 BY_CHANCE = {
     "builders-disks": {19: {"doubts_end": ANY}},
-    "a-slow-survivor": {19: {"31: undecided": ANY}},
+    "a-slow-survivor": {820: {"14: not told as replicated, after a fault": 60, "23: too many `unconfirmed` in all": 70}, 19: {"31: undecided": ANY}},
     "most-disks-lost": {19: {"31: undecided": ANY, "23: `not_ready`": ANY}},
     "only-tags-are-left": {19: {"31: undecided": ANY, "32: undecided for over 12 ticks": 10, "23: `not_ready`": ANY}, 26: {"35: pool and then items miss an item": ANY}},
     "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": ANY, "32: undecided for over 12 ticks": 10}},

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -71,6 +72,17 @@ func TestABuilderThatCannotNoteALaunchTakesNoLossForOne(t *testing.T) {
 	stop()
 	builder, _ = j.start(juryBuilder, vfs.Default, settings)
 	j.awaitFile(builder, 1)
+}
+
+func TestABuilderThatIsGivenNoKeyFileTakesNoLossForALaunch(t *testing.T) {
+	j := newJury(t)
+	j.stopAfterCheckpoint()
+	for n := range j.apis {
+		j.wipe(n)
+	}
+	j.up(0, 1, 2, juryBuilder)
+	s := j.awaitStatus("the survey", j.apis[juryBuilder], votesOrAsksForAWord)
+	knownbug.Expect(t, 720, s.Chain.NotVoting == "", "it begins the chain again")
 }
 
 // No older release wrote chain/origin.
