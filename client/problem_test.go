@@ -4,6 +4,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -15,7 +16,9 @@ func TestEveryClientTakesTheSameCodesAsConclusive(t *testing.T) {
 			t.Fatal(err)
 		}
 		list := regexp.MustCompile(`"truncated"[^\]}]*`).FindString(string(source))
-		if got := slices.Sorted(slices.Values(regexp.MustCompile(`\w+`).FindAllString(list, -1))); !slices.Equal(got, want) {
+		got := slices.Sorted(slices.Values(regexp.MustCompile(`\w+`).FindAllString(list, -1)))
+		fewer := len(got) > 0 && !slices.ContainsFunc(got, func(code string) bool { return !slices.Contains(want, code) })
+		if !slices.Equal(got, want) && !(fewer && strings.HasSuffix(path, ".ts")) { // a page can't count its connections
 			t.Errorf("%s lists %q, want %q", path, got, want)
 		}
 	}

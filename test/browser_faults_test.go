@@ -124,3 +124,37 @@ func TestAPageOnAnAllowedOriginKeepsItsWordThoughAnotherTabEndsThePayment(t *tes
 	await(ctx, t, sendLogged+` && Boolean(`+entry+` = sessionStorage.entry)`) // while this page asks its dead relay for the network
 	sendAsTold("sending it again is safe")
 }
+
+// The browser may have sent the request twice, unseen, and the refusal be a second relay's.
+func TestAPageOnAnAllowedOriginTakesNoRefusalForEveryRelays(t *testing.T) {
+	needExample(t)
+	ctx := openBrowser(t)
+	declined := `{"type": "urn:tidewater:problem:declined", "code": "declined", "status": 422, "detail": ""}`
+	pay(ctx, t, gateway(t, http.StatusUnprocessableEntity, declined, nil), serveProofs(ctx, t))
+	wantDoubt(ctx, t)
+}
+
+func TestAPageOnAnAllowedOriginKnowsThatAnotherTabMayHavePaidWhileItsProverHung(t *testing.T) {
+	needExample(t)
+	ctx, killed := openBrowser(t), make(chan struct{})
+	prover := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		select {
+		case <-killed:
+		case <-t.Context().Done():
+		}
+		panic(http.ErrAbortHandler)
+	}))
+	t.Cleanup(prover.Close)
+	pay(ctx, t, devnet.Relays[2], prover.URL)
+	entry := `localStorage["unsettled ` + strings.Repeat("0a", 32) + ` 6"]`
+	await(ctx, t, `Boolean(`+entry+`) && delete `+entry)
+	close(killed)
+	wantDoubt(ctx, t)
+}
+
+func wantDoubt(ctx context.Context, t *testing.T) {
+	await(ctx, t, `/Nothing was paid|may be included all the same/.test(all("ol")[0].textContent)`)
+	said, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("ol").innerText`))
+	check(t, err)
+	wantSaid(t, []byte(said), "may be included all the same")
+}

@@ -156,7 +156,7 @@ func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
 		chromedp.SendKeys("[name=relay]", relay.URL), chromedp.SendKeys("[name=builder]", relay.URL),
 		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)), chromedp.SendKeys("[name=amount]", "2")))
 	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
-	for _, code := range []string{"declined", "unconfirmed", "declined", "expired", "declined"} {
+	for _, code := range []string{"bad_proof", "unconfirmed", "declined", "expired", "declined"} {
 		codes <- code
 	}
 	for i, fee := range []int{900, 1, 2, 1, 1, 3} {

@@ -20,9 +20,11 @@ export function reopen(which: string): Entry | null {
   return entry && enter(which, { ...entry, reopened: true });
 }
 
+export const has = (which: string, entry: Entry): boolean => find(which)?.items[0] === entry.items[0];
+
 /** Another page may have ended this payment too, and begun the next one like it. That one stays. */
 export function close(which: string, entry: Entry): void {
-  if (find(which)?.items[0] === entry.items[0]) localStorage.removeItem(prefix + which);
+  if (has(which, entry)) localStorage.removeItem(prefix + which);
 }
 
 export function all(): [which: string, entry: Entry][] {

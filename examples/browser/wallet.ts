@@ -13,12 +13,11 @@ type Problem = components["schemas"]["Problem"];
 const attempts = 10;
 /** A node that says nothing for this long may be paused or cut off. */
 const silenceMs = 10_000;
-/** Only with one of these does a relay say that it did not take an item. Any other answer, from anyone, leaves that open. */
-const notAccepted: Problem["code"][] = [
-  "truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
-  "bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined", "out_of_order", "order_broken",
-  "over_rating", "fee_too_low", "over_quota", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
-];
+/**
+ * With one of these a relay says that no relay would take these bytes. Any other refusal is only that relay's own.
+ * A browser silently repeats a request whose connection breaks, so behind a balancer another relay may have the item.
+ */
+const notAccepted: Problem["code"][] = ["truncated", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed", "bad_proof", "wrong_network"];
 
 /** A node's own error. A gateway's is a plain Error, whatever its JSON says. */
 class Refusal extends Error {
@@ -171,6 +170,7 @@ async function send(nodes: Nodes, ack: string, payment: Payment, signed: Signed,
     if (signed.taken === 0 || !(code === "expires_too_soon" || (code === "expired" && items.length > 1))) throw error;
     say("It is too late to send it again, but an earlier copy may be included.");
   } finally {
+    if (signed.entry && unsettled.get(which) === signed && !books.has(which, signed.entry)) signed.taken++; // another page has ended it
     if (--signed.senders === 0 && signed.taken === 0 && !books.find(which)?.reopened) forget();
   }
 
