@@ -41,9 +41,9 @@ func (g *Genesis) MostRating() int {
 // MostCeiling is the ceiling at that rating. Messages have room for it, since a node may not have heard of a raise.
 func (g *Genesis) MostCeiling() int { return g.ceilingAt(g.MostRating()) }
 
-// ceilingAt grows in proportion to the rating, until it holds a full bundle, and all that one relay could take.
+// ceilingAt grows in proportion to the rating, until it holds a full bundle, and all that one relay could take. A block takes only whole segments, so none may be larger.
 func (g *Genesis) ceilingAt(itemsPerS int) int {
 	g = g.Founding()
 	first, useful := g.SegmentCeiling(), max(SmallCeiling, min(itemsPerS, gatewayItemsPerS)*int(g.Tick().Length().Milliseconds())/800)
-	return max(first, min(first*itemsPerS/max(1, g.RatedItemsPerS), useful))
+	return max(first, min(first*itemsPerS/max(1, g.RatedItemsPerS), useful, g.BlockItems()))
 }
