@@ -20,6 +20,7 @@ class Follower:
         self.builders, self.recipient = builders, tidewater.Payment(target=recipient).target
         self.seen: dict[str, int] = {}  # IDs and their expiries, since an item may come twice
         self.height = 0  # no item of a batch up to this is still to be printed
+        self.chain = True
 
     def follow(self) -> None:
         while not self.at_any(self.note_height):
@@ -32,7 +33,7 @@ class Follower:
                     self.show(event.items)
                 case tidewater.Batch():
                     final = event if event.final else final
-                    if not final or self.height >= final.height - 1:  # or else unread batches may have these items
+                    if not self.chain or (final and self.height >= final.height - 1):  # or else unread batches may have these items
                         self.seen = {item: expiry for item, expiry in self.seen.items() if expiry > (final or event).time_ms - REPLAY_MS}
                 case tidewater.Gap():
                     listed = False
@@ -63,7 +64,9 @@ class Follower:
         status = builder.status()
         if not status["ready"]:
             raise tidewater.NoAnswer(f"{builder.name} is not ready")
-        self.height = status["height"]
+        self.chain = "chain" in status
+        # The checkpoint begins with the last final height. The items of a batch that is only decided are pending, and in no pool.
+        self.height = int(status.get("chain", {}).get("checkpoint", "0").partition(":")[0])
 
     def show_pool(self, builder: Node) -> None:
         self.show(builder.pool(recipient=self.recipient))

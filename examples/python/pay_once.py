@@ -22,6 +22,7 @@ class Books:
 
     def __init__(self, path: str) -> None:
         self.db = sqlite3.connect(path, isolation_level=None, timeout=60)
+        self.db.execute("PRAGMA synchronous = EXTRA")  # by default a power cut can undo the last commit, after its items were sent
         self.db.execute("CREATE TABLE IF NOT EXISTS signed (invoice TEXT, attempt INTEGER, bundle BLOB, PRIMARY KEY (invoice, attempt))")
         self.db.execute("CREATE TABLE IF NOT EXISTS fates (id TEXT PRIMARY KEY, state TEXT, height INTEGER)")
 

@@ -28,7 +28,7 @@ from tidewater import (
 
 FEE = 3
 HEADER = ["nonce", "recipient", "amount"]
-SMALL_BUNDLE = 100  # for a second try, since a relay's quota or its application may be what refused a full one
+SHRINK = 10  # by how much each new try cuts the bundles, since a relay's quota or its application may be what refused them
 
 
 def read(path: str) -> dict[Payment, int]:
@@ -63,6 +63,7 @@ class Books:
 
     def __init__(self, path: str) -> None:
         self.path, self.db = path, sqlite3.connect(path, timeout=300)  # another run may be signing
+        self.db.execute("PRAGMA synchronous = EXTRA")  # by default a power cut can undo the last commit, after its items were sent
         self.db.execute("CREATE TABLE IF NOT EXISTS signed (place INTEGER PRIMARY KEY, bundle BLOB, items INTEGER)")
         self.db.execute("CREATE TABLE IF NOT EXISTS fates (id TEXT PRIMARY KEY, state TEXT, height INTEGER)")
 
@@ -86,7 +87,9 @@ class Books:
                 sys.exit(f"line {line} is not what was signed in {self.path}. Put new payments, and only those, in a file with a new name. Nothing was sent")
             taken = {payment_of(body) for body in saved if body.id not in never}
             due = [payment for payment in payments if payment not in taken]
-            for bundle in prover.prove_all(due, per_bundle=min(per_bundle, SMALL_BUNDLE) if saved else per_bundle):
+            if expired := [len(bundle.bodies) for bundle in self.bundles() if due and due[0] in map(payment_of, bundle.bodies)]:
+                per_bundle = max(1, expired[-1] // SHRINK)
+            for bundle in prover.prove_all(due, per_bundle=per_bundle):
                 self.db.execute("INSERT INTO signed (bundle, items) VALUES (?, ?)", (bytes(bundle), len(bundle.bodies)))
 
     def settle(self, wallet: Wallet) -> None:

@@ -169,3 +169,17 @@ def test_a_bad_file_pays_nobody(chain: Chain) -> None:
     assert "UTF-8" in bulk(rows(1), "utf-16")
     assert not bulk("")
     assert not chain.ended
+
+
+@pytest.mark.parametrize("recipe", ["pay_once", "send_bulk"])
+def test_a_commit_also_syncs_its_folder(recipe: str, tmp_path: Path) -> None:
+    extra = 3
+    books = runpy.run_path(str(Path(__file__).with_name(f"{recipe}.py")))["Books"](str(tmp_path / "books"))
+    assert books.db.execute("PRAGMA synchronous").fetchone() == (extra,)
+
+
+def test_each_new_try_has_smaller_bundles(chain: Chain) -> None:
+    chain.expiring = set(range(30))
+    for _ in range(3):
+        assert "not paid: lines 1-30" in bulk(rows(*range(30)))
+    assert [items for (items,) in sqlite3.connect("day.csv.signed").execute("SELECT items FROM signed ORDER BY place")] == [30] + [3] * 10 + [1] * 30

@@ -31,6 +31,7 @@ def test_it_prints_what_was_pending_and_what_the_stream_missed(monkeypatch: pyte
         yield frame(b"alive")
         assert printed() == ["pending"]
         pool.clear()
+        yield frame(b"decided", b'{"height": 6, "time_ms": 999999, "items": 0, "final": false}')
         yield frame(b"gap", b'{"reason": "items", "missed": 1}')
         yield frame(b"batch", b'{"height": 5, "time_ms": 6, "items": 2, "final": true}')
         assert printed() == ["missed"]
@@ -40,7 +41,8 @@ def test_it_prints_what_was_pending_and_what_the_stream_missed(monkeypatch: pyte
         if request.url.path == "/v1/stream/bodies":
             return httpx.Response(200, headers={"Content-Type": "application/vnd.tidewater.frames"}, content=stream())
         included = {"items": [item("missed", 5), item("pending", 5), item("old", 4)], "searched": {"from_height": 1, "to_height": 5}}
-        return httpx.Response(200, json={"/v1/status": {"ready": True, "height": 4}, "/v1/pool": {"items": pool}, "/v1/items": included}[request.url.path])
+        status = {"ready": True, "height": 5, "chain": {"checkpoint": "4:AAAA"}}
+        return httpx.Response(200, json={"/v1/status": status, "/v1/pool": {"items": pool}, "/v1/items": included}[request.url.path])
 
     http = httpx.Client(transport=httpx.MockTransport(builder))
     monkeypatch.setattr(httpx, "Client", lambda: http)

@@ -114,7 +114,7 @@ func (c *Checker) Check(ctx context.Context, from fair.Source, body item.Body) *
 	}
 	switch {
 	case err != nil:
-		return core.Refuse(core.CodeChecker, "this relay's application could not check the item; try again, or try another")
+		return core.Refuse(core.CodeChecker, "this relay's application could not check the item; try again, try another, or put fewer items in a bundle")
 	case reason != "":
 		return core.Reject(core.CodeDeclined, "%s", strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""))
 	}
