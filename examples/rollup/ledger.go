@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -24,6 +25,7 @@ const (
 // ledger is the rollup's state. It is in memory: a node that starts executes every batch again.
 type ledger struct {
 	bank item.Hash
+	own  *client.Node // the node that it serves
 
 	mu       sync.RWMutex
 	height   uint64
@@ -32,8 +34,8 @@ type ledger struct {
 	balances map[item.Hash]uint64
 }
 
-func newLedger(bank item.Hash) *ledger {
-	return &ledger{bank: bank, balances: map[item.Hash]uint64{bank: supply}}
+func newLedger(bank item.Hash, own *client.Node) *ledger {
+	return &ledger{bank: bank, own: own, balances: map[item.Hash]uint64{bank: supply}}
 }
 
 // objection says why an item can't be executed now, or returns "".
@@ -49,14 +51,43 @@ func (l *ledger) objection(it item.Item) string {
 
 // Check implements embed.Checker. A ledger that is behind declines nothing: it fails, so that the client tries again or elsewhere.
 // But it passes what it can, since after a long outage the chain makes no block until it has an item.
-func (l *ledger) Check(_ context.Context, body item.Body) (reason string, _ error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	reason = l.objection(body.Decode())
-	if err := l.behind(); err != nil && reason != "" {
+func (l *ledger) Check(ctx context.Context, body item.Body) (string, error) {
+	judge := func() (reason string, behind error) {
+		l.mu.RLock()
+		defer l.mu.RUnlock()
+		return l.objection(body.Decode()), l.behind()
+	}
+	if reason, _ := judge(); reason == "" {
+		return "", nil
+	}
+	late := l.catchUp(ctx)
+	reason, behind := judge()
+	if err := cmp.Or(late, behind); reason != "" && err != nil {
 		return "", err
 	}
 	return reason, nil
+}
+
+// catchUp waits briefly for the ledger to execute all that its own node may have told a client is final.
+func (l *ledger) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	status, err := l.own.Status(ctx)
+	if err != nil {
+		return fmt.Errorf("ask its node for the chain's height: %w", err)
+	}
+	var final uint64
+	_, _ = fmt.Sscanf(status.Chain.Checkpoint, "%d", &final) // it begins with its height, and is empty until a batch is final
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		l.mu.RLock()
+		height := l.height
+		l.mu.RUnlock()
+		if height >= final {
+			return nil
+		} else if ctx.Err() != nil {
+			return fmt.Errorf("the ledger is behind, at height %d of %d", height, final)
+		}
+	}
 }
 
 // behind fails if the ledger is too old to speak for, as after a restart, when every account is as it was at first.
@@ -136,8 +167,9 @@ func (l *ledger) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	late := l.catchUp(r.Context())
 	l.mu.RLock()
-	answer, err := map[string]uint64{"height": l.height, "balance": l.balances[account]}, l.behind()
+	answer, err := map[string]uint64{"height": l.height, "balance": l.balances[account]}, cmp.Or(late, l.behind())
 	l.mu.RUnlock()
 	if err != nil {
 		w.Header().Set("Retry-After", "1")

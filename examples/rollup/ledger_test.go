@@ -15,7 +15,7 @@ import (
 )
 
 func TestALedgerThatHasNotCaughtUpGivesNoBalance(t *testing.T) {
-	l := newLedger(item.Hash{1})
+	l := newLedger(item.Hash{1}, nodeAt(t, 0))
 	ask := func() int {
 		answer := httptest.NewRecorder()
 		l.ServeHTTP(answer, httptest.NewRequest("GET", "/"+item.Hash{2}.String(), nil))
@@ -33,7 +33,7 @@ func TestALedgerThatHasNotCaughtUpGivesNoBalance(t *testing.T) {
 // After a long outage the chain waits for an item, so a checker must not wait for a block.
 func TestAnOldLedgerPassesWhatItCanAndDeclinesNothing(t *testing.T) {
 	bank := item.Hash{1}
-	l := newLedger(bank)
+	l := newLedger(bank, nodeAt(t, 0))
 	l.execute(&batch.Batch{Height: 1, Time: item.TimeOf(time.Now().Add(-time.Hour))})
 	for sender, passes := range map[item.Hash]bool{bank: true, {2}: false} {
 		body, err := item.Item{Kind: item.Transaction, Sender: sender, Amount: 1}.Encode()
@@ -60,7 +60,7 @@ func TestARestartedLedgerGivesNoBalanceFromTheMiddleOfItsReplay(t *testing.T) {
 		http.NotFound(w, r)
 	}))
 	defer builder.Close()
-	l := newLedger(item.Hash{1})
+	l := newLedger(item.Hash{1}, nodeAt(t, 0))
 	go l.follow(t.Context(), embed.Config{}, client.NewNode(builder.URL, nil))
 	<-asked
 	for height, want := range []int{http.StatusServiceUnavailable, http.StatusOK} {
@@ -68,6 +68,29 @@ func TestARestartedLedgerGivesNoBalanceFromTheMiddleOfItsReplay(t *testing.T) {
 		answer := httptest.NewRecorder()
 		if l.ServeHTTP(answer, httptest.NewRequest("GET", "/"+item.Hash{2}.String(), nil)); answer.Code != want {
 			t.Errorf("with %d batches of 2, it answers %d", height+1, answer.Code)
+		}
+	}
+}
+
+// nodeAt knows so many batches to be final.
+func nodeAt(t *testing.T, height int) *client.Node {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"role": "relay", "chain": {"checkpoint": "%d:AAAA"}}`, height)
+	}))
+	t.Cleanup(node.Close)
+	return client.NewNode(node.URL, nil)
+}
+
+func TestALedgerThatIsBehindItsOwnNodeDeclinesNothing(t *testing.T) {
+	l := newLedger(item.Hash{1}, nodeAt(t, 2))
+	body, err := item.Item{Kind: item.Transaction, Sender: item.Hash{2}, Amount: 1}.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for height, declines := range []bool{false, true} {
+		l.execute(&batch.Batch{Height: uint64(height + 1), Time: item.TimeOf(time.Now())})
+		if reason, err := l.Check(t.Context(), body); (reason != "") != declines || (err == nil) != declines {
+			t.Errorf("with %d batches of 2, it says %q and %v", height+1, reason, err)
 		}
 	}
 }

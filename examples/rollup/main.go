@@ -53,7 +53,7 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	accounts := newLedger(bank)
+	accounts := newLedger(bank, client.NewNode(*api, nil))
 	node := embed.Config{
 		Genesis: g, Key: key, Dir: *dir, API: *api,
 		Checker: accounts, Orderer: accounts, Engine: sequencer{g, key},
