@@ -2,6 +2,7 @@
 package text
 
 import (
+	"bytes"
 	"encoding/hex"
 	"io"
 	"os"
@@ -13,7 +14,19 @@ import (
 
 // Reader returns UTF-8, whichever byte order mark r begins with. Windows PowerShell's > writes UTF-16, and Notepad may mark UTF-8.
 func Reader(r io.Reader) io.Reader {
-	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+	return transform.NewReader(r, &prompt{Transformer: unicode.BOMOverride(transform.Nop)})
+}
+
+// prompt lets through a first line that is shorter than a byte order mark, since its writer may be waiting for an answer.
+type prompt struct {
+	transform.Transformer
+	begun bool
+}
+
+func (p *prompt) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
+	written, read, err = p.Transformer.Transform(dst, src, atEOF || !p.begun && len(src) < 3 && bytes.HasSuffix(src, []byte("\n")))
+	p.begun = p.begun || read > 0
+	return written, read, err
 }
 
 // ReadFile is os.ReadFile through a [Reader].
