@@ -19,6 +19,8 @@ from .pace import Pace
 T = TypeVar("T")
 Ack = Literal["replicated", "logged"]
 MAX_PAGE = 5000
+MAX_PROBLEM_BYTES = 64 << 10
+MAX_ANSWER_BYTES = 1 << 30  # above a batch of every item that a builder can hold
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -138,15 +140,11 @@ class Node:
                 trace(event, info)
 
         def fetch() -> bytes:
-            body = bytearray()
             with self._open(method, path, query, timeout=httpx.Timeout(timeout, pool=None), extensions={"trace": traced}, **options) as answer:
                 pace.begin()  # not every transport traces
-                for piece in answer.iter_bytes():
-                    pace.moved(len(piece))
-                    body += piece
                 if not _succeeded(answer, query):
-                    raise self._error(answer, bytes(body))
-            return bytes(body)
+                    raise self._error(answer, self._read(answer, MAX_PROBLEM_BYTES, pace))
+                return self._read(answer, MAX_ANSWER_BYTES, pace)
 
         try:
             return pace.run(fetch)
@@ -159,8 +157,18 @@ class Node:
         options.setdefault("timeout", httpx.Timeout(self.timeout, pool=None))  # threads beyond the pool's connections wait their turn
         with self._open(method, path, query, **options) as answer:
             if not _succeeded(answer, query):
-                raise self._error(answer, answer.read())
+                raise self._error(answer, self._read(answer, MAX_PROBLEM_BYTES))
             yield answer
+
+    def _read(self, answer: httpx.Response, most: int, pace: Pace | None = None) -> bytes:
+        body = bytearray()
+        for piece in answer.iter_bytes():
+            if pace:
+                pace.moved(len(piece))
+            body += piece
+            if len(body) > most:
+                raise NoAnswer(f"{self.name} answered {answer.status_code} with over {most} bytes, as no node does")
+        return bytes(body)
 
     @contextmanager
     def _open(self, method: str, path: str, query: Json | None, **options: Any) -> Iterator[httpx.Response]:
