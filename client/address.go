@@ -20,7 +20,7 @@ func cutCredentials(address string) (base string, user *url.Userinfo) {
 	if !strings.Contains(address, "://") {
 		address = "http://" + address
 	}
-	if parsed, err := url.Parse(address); err == nil {
+	if parsed, err := url.Parse(address); err == nil && !strings.Contains(parsed.EscapedPath()+parsed.RawQuery+parsed.Fragment, "@") {
 		user, parsed.User = parsed.User, nil
 		address = parsed.String()
 	} else if at := strings.LastIndex(address, "@"); at >= 0 {

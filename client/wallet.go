@@ -184,7 +184,7 @@ func (w *Wallet) SubmitBundle(ctx context.Context, b Bundle) (_ BundleReceipt, e
 // insist is attempt, but if the relay has logged the item and has yet to hear of replicas, it asks by ID until they are overdue.
 // A second relay's copy would add to the network's work just when that is late. But half of the item's spare life is left for one.
 func (w *Wallet) insist(ctx context.Context, relay *Node, b Bundle) (stories []Story, undecided bool, err error) {
-	until := time.Now().Add(min(w.tick.Of(overdueTicks), (b.lifeLeft()-w.minLife)/2))
+	until := w.overdueAt(b)
 	stories, undecided, err = w.attempt(ctx, relay, b)
 	if p := AsProblem(err); p == nil || p.Code != "unconfirmed" {
 		return stories, undecided, err
@@ -197,6 +197,10 @@ func (w *Wallet) insist(ctx context.Context, relay *Node, b Bundle) (stories []S
 		}
 	}
 	return nil, undecided, err
+}
+
+func (w *Wallet) overdueAt(b Bundle) time.Time {
+	return time.Now().Add(min(w.tick.Of(overdueTicks), (b.lifeLeft()-w.minLife)/2))
 }
 
 // attempt submits once. It is undecided if it failed, but the relay may carry the item all the same.
@@ -225,7 +229,7 @@ func (w *Wallet) attempt(ctx context.Context, relay *Node, b Bundle) (stories []
 // Wait follows an accepted item until it is included, and returns that story.
 // It calls progress, if not nil, whenever the item's state changes.
 //
-// If the relay falls silent or has lost the item, Wait submits it again, and asks the other relays for its fate. It
+// If the relay falls silent, has lost the item or does not get it to the builders, Wait submits it again, and asks the other relays for its fate. It
 // returns ErrExpired only once that is final.
 func (w *Wallet) Wait(ctx context.Context, r Receipt, progress func(Story)) (Story, error) {
 	stories, err := w.follow(ctx, BundleReceipt{r.bundle(), r.Relay, []Story{r.Story}}, progress)
@@ -263,6 +267,7 @@ func (w *Wallet) follow(ctx context.Context, r BundleReceipt, progress func(Stor
 // awaitFinal follows the story of one item of a bundle. If that is gone it submits the bundle again, and adds to the holders.
 func (w *Wallet) awaitFinal(ctx context.Context, b Bundle, position int, holders *[]*Node, stories []Story, progress func(Story)) error {
 	story, d := &stories[position], w.deliver(b)
+	overdue := w.overdueAt(b)
 	for heard := time.Now(); !story.Final; {
 		if lifeLeft(b.Bodies[position]) < -storyRetention {
 			if w.settle(ctx, b, stories); story.Final { // builders may keep more than they must
@@ -275,7 +280,13 @@ func (w *Wallet) awaitFinal(ctx context.Context, b Bundle, position int, holders
 		}
 		news, ok := ask(ctx, *holders, story.ID)
 		gone := news.State == StateLost || !ok && time.Since(heard) > patience
-		if gone && b.lifeLeft() > w.minLife {
+		other := slices.IndexFunc(w.relays, func(n *Node) bool { return !slices.Contains(*holders, n) })
+		stranded := ok && !news.Replicated && !news.Final && time.Now().After(overdue) && other >= 0 // its relay may be cut off
+		if stranded {
+			overdue = time.Now().Add(w.tick.Of(overdueTicks))
+			w.first.Store(int64(other))
+		}
+		if (gone || stranded) && b.lifeLeft() > w.minLife {
 			if again := d.offer(ctx, false); again.err == nil {
 				news, ok = again.receipt.Stories[position], true
 				if !slices.Contains(*holders, again.receipt.Relay) {

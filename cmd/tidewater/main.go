@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 	"time"
 
@@ -105,12 +104,4 @@ func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
 		kong.Vars{"version": versionLine()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	}, options...)...)
-}
-
-// shown is a node's address as it may be printed, which is without a gateway's user and password.
-func shown(address string) string {
-	if strings.Contains(address, "@") {
-		return client.NewNode(address, nil).URL()
-	}
-	return address
 }

@@ -31,7 +31,7 @@ type nodeFlags struct {
 	Dir     string     `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The node's own folder (${default})."`
 	API     string     `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to listen for clients (${default})."`
 	Listen  string     `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
-	Join    []string   `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
+	Join    addresses  `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
 	checkpointFlag
 	// Token lets the owner work from another machine, and is off since a secret can have no default. Set it behind a
 	// proxy, or if the API is not on loopback. There is no gain to measure. See journal/bugs/bug-71-web-page-takes-profiles.md.

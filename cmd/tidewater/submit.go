@@ -16,7 +16,7 @@ import (
 
 type submitCmd struct {
 	senderFlags `embed:""`
-	Relay       []string      `required:"" placeholder:"URL" help:"A relay's API. Give several to fail over between them."`
+	Relay       addresses     `required:"" placeholder:"URL" help:"A relay's API. Give several to fail over between them."`
 	Ack         client.Ack    `default:"replicated" enum:"replicated,logged" help:"Succeed once the item is replicated, and so outlives any one disk, or as soon as the relay has logged it."`
 	Wait        bool          `help:"Follow the item until it is included or expires."`
 	Bundle      bool          `help:"Make an item of each line of JSON on standard input, as prove --stdin does, and submit them all under one proof."`

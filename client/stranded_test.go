@@ -1,0 +1,29 @@
+package client
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+)
+
+func TestWaitingSendsAnItemThatIsNeverReplicatedToAnotherRelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cutOff, healthy := says(Story{State: StateCovered}), says(Story{State: StateIncluded, Final: true, Replicated: true})
+		w, s := walletOf(t, cutOff, healthy)
+		receipt, err := w.Submit(t.Context(), s)
+		if err != nil || len(healthy.posts) > 0 {
+			t.Fatalf("the first relay did not take it: %v", err)
+		}
+		if story, err := w.Wait(t.Context(), receipt, nil); story.State != StateIncluded || len(cutOff.posts) != 1 {
+			t.Errorf("after %d uploads to the first relay it is %q: %v", len(cutOff.posts), story.State, err)
+		}
+	})
+}
+
+func TestAPasswordThatIsNotEscapedIsNotShown(t *testing.T) {
+	for _, password := range []string{"#secret", "123/secret", "?secret"} {
+		if shown := NewNode("http://user:"+password+"@relay", nil).URL(); strings.Contains(shown, "secret") {
+			t.Errorf("it shows %s", shown)
+		}
+	}
+}
