@@ -16,6 +16,7 @@ var (
 
 	ofService = []string{
 		coveredLate,
+		includedUncovered,
 		tooOftenLate,
 		"a node took more than 10 s to return",
 		"a builder was not ready, with no excuse",

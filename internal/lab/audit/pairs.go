@@ -272,7 +272,10 @@ func (b *builderAudit) checkDeadlines(item int32, e *entry, s *send, t terms, c 
 	return false, false
 }
 
-const coveredLate = "an item was covered late"
+const (
+	coveredLate       = "an item was covered late"
+	includedUncovered = "an item was never covered before its inclusion"
+)
 
 func (b *builderAudit) reportLate(item int32, s *send, deadline, covered record.Time) {
 	b.slowest[s.relay].Late++
@@ -283,6 +286,9 @@ func (b *builderAudit) reportLate(item int32, s *send, deadline, covered record.
 	}
 	if covered == never {
 		what, excess = "an item was never covered", 0
+		if included := b.ledger.items[item].included; included != never {
+			what, excess = includedUncovered, b.ticks(included-deadline)
+		}
 		relay := &b.world.nodes[s.relay]
 		if life := relay.lifeAt(deadline); life > relay.lifeAt(s.sent) && !b.coveredBetween(item, relay.lives[life].Started, never) {
 			subject, what = Durable, "an item was gone after its relay restarted"

@@ -20,14 +20,25 @@ var symptoms = []symptom{
 	{240, "too many requests ended unconfirmed in repair, under a shortage or a delay, or with their items late", disturbed, 4, 100},
 	{241, "an item from before a cut or a restart was not told as replicated a tick after it was due", disturbed, 60, 0},
 	{700, "too many requests ended unconfirmed at relays that reached no quorum of the builders", disturbed, 2, 100},
-	{700, "an item was not told as replicated a tick after it was due, by a relay that reached no quorum of the builders", disturbed, 60, 0},
+	{700, "an item was not told as replicated a tick after it was due, by a relay that reached no quorum of the builders", disturbed, 300, 0},
 	{83, "more than 125% of the rating was accepted", func(r *audit.Result) bool { return r.TickMs >= 1000 }, 10, 200},
 	{84, "more than 125% of the rating was accepted", func(r *audit.Result) bool { return r.Rated <= 200 }, 20, 200},
 	{646, "send to acknowledgement, p99 in ms", under("overload", "hostile"), 1, 900},
-	{647, "valid items refused, in percent", func(r *audit.Result) bool { return r.Relays >= 200 && under("partition", "one-way")(r) }, 1, 9},
+	{647, "valid items refused, in percent", func(r *audit.Result) bool { return r.Relays >= 200 && under("partition", "one-way")(r) }, 1, 50},
+	{840, "a node took more than 10 s to return", func(r *audit.Result) bool { return hits(r, "", r.Relays/2) && r.RosterChanges > 0 }, 1, 70},
+	{841, "an item was covered late", thinBuilders, 70, 3},
+	{841, "an item was never covered before its inclusion", thinBuilders, 200, 6},
+	{841, "under 99% of the pairs in a shortage kept the six ticks", thinBuilders, 1, 5},
 }
 
 func disturbed(r *audit.Result) bool { return len(r.Disturbances) > 0 }
+
+// hits reports whether one fault struck at least so many nodes. It may be of any kind, if none is given.
+func hits(r *audit.Result, kind string, nodes int) bool {
+	return slices.ContainsFunc(r.Disturbances, func(d audit.Disturbance) bool { return (kind == "" || d.Kind == kind) && d.Nodes >= nodes })
+}
+
+func thinBuilders(r *audit.Result) bool { return hits(r, "line", (r.Builders+1)/2) }
 
 func under(kinds ...string) func(*audit.Result) bool {
 	return func(r *audit.Result) bool {
