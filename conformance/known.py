@@ -19,7 +19,6 @@ KNOWN_BUGS = {
     "one-witness-wiped": {100: {41}},
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
-    "removed-and-declined": {648: {11}},
 }
 
 ANY = float("inf")
@@ -44,6 +43,7 @@ BY_CHANCE = {
     "one-witness-wiped": {13: {"33: ended late, still `undecided`": 400, "33: never ended, still `undecided`": 200}, 576: {"32: in doubt, of an item of a lost batch": 20, "11: probably in a lost batch": 5}},
     "one-witness-rolled-back": {94: GOING_OVER},
     "bundles-over-the-rating": {360: {"22: under": 1}},
+    "removed-and-declined": {648: {"11: tried directly": 1}},
     "only-a-new-builder-in-reach": {711: {"23: too many `unconfirmed`": 20}},
     "the-only-builder-is-replaced": {722: {**HANDING_OVER}},
     "a-new-key-loses-its-disk": {722: {**HANDING_OVER}},

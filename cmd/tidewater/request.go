@@ -36,14 +36,14 @@ func (s *rosterSource) draftRequest(ctx context.Context, k *kong.Context, fill f
 }
 
 // edit drafts a change to each of some seats, which somebody must have.
-func (s *rosterSource) edit(ctx context.Context, k *kong.Context, seats []string, edit func(*genesis.Member)) error {
+func (s *rosterSource) edit(ctx context.Context, k *kong.Context, seats []string, edit func(*roster.Change)) error {
 	return s.draft(ctx, k, func(r *roster.Roster) (changes []roster.Change, _ error) {
 		for _, seat := range seats {
 			change, err := held(r, seat)
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", seat, err)
 			}
-			edit(&change.Member)
+			edit(&change)
 			changes = append(changes, change)
 		}
 		return changes, nil
@@ -87,7 +87,7 @@ type rosterMoveCmd struct {
 }
 
 func (c *rosterMoveCmd) Run(ctx context.Context, k *kong.Context) error {
-	return c.edit(ctx, k, []string{c.Seat}, func(m *genesis.Member) { m.Address = c.Address })
+	return c.edit(ctx, k, []string{c.Seat}, func(change *roster.Change) { change.Member.Address = c.Address })
 }
 
 type rosterRekeyCmd struct {
@@ -101,7 +101,7 @@ func (c *rosterRekeyCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Member, err)
 	}
-	return c.edit(ctx, k, []string{c.Seat}, func(m *genesis.Member) { *m = a.Member })
+	return c.edit(ctx, k, []string{c.Seat}, func(change *roster.Change) { change.Member = a.Member })
 }
 
 type rosterLeaveCmd struct {
@@ -110,5 +110,42 @@ type rosterLeaveCmd struct {
 }
 
 func (c *rosterLeaveCmd) Run(ctx context.Context, k *kong.Context) error {
-	return c.edit(ctx, k, c.Seats, func(m *genesis.Member) { *m = genesis.Member{} })
+	return c.edit(ctx, k, c.Seats, func(change *roster.Change) { change.Member = genesis.Member{} })
+}
+
+type rosterRetireCmd struct {
+	Seats []string `arg:"" help:"Such as relay7."`
+	Next  string   `type:"existingfile" placeholder:"FILE" help:"Give the one seat to this key, as keygen printed it, in place of vacating the seat."`
+	rosterSource
+}
+
+func (c *rosterRetireCmd) Run(ctx context.Context, k *kong.Context) error {
+	var next genesis.Member
+	if c.Next != "" {
+		if len(c.Seats) > 1 {
+			return exitError{fmt.Errorf("--next: a key takes one seat, and %d are named", len(c.Seats)), usageStatus}
+		}
+		a, err := readApplicant(c.Next)
+		if err != nil {
+			return fmt.Errorf("--next %s: %w", c.Next, err)
+		}
+		next = a.Member
+	}
+	return c.edit(ctx, k, c.Seats, func(change *roster.Change) { change.Member, change.OldKey = next, roster.Retired })
+}
+
+type rosterRevokeCmd struct {
+	Seat string `arg:"" help:"Such as relay7. It stays vacant, or keeps its present key."`
+	rosterSource
+}
+
+func (c *rosterRevokeCmd) Run(ctx context.Context, k *kong.Context) error {
+	return c.draft(ctx, k, func(r *roster.Roster) ([]roster.Change, error) {
+		for n := range r.Genesis().Relays {
+			if seatName(r.Genesis(), n) == c.Seat {
+				return []roster.Change{{Node: n, Member: r.Latest(n).Member, OldKey: roster.Revoked}}, nil
+			}
+		}
+		return nil, fmt.Errorf("%s is no relay's seat; those are relay0 to relay%d", c.Seat, len(r.Genesis().Relays)-1)
+	})
 }

@@ -31,6 +31,8 @@ type rosterCmd struct {
 	Move    rosterMoveCmd    `cmd:"" help:"Print a request to change a member's address."`
 	Rekey   rosterRekeyCmd   `cmd:"" aliases:"replace" help:"Print a request to give a seat a new key."`
 	Leave   rosterLeaveCmd   `cmd:"" aliases:"remove" help:"Print a request to vacate seats."`
+	Retire  rosterRetireCmd  `cmd:"" help:"Print a request to end the terms of relays whose keys are not stolen. All that they accept is still included. The builders must sign it."`
+	Revoke  rosterRevokeCmd  `cmd:"" help:"Print a request to shut out a seat's retired keys. The builders must sign it."`
 	Raise   rosterRaiseCmd   `cmd:"" help:"Print a request to raise the network's rating. The builders must sign it."`
 	Review  rosterReviewCmd  `cmd:"" help:"Show all that a request would change, and whose signature it lacks."`
 	Sign    rosterSignCmd    `cmd:"" help:"Show a request, and add a member's or a new key's signature to its file."`

@@ -223,3 +223,14 @@ func TestSignKeepsTheRequestsOwnerAndSignsThroughALink(t *testing.T) {
 		t.Errorf("user %d's file is now user %d's: %v", owner, stat.Uid, err)
 	}
 }
+
+func TestASignerIsToldWhatBecomesOfARelaysOldKey(t *testing.T) {
+	unamended(t)
+	writeFile(t, "next.json", mustExecute(t, "keygen", "relay", "--key", "next.key", "--address", "127.0.0.1:7999"))
+	for command, want := range map[string]string{"remove relay0": "is shut out", "retire relay0": "is retired", "retire relay0 --next next.json": "127.0.0.1:7999"} {
+		writeFile(t, "request.json", mustExecute(t, strings.Fields("roster "+command)...))
+		if said := mustExecute(t, "roster", "review", "request.json"); !strings.Contains(said, want) {
+			t.Errorf("the review of %q lacks %q:\n%s", command, want, said)
+		}
+	}
+}

@@ -64,11 +64,27 @@ func describeRequest(out io.Writer, r *roster.Roster, q *roster.Request) {
 				fmt.Fprintf(out, "  %-13s  was  %s\n  %13s  now  %s\n", fieldNames[i], was[i], "", is)
 			}
 		}
+		if fate := oldKeysFate(r, c); fate != "" {
+			fmt.Fprintln(out, " ", fate)
+		}
 		after.Grants = append(after.Grants, roster.Grant{Change: c})
 	}
 	if was, is := r.Builders(), r.With(after).Builders(); is != was {
 		fmt.Fprintf(out, "The builders go from %d to %d, and their quorum from %d to %d.\n", was, is, roster.Quorum(was), roster.Quorum(is))
 	}
+}
+
+// oldKeysFate says what a change leaves a relay's old key, or returns "".
+func oldKeysFate(r *roster.Roster, c roster.Change) string {
+	switch was := r.Latest(c.Node); {
+	case c.OldKey == roster.Retired:
+		return "The old key is retired, and can still get items included. Don't sign if it may be stolen."
+	case c.OldKey == roster.Revoked:
+		return "Every old key of this seat is shut out."
+	case r.Genesis().IsRelay(c.Node) && !was.Vacant() && was.MemberKey != c.Member.MemberKey:
+		return "The old key is shut out. If it is not stolen, and its relay may still be accepting items, use `roster retire`."
+	}
+	return ""
 }
 
 var fieldNames = [...]string{"address", "member key", "dial key", "validator key"}

@@ -12,12 +12,12 @@ from .play import play, sleep
 from .roster import ask, draft, expect_included, keys, offer
 
 
-async def remove_in_a_cut(n: Any) -> Any:
+async def remove_in_a_cut(n: Any, how: str = "remove") -> Any:
     """Returns the removed relay, which is still cut off with one peer."""
     removed = n.hostile[0]
     await n.at(4)
     n.cut([removed, n.relays[-1]])
-    await ask(n, "roster", "submit", await draft(n, ["remove", removed.name], *keys(n.builders)), "--timeout", "60s")
+    await ask(n, "roster", "submit", await draft(n, [how, removed.name], *keys(n.builders)), "--timeout", "60s")
     await sleep(7)  # until its term is over
     return removed
 
@@ -47,8 +47,34 @@ async def with_ledgers(n: Any) -> None:
 
 @play(hostile=[5], rate=1, lifetime=(10, 20), asking=0.3, cores=1, prepare=with_ledgers)
 async def removed_and_declined(n: Any) -> None:
-    """The other relays' applications decline what a removed relay has logged."""
-    accepted = await offer(n, (await remove_in_a_cut(n)).api, 2, "logged")
+    """The other relays' applications decline half of what a removed relay has logged."""
+    accepted = await offer(n, (await remove_in_a_cut(n)).api, 4, "logged")
+    n.paid.update(accepted[::2])
+    n.heal()
+    await expect_included(n, accepted[::2])
+    await expect_included(n, accepted[1::2], 0)
+
+
+@play(hostile=[5], rate=1, lifetime=(10, 20), asking=0.3, cores=1, prepare=with_ledgers)
+async def retired_and_declined(n: Any) -> None:
+    """The other relays' applications decline what a retired relay has logged."""
+    accepted = await offer(n, (await remove_in_a_cut(n, "retire")).api, 2, "logged")
+    assert accepted, "so nothing would be tried"
     n.paid.update(accepted)
     n.heal()
     await expect_included(n, accepted)
+
+
+@play(hostile=[5], rate=1, lifetime=(10, 20), asking=0.3, cores=1, prepare=with_ledgers)
+async def retired_and_revoked(n: Any) -> None:
+    """A retired key turns out to be stolen. Once it is revoked, it gets nothing in that the applications decline."""
+    thief = await remove_in_a_cut(n, "retire")
+    await ask(n, "roster", "submit", await draft(n, ["revoke", thief.name], *keys(n.builders)), "--timeout", "60s")
+    await sleep(4)  # beyond the next block, and the ticks in which builders hear of that
+    n.paid.update(await offer(n, thief.api, 2, "logged"))
+    assert n.paid, "so nothing would be tried"
+    n.heal()
+    await sleep(15)
+    for item in n.paid:
+        state = (await n.builders[0].api.call(f"/v1/items/{item}")).json().get("state")
+        n.expect(46, state not in ("covered", "included"), f"an item of a revoked key is {state}")

@@ -13,7 +13,7 @@ import (
 // use the newest that both do. docs/protocol/links.md says when each must rise.
 const (
 	OldestProtocol = 7 // version 6 has other messages for searches, so the two can't share a network
-	Protocol       = 7
+	Protocol       = 8
 )
 
 // stamp is the commit as '.ci/run build' gives it to the linker. The toolchain's own

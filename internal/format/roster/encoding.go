@@ -19,6 +19,7 @@ const (
 
 	maxAddressBytes = 255
 	maxNodes        = 3 * set.MaxOrigins
+	oldKeyUnit      = 1 << 20 // of the number that has a change's node
 	minChangeBytes  = 1 + 32 + 1 + 1
 	signatureBytes  = genesis.PublicKeySize + genesis.SignatureSize
 )
@@ -46,7 +47,7 @@ func ParseJSON(g *genesis.Genesis, text []byte) (*Request, error) {
 }
 
 func writeChange(w *codec.Writer, c Change) {
-	w.Count(c.Node)
+	w.Count(c.Node + int(c.OldKey)*oldKeyUnit)
 	w.Bytes(c.Member.MemberKey[:])
 	if !c.Member.Vacant() {
 		w.Bytes(c.Member.DialKey[:])
@@ -58,7 +59,11 @@ func writeChange(w *codec.Writer, c Change) {
 }
 
 func readChange(r *codec.Reader) (c Change) {
-	c.Node, c.Member.MemberKey = r.Index("node", maxNodes), r.Hash()
+	number := r.Index("node", len(oldKeyNames)*oldKeyUnit)
+	if c.Node, c.OldKey = number%oldKeyUnit, OldKey(number/oldKeyUnit); c.Node >= maxNodes {
+		r.Failf("node: %d, at most %d", c.Node, maxNodes-1)
+	}
+	c.Member.MemberKey = r.Hash()
 	if !c.Member.Vacant() {
 		c.Member.DialKey = r.Hash()
 	}

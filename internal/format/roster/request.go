@@ -2,6 +2,7 @@ package roster
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -30,11 +31,12 @@ var (
 type Change struct {
 	Node   genesis.Node   `json:"node"`
 	Member genesis.Member `json:"member"`
+	OldKey OldKey         `json:"old_key,omitzero"`
 }
 
 func (c Change) same(d Change) bool {
 	a, b := c.Member, d.Member
-	return c.Node == d.Node && a.MemberKey == b.MemberKey && a.DialKey == b.DialKey && a.Address == b.Address && bytes.Equal(a.ValidatorKey, b.ValidatorKey)
+	return c.Node == d.Node && c.OldKey == d.OldKey && a.MemberKey == b.MemberKey && a.DialKey == b.DialKey && a.Address == b.Address && bytes.Equal(a.ValidatorKey, b.ValidatorKey)
 }
 
 // Request asks for changes, all or none. Each needs the signature of its seat's
@@ -104,6 +106,8 @@ func (r *Roster) check(network item.Network, q *Request, verified bool) (byBuild
 	}
 	for _, c := range q.Changes {
 		switch h := r.Latest(c.Node); {
+		case !byBuilders && c.OldKey != 0:
+			return false, fmt.Errorf("%w: retiring or revoking a key of %s needs %d builders', and has %d", ErrUnauthorized, r.g.Describe(c.Node), quorum, builders)
 		case !byBuilders && h.Since > q.Since:
 			return false, fmt.Errorf("%w: %s, by amendment %d", ErrStale, r.g.Describe(c.Node), h.Since)
 		case !byBuilders && !signers[c.Node] && h.Vacant():
@@ -139,7 +143,7 @@ func (r *Roster) CheckChanges(network item.Network, q *Request) error {
 		switch h := r.Latest(c.Node); {
 		case h.decided > q.Since:
 			return fmt.Errorf("%w: %s, by amendment %d", ErrStale, r.g.Describe(c.Node), h.decided)
-		case c.Member.Vacant() && h.Vacant() && h.Since <= q.Since:
+		case c.Member.Vacant() && h.Vacant() && h.Since <= q.Since && c.OldKey != Revoked:
 			return fmt.Errorf("%w: %s: it is vacant already", ErrInvalid, r.g.Describe(c.Node))
 		}
 	}
@@ -196,7 +200,7 @@ func (d *draft) add(changes []Change) error {
 	leavers := d.leavers
 	for _, c := range changes {
 		was := d.Latest(c.Node)
-		err := d.checkEntry(c, was, keys)
+		err := cmp.Or(d.checkEntry(c, was, keys), d.checkOldKey(c))
 		if seats[c.Node] || d.seats[c.Node] {
 			err = errors.New("it is changed twice")
 		}
@@ -350,7 +354,7 @@ func (r *Roster) Granting(q *Request) *Amendment {
 		return a
 	}
 	for _, h := range r.history[q.Changes[0].Node] { // no other amendment can have
-		if h.Since <= q.Since || !q.Changes[0].same(Change{q.Changes[0].Node, h.Member}) {
+		if h.Since <= q.Since || !q.Changes[0].same(Change{q.Changes[0].Node, h.Member, h.oldKey}) {
 			continue
 		}
 		a := r.amendments[h.Since-1]

@@ -72,6 +72,7 @@ type Holder struct {
 
 	decided uint32    // the last in which the builders changed the seat
 	asked   item.Time // when the last change that they did not sign came into force, or 0
+	oldKey  OldKey    // of the change that made this entry
 }
 
 // New returns the roster of genesis.
@@ -115,7 +116,7 @@ func (r *Roster) With(a *Amendment) *Roster {
 		if !grant.Member.Vacant() && grant.Member.MemberKey != h.MemberKey {
 			h.Term++
 		}
-		if h.Member, h.Since = grant.Member, a.Number; grant.ByBuilders {
+		if h.Member, h.Since, h.oldKey = grant.Member, a.Number, grant.OldKey; grant.ByBuilders {
 			h.decided = a.Number
 		} else {
 			h.asked = from
@@ -259,26 +260,6 @@ func (r *Roster) Void(s *set.Segment) bool {
 func (r *Roster) Former(s *set.Segment) bool {
 	name := s.Name()
 	return r.Latest(r.g.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})).Follows(s.Term())
-}
-
-// heardTicks after a block's date, none of its voters takes a segment by an older roster: 2 for the block's age, 2 for rows that are ahead, and 1 for clocks.
-const heardTicks = 5
-
-// Lapsed reports whether no batch may have a whole, proven segment. That is so if it is void, with one exception.
-//
-// The block that ends a term may be decided long after its date, and builders vouch for the relay's segments until they hear of it.
-// The next block shows when a quorum had heard, so a segment that is no later has not lapsed. dateOf gives a height's date.
-func (r *Roster) Lapsed(s *set.Segment, dateOf func(height uint64) item.Time) bool {
-	if !r.Void(s) {
-		return false
-	}
-	relay := r.g.RelayAt(genesis.SeatOf(s.Name()))
-	for _, h := range r.history[relay] {
-		if h.Follows(s.Term()) && s.Title() == set.TitleOf(s.Term(), r.Title(relay, s.Term())) {
-			return s.Name().Tick > r.g.Tick().At(dateOf(r.amendments[h.Since-1].Height+1))+heardTicks
-		}
-	}
-	return true
 }
 
 // Contested reports whether the seat of a void segment was another key's in its tick, and not vacant.

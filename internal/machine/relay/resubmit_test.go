@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
@@ -16,13 +17,14 @@ import (
 type backlog struct {
 	ticks, perTick int
 	declined       func(position int) bool // by the other relays' applications
+	change         roster.Change
 }
 
 // uncoveredAfter returns the positions of the backlog's items that the builder lacks some ticks after the news.
 func (b backlog) uncoveredAfter(t *testing.T, ticks int) (positions []int) {
 	network := fixture.NewChain(3, 1, time.Second)
 	network.Genesis.RatedItemsPerS = 100
-	s, amended := unawaresIn(t, network, genesis.Member{})
+	s, amended := changedUnawares(t, network, b.change)
 	s.Declined = map[item.ID]bool{}
 	var ids []item.ID
 	for range b.ticks {
@@ -67,4 +69,14 @@ func TestDeclinedItemsDoNotKeepTheRestOfABacklogOut(t *testing.T) {
 func TestWhatARemovedRelayAcceptedIsNotJudgedAgain(t *testing.T) {
 	left := backlog{ticks: 1, perTick: 1, declined: func(int) bool { return true }}.uncoveredAfter(t, 24)
 	knownbug.Expect(t, 648, left != nil, "the other relays decline an item that was logged")
+}
+
+func TestWhatARetiredRelayAcceptedIsNotJudgedAgain(t *testing.T) {
+	t.Parallel()
+	for _, next := range []genesis.Member{{}, fixture.Key(99).Relay("next:1")} {
+		b := backlog{ticks: 10, perTick: 10, declined: func(int) bool { return true }, change: roster.Change{Member: next, OldKey: roster.Retired}}
+		if left := b.uncoveredAfter(t, 6); left != nil {
+			t.Errorf("the builder lacks %d items; the seat is vacant: %v", len(left), next.Vacant())
+		}
+	}
 }

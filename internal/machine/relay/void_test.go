@@ -30,6 +30,10 @@ func replacedUnawares(t *testing.T, next genesis.Member) (*stage.Stage, *roster.
 }
 
 func unawaresIn(t *testing.T, network *fixture.Network, next genesis.Member, before ...func(*stage.Stage)) (*stage.Stage, *roster.Roster) {
+	return changedUnawares(t, network, roster.Change{Member: next}, before...)
+}
+
+func changedUnawares(t *testing.T, network *fixture.Network, change roster.Change, before ...func(*stage.Stage)) (*stage.Stage, *roster.Roster) {
 	builder := len(network.Genesis.Relays)
 	s := stage.New(network)
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
@@ -45,7 +49,7 @@ func unawaresIn(t *testing.T, network *fixture.Network, next genesis.Member, bef
 	}
 	r := roster.New(s.Genesis)
 	d := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
-	if err := d.Grant(r, s.ID, roster.AppendRequests(nil, s.Request(r, 0, next, fixture.Key(builder)))); err != nil {
+	if err := d.Grant(r, s.ID, roster.AppendRequests(nil, s.RequestChange(r, change, fixture.Key(builder)))); err != nil {
 		t.Fatal(err)
 	}
 	n := chaintest.Commits{}.Sign(&d.Block)

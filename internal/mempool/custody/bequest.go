@@ -9,7 +9,7 @@ import (
 )
 
 // estate is what a relay whose term is over hands on: its pending segments for which too few builders have vouched.
-// The builders take those of its term. It submits the items of the void ones to other relays.
+// The builders take those of its term, and all of a retired key's. It submits the items of the void ones to other relays in any case, since it would not hear of being revoked.
 // No peer takes those from it any more. They wait for no checkpoint, since their items are in the log until then.
 func (c *Custody) estate() (good, void []bequest.Asset) {
 	if !c.mesh.TermIsOver() {
@@ -25,7 +25,8 @@ func (c *Custody) estate() (good, void []bequest.Asset) {
 		for _, asset := range bequest.Under(nil, a.Input(), pending) {
 			if c.mesh.Roster().Void(asset.Segment) {
 				void = append(void, asset)
-			} else {
+			}
+			if !c.mesh.Roster().ShutOut(asset.Segment) {
 				good = append(good, asset)
 			}
 		}

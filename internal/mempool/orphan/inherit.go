@@ -14,7 +14,7 @@ import (
 
 // No builder can tell a removed relay that was cut off from a thief that has its key, so what the first is owed, the second gets too.
 //
-// Invariant: a relay's key that has left the roster gives a builder only segments of ticks in which it had the seat, whose items expire
+// Invariant: a relay's key that has left the roster, unless it is retired, gives a builder only segments of ticks in which it had the seat, whose items expire
 // within 121 s of the last such tick. No such key, nor a former builder's, gives a builder more than one relay can hold.
 // A relay that has its seat has paid no credit for what it gives in an appeal, so the builder takes only what it can reserve room for.
 const (
@@ -127,7 +127,7 @@ func (p *Pool) appeals(key bequest.Giver) bool {
 // mayGive is for a whole segment that the builder lacks.
 func (p *Pool) mayGive(key bequest.Giver, s *set.Segment) bool {
 	seats := p.mesh.Roster()
-	return !p.cfg.Genesis.IsRelay(key.Seat) || (p.appeals(key) || seats.Former(s)) && !seats.Void(s)
+	return !p.cfg.Genesis.IsRelay(key.Seat) || (p.appeals(key) || seats.Former(s)) && !seats.ShutOut(s)
 }
 
 // inherit takes what the builder lacks of a bequest. A node that has left may reach only this builder, so its segments are offered on.

@@ -15,7 +15,7 @@ import (
 
 // Format is the version of all that a node keeps in its folder. It rises with any change that an older program would misread.
 // docs/operations.md names a commit for each.
-const Format = 6
+const Format = 7
 
 // oldestFormat is the oldest that this program opens. Its files are read as they are.
 const oldestFormat = 1
