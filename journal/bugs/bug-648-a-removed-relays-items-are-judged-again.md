@@ -1,4 +1,4 @@
-# Bug 648: other relays may refuse what a removed relay had accepted (open)
+# Bug 648: other relays may refuse what a removed relay had accepted (fixed for a key that is not stolen)
 
 **Found by** a reading of the promises against the first requirements, by which no accepted item is ever dropped or checked again.
 
@@ -15,7 +15,7 @@ The rest of the network gets the same bytes in both. It must keep the first out,
 | A relay accepts only while it is sure of its seat. | A key is refused 12 ticks after its removal. So every relay would refuse everything from 6 s into any cut or halt, though each side of a partition must accept. |
 | Relays leave through an exit queue, as builders do. | A stolen key stays for 250 s. And relays still have to refuse in a longer cut or halt. |
 | Relays take a former key's items unasked. | The stolen key is back, as it was [before](../removed-keys.md). |
-| The builders' request says whether the key is stolen, and any other key keeps its rights for a time. | Not built. It needs a new kind of request and a new rule for voters. It still fails the honest process of a stolen key, and any cut that outlasts that time. |
+| The builders' request says whether the key is stolen, and any other key keeps its rights for a time. | Built since: see the end. It needs a new kind of request and a new rule for voters. It still fails the honest process of a stolen key, and any cut that outlasts that time. |
 
 **Expected failures:** `TestWhatARemovedRelayAcceptedIsNotJudgedAgain`, and `conformance/run removed-and-declined`.
 
@@ -32,3 +32,23 @@ So no design has all three of these: a relay accepts in a cut of any length, a r
 - The page leaves out that [a `replicated` item can be lost so too](../removed-keys.md#what-cant-be-taken-away), if hostile builders vouch beside an honest one behind the cut. There the relay has another way: it could wait for a quorum's vouchers. That would cost `replicated` in every halt.
 
 This is from reading. Only the first case was played again, and 6 of 6 items were in no batch.
+
+
+## The fix: a key can be retired
+
+The missing invariant: **a key loses its items' rights only if somebody has said that it may be stolen.** No node can tell, so the builders' request does.
+
+`roster retire` ends a relay's term as `remove` does, and its key gets no link. But its void segments don't lapse for as long as the relay can have accepted items: a trusting period, and an item's life.
+The relay bequeaths them to the builders, so no application, credit or price has a say. A builder that vouched for them behind a cut proposes them too, which ends the last case of the verdict for such a key.
+
+A stolen key gains nothing. Only a quorum can retire a key, a removed key can't be retired afterwards, and `roster revoke` shuts a retired key out.
+
+**Tests.** `TestWhatARetiredRelayAcceptedIsNotJudgedAgain`, the four in `roster/retire_test.go`, and on real processes `conformance/run retired-and-declined` and `retired-and-revoked`.
+
+**Cost.** A change has a new field, so this is data format 7 and protocol 8. Older amendments read as before.
+Whoever has a retired key can get valid items included unasked until it is revoked: at each builder, as many as one relay can accept in 120 s.
+The relay still resubmits, since it would not hear of being revoked, so its items can travel twice.
+
+**Weighed, and not built.** `remove` could retire unless told otherwise. But it is the documented answer to a theft, and every script for that would then let the thief back in.
+
+**Still open** is the case of the two runs: the honest process of a key that is shut out. `removed-and-declined` now declines only half of the items, and its mark excuses one miss, in place of all of promise 11.
