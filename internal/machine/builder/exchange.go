@@ -26,6 +26,8 @@ const (
 	patchInputs, savedInputs = 3, 18
 	// patchShare is a quarter of a core, which is room for one shared patch of savedInputs and a few more in each tick.
 	patchShare set.Ticks = 0.25
+	// madeUp is how many exports in a row a builder is sent after all. One whose line is full misses two at a time.
+	madeUp = 2
 	// columnEvery is how often a feed may have its column back: no sooner than it could have restarted and be ready again.
 	columnEvery set.Ticks = 20
 )
@@ -40,16 +42,16 @@ type exchange struct {
 
 	line     line
 	partners map[*peers.Peer]*partner
-	last     proof.Aggregate // the newest export
-	pressing bool            // a patch could not reach all that was wanted
-	patching time.Duration   // the price of the patches begun, less the time that past ticks had for them
+	last     []proof.Aggregate // the newest exports, newest first
+	pressing bool              // a patch could not reach all that was wanted
+	patching time.Duration     // the price of the patches begun, less the time that past ticks had for them
 }
 
 // partner is a peer, in the exchange. Its limits outlive its links.
 type partner struct {
 	nextProof time.Duration // when it may be sent one
 	proving   bool          // a patch for it
-	missed    bool          // the newest export
+	missed    int           // of the newest exports
 	patchedAt time.Duration // when it last had one of its own
 	spent     int           // inputs
 }
@@ -125,25 +127,49 @@ func (x *exchange) pause(p *peers.Peer) time.Duration {
 	return p.Pause()
 }
 
-// makeUp joins the last export to this one, for those who are due and missed it. It returns the others that are due.
-// That is two inputs however many they are, so it needs none of the time for patches, which is scarce just when exports are late.
+// makeUp joins the last exports to this one, for those who are due and missed them. It returns the others that are due.
+// That is a few inputs however many they are, so it needs none of the time for patches, which is scarce just when exports are late.
 // A builder that is short of time leaves it to patches all the same: its exports are always late.
 func (x *exchange) makeUp(export proof.Aggregate, builders, due []*peers.Peer) []*peers.Peer {
 	if export.Proof == nil {
 		return due
 	}
-	missed := slices.DeleteFunc(slices.Clone(due), func(p *peers.Peer) bool { return !x.partner(p).missed })
+	joinable, room := 0, wire.MaxExportBytes(x.cfg.Genesis)-weigh(export.Set)
+	for _, earlier := range x.last {
+		if room -= weigh(earlier.Set); room >= 0 && x.relief.shed == 0 {
+			joinable++
+		}
+	}
+	var missed [1 + madeUp][]*peers.Peer // by how many
 	for _, p := range builders {
-		x.partner(p).missed = !slices.Contains(due, p)
+		to := x.partner(p)
+		if n := min(to.missed, joinable); slices.Contains(due, p) {
+			missed[n], to.missed = append(missed[n], p), 0
+		} else {
+			to.missed++
+		}
 	}
-	last := x.last
-	if x.last = export; len(missed) == 0 || x.relief.shed > 0 || weigh(last.Set)+weigh(export.Set) > wire.MaxExportBytes(x.cfg.Genesis) {
-		return due
+	exports := append([]proof.Aggregate{export}, x.last...)
+	x.last = exports[:min(len(exports), madeUp)]
+	for n, to := range missed {
+		if n > 0 && to != nil {
+			x.prove(joined(exports[:1+n]), to...)
+		}
 	}
-	e := fold.All(last)
-	e.Segments = slices.DeleteFunc(e.Segments, func(s *set.Segment) bool { return export.Set.Segment(s.Name()) != nil })
-	x.prove(e.Join(fold.All(export)), missed...)
 	return slices.DeleteFunc(due, func(p *peers.Peer) bool { return x.partner(p).proving })
+}
+
+// joined has each segment of some exports once. They are given newest first.
+func joined(exports []proof.Aggregate) fold.Extract {
+	all := fold.All(exports[0])
+	for i, earlier := range exports[1:] {
+		e := fold.All(earlier)
+		e.Segments = slices.DeleteFunc(e.Segments, func(s *set.Segment) bool {
+			return slices.ContainsFunc(exports[:i+1], func(later proof.Aggregate) bool { return later.Set.Segment(s.Name()) != nil })
+		})
+		all = e.Join(all)
+	}
+	return all
 }
 
 func weigh(s set.Set) (weight int) {

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/mempool/export"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -65,7 +64,9 @@ func TestTwoExportsThatABuilderHasMissedComeWithTheNext(t *testing.T) {
 		}
 		waited, gap = max(waited, sent-next), gap || next < sent && s.Covered(s.Body(next+1))
 	}
-	knownbug.Expect(t, 546, gap, "an item came without the one before it")
+	if gap {
+		t.Error("an item came without the one before it")
+	}
 	if waited < 2 {
 		t.Error("no two exports were missed")
 	}
