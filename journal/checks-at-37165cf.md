@@ -41,7 +41,7 @@ None of these has a number or a test yet.
 - `only-tags-are-left` fails beyond its marks by chance, at both commits: see [the review](reviews/review-of-rounds-and-answers.md).
 - A third of the builders can overrule a starting relay's right clock: see [the review](reviews/review-of-guessed-times.md).
 - At 594437d, on real processes, each once:
-  - A delay of 3.5 s one way, at two builders of four, stopped blocks for 90 s, and 119 `replicated` items expired.
+  - A delay of 3.5 s one way, at two builders of four, stopped blocks for 90 s, and 119 `replicated` items expired. That has since been traced to [bug 830](bugs/bug-830-a-slow-first-beat.md).
   - With the `core` prover and a tick of 3 s, 4 `logged` items expired. The cores may have been short.
   - With no chain, `/v1/pool` lacked some `replicated` items during faults. Their holders may have been down.
   - Relays said `covered` of a final batch's items when the chain halted just after it.

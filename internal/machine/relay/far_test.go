@@ -74,6 +74,27 @@ func TestAnItemThatOnlyAFarBuilderHasReachesTheOthers(t *testing.T) {
 	}
 }
 
+// A handshake can outlast a one-way delay that is longer than a peer may be silent. The first beat then takes as long.
+func TestBuildersKeepALinkWhoseFirstBeatIsSlow(t *testing.T) {
+	const far, other = 1, 2
+	s := stage.New(fixture.NewChain(1, 2, 0))
+	delay(s, func(from, to genesis.Node) time.Duration {
+		switch {
+		case from == far && to == other:
+			return 3750 * time.Millisecond
+		case from != far && to != far:
+			return time.Hour
+		}
+		return 0
+	})
+	s.Ticks(12)
+	body := lasting(s, time.Minute)
+	accept(t, s, 0, body)
+	if s.Pass(20 * time.Second); !s.Covered(body) {
+		t.Error("only one builder has the item")
+	}
+}
+
 // The delay hides the clock's error, or its size. An earlier life may have named the tick after the restart, and a later one may name the ticks to come.
 func TestARelayThatRestartsFarAwaySendsItsLogUnderANameOfThisLife(t *testing.T) {
 	const second = time.Second

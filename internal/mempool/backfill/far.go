@@ -11,7 +11,7 @@ import (
 //
 // Invariant: builders that lag are asked for a cell one at a time, and never keep a live builder from being asked.
 
-// longestTrip is that of the slowest link that can come up: its first beat must arrive before it is taken for dead.
+// longestTrip is that of the slowest link that can come up, and some slack: its handshake takes two in 8 s.
 const longestTrip = 2 * peers.DeadAfter
 
 // AskFar asks some builders that lag for the old cells that are not about to come from another.

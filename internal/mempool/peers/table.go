@@ -261,10 +261,20 @@ func (t *Table) Tick() {
 	}
 	for _, p := range t.linked {
 		p.needy = p.needy && t.isHome(p)
-		if quiet := t.now - p.heardAt; quiet > t.cadence.Of(DeadAfter) || quiet > t.cadence.Of(SilentAfter) && p.lagging {
+		if quiet := t.now - p.heardAt; quiet > t.cadence.Of(t.deadAfter(p)) || quiet > t.cadence.Of(SilentAfter) && p.lagging {
 			t.HangUp(p, "silent")
 		}
 	}
+}
+
+// deadAfter gives a builder's first beat to another as long as a crossing of their handshake can have taken, which is half of its 8 s, and some slack.
+// Or a delay that their votes can bear would end each new link, and no block with an item in it would have a quorum.
+func (t *Table) deadAfter(p *Peer) set.Ticks {
+	const firstBeatWithin set.Ticks = 10
+	if p.Beat == nil && !p.IsRelay() && !t.g.IsRelay(t.self) {
+		return firstBeatWithin
+	}
+	return DeadAfter
 }
 
 // Stranded reports whether this is a relay whose proofs no builder takes, and hardly a peer. A standby link carries
