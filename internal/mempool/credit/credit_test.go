@@ -209,6 +209,23 @@ func TestAnOriginWhoseNewsComesLateAndInBunchesIsNotTakenForDead(t *testing.T) {
 	}
 }
 
+// Each origin has one item in 11 ticks, which is 90% of the rating. Half of them were cut off for that long.
+func TestTheBacklogOfQuietOriginsIsNoOverload(t *testing.T) {
+	const origins, period = 2000, 11
+	n := newNode(network(origins, 1, 400), true)
+	var held []*set.Segment
+	for tick := range 4 * period {
+		cut := tick/period == 2
+		for origin := tick % period; origin < origins; origin += period {
+			held = append(held, segment(n.row-1, origin, 1, 0))
+		}
+		held = slices.DeleteFunc(held, func(s *set.Segment) bool { return (!cut || s.Name().Origin%2 == 0) && n.hear(s) })
+		if n.tick(); n.terms.overloaded() {
+			t.Fatalf("%d ticks after the heal, a demand of %.0f is an overload of %.0f", tick-3*period, n.total, n.rating)
+		}
+	}
+}
+
 func TestSilenceFreesCreditUnlessTheNodeIsUnheard(t *testing.T) {
 	for _, unheard := range []bool{false, true} {
 		n := newNode(network(10, 1, 200), false)

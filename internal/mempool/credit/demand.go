@@ -55,6 +55,8 @@ type account struct {
 	lag    set.Tick // how old the newest was when it came
 	usual  float64  // the items in its last few segments
 
+	heldUp set.Tick // by how much that lag passed the one before
+
 	slowest   set.Tick // the greatest lag of any segment lately
 	slowUntil set.Tick
 
@@ -71,6 +73,15 @@ type account struct {
 func (a *account) busy() bool {
 	e := a.at(a.newest)
 	return e.asked >= busy
+}
+
+// rarity scales what some rows up to an origin's newest say of its demand. A quiet origin's segment that was held up, as by a cut,
+// is all that it had in the rows since then too. Otherwise each such origin's last items would pass for one tick's.
+func (a *account) rarity(rows int) float64 {
+	if a.busy() || a.heldUp < fresh {
+		return 1
+	}
+	return float64(rows) / float64(rows+int(a.heldUp))
 }
 
 // A survey is what the accounts added up to, at the last tick.
@@ -121,7 +132,7 @@ func (l *Ledger) note(a *account, afforded bool, e entry) {
 		a.slowest, a.slowUntil = lag, l.now+maxLag
 	}
 	if e.tick > a.newest || a.newest > l.now+early {
-		a.newest, a.lag = e.tick, lag
+		a.newest, a.lag, a.heldUp = e.tick, lag, lag-max(a.lag, fresh)
 	}
 }
 
@@ -188,8 +199,9 @@ func (l *Ledger) estimate() {
 		age := int(min(max(l.now-last, 0), span-1))
 		n := min(short, max(2, current-age))
 		if latest := l.demand(a, last, n); latest > 0 {
-			if s.total += trend[age] * latest; l.noisy() && a != l.own {
-				s.refusals = append(s.refusals, trend[age]*(latest-l.claim(a, last, n, 1)))
+			scale := trend[age] * a.rarity(n)
+			if s.total += scale * latest; l.noisy() && a != l.own {
+				s.refusals = append(s.refusals, scale*(latest-l.claim(a, last, n, 1)))
 			}
 			lags, rows, active = lags+float64(min(max(1, a.lag), maxLag)), rows+float64(n), active+1
 		}
