@@ -13,6 +13,14 @@
 
 **Cause,** by reading. A starting relay names no segment for two ticks, and is ready only once its log's items are in segments. So a log that needs one more closing takes it to a fourth tick.
 
-**Test.** `scenarios/open/a-busy-relay-returns-late-at-a-long-tick.toml`.
+**Test.** `scenarios/regressions/a-busy-relay-returns-late-at-a-long-tick.toml`.
 
 **Left to try.** Reporting ready once the rest of the log fits the next segment.
+
+**Mended up to 500 items a second.** A trace showed 1,853 items in the log, which one core needs three closings for. A checkpoint came every six ticks, which is 18 s at this tick.
+Now a long log gets one every 3 s at any tick. With 100 or 500 items a second the relay is ready after 8.76 s, on four seeds and two.
+
+**Cost.** With a tick of 3 s, a busy relay proves and writes its checkpoint six times as often. That is still at most a twentieth of its prover's time. Nothing changes at 500 ms.
+
+**Still open** at 1,500 items a second, where it takes 11.76 s: `scenarios/open/a-gateway-returns-late-at-a-long-tick.toml`. That was not traced.
+To report ready sooner would put new items in a segment with recovered ones, whose links they must not inherit.

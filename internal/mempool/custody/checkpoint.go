@@ -26,17 +26,20 @@ type checkpoints struct {
 
 type columnProven struct{ proof proof.Proof }
 
-// CheckpointPeriod is the least ticks from one checkpoint to the next.
-func (c *Custody) CheckpointPeriod() uint64 {
-	return max(checkpointTicks, uint64(checkpointShare*c.mesh.FoldTime(2)/c.cfg.Genesis.Tick().Length()))
+// CheckpointPeriod is in ticks. The next checkpoint is due within two.
+func (c *Custody) CheckpointPeriod() uint64 { return max(checkpointTicks, c.busyPeriod()) }
+
+// busyPeriod is the ticks between the checkpoints of a long log. It goes by seconds, since a restart must prove the log again in 10 s at any tick.
+func (c *Custody) busyPeriod() uint64 {
+	return uint64(max(checkpointTicks*set.DefaultTick, checkpointShare*c.mesh.FoldTime(2)) / c.cfg.Genesis.Tick().Length())
 }
 
 // Checkpoint saves the relay's own column under one proof, if that is due and
 // would let the log shrink or a story stand.
 func (c *Custody) Checkpoint() {
-	period := c.CheckpointPeriod()
+	period := c.busyPeriod()
 	if c.outbox.NextSeq()-c.saved.Through <= outbox.ShortLog { // a restart would prove it again in one fold
-		period *= 2
+		period = 2 * c.CheckpointPeriod()
 	}
 	if c.recovering != nil || c.saving != nil {
 		return
