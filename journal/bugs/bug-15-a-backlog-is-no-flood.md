@@ -80,3 +80,28 @@ Someone else ran the ledger's random tests of leaps, gaps and censuses with only
 **Attacked** by a tester who did not write it. On real processes three relays of six were cut off twice, for 85 and 90 s, under a load of a few dozen items a second; the second time all builders and the cut-off relays also restarted just after the heal. Every acknowledged long-lived item was included, and no answer was wrong. That is far below full size, and lateness and memory were not measured.
 
 **On thin lines a backlog now gives way** to new items: see [full lines](../full-lines.md). The backlog itself is still late, in `scenarios/open/a-backlog-on-thin-lines.toml` too.
+
+## Short lives amid a backlog
+
+**How it showed.** Two relays are cut off for 40 s, and their backlog takes a thin line 11 s. In its middle are about 50 items with 7 s left at the heal. They all expired, though the rest had a minute to spare.
+That is `scenarios/open/short-lives-amid-a-backlog.toml`. Every figure below is simulated.
+
+**Cause.** A builder fetches a backlog by its rows. It can't know what expires first.
+
+**Fix.** The relay does know. In a link's first six offers, it exports to its builder the segments that can't wait, with those that they link to, if they are behind over an answer's worth that can (`publish/overtake.go`).
+
+| expired, with seeds 1 to 3 | one builder | four |
+| --- | --- | --- |
+| before | 49, 54, 52 | 49, 54, 52 |
+| with the last 8 ticks' segments still going first | 10, 7, 9 | 10, 10, 9 |
+| now | 0, 0, 0 | 0, 0, 0 |
+
+**Cost.** Such a builder can get the relay's other segments up to six ticks later, new ones too. Late pairs changed by between -10% and 2%, and items that missed two blocks by between -10% and 19%.
+
+**Tried, and not kept: a cap on what a relay holds unvouched,** at 20 segments. In three such cuts at twice the load nothing expired, where 36, 0 and 49 had, and late pairs fell from about 40,000 to 0, 0 and 2,125.
+But the relays refused 45,000 of 61,000 items, nearly all of which would have been included. Every cut of over 10 s would break the promise that each side accepts its load.
+
+**Tried, and not kept:** a builder sends such segments on unasked. Beside an earlier form of the fix, 2 expired among four builders, and not 10. The present form needs no such help there.
+
+**Still open.** The fix needs the backlog's relay to be up, and most of its backlog to have time to spare. With a few short lives in every segment, 219 expired where 237 had, counting those that ended during the cut.
+`sharded-long-cut.toml` was not played again. Its relays' backlogs are mostly too small for this fix to act, and its 3 items have still not been traced.

@@ -22,7 +22,7 @@ func (p *Publisher) chooseProof(o *outlet, offered set.Set) {
 	o.told = slices.DeleteFunc(o.told, func(t set.Tick) bool { return !p.pool.Current(set.RowID{Tick: t}) })
 	untold := p.untold(o)
 	o.owedColumn = slices.ContainsFunc(untold, func(c wire.Cells) bool { return !o.owedProof || offered.Segment(c.Cell(p.seat.Origin)) == nil })
-	if o.owedColumn {
+	if o.owedColumn = o.owedColumn || p.overtaking(o, untold) != nil; o.owedColumn {
 		o.owedProof = false
 		return
 	}
@@ -43,7 +43,11 @@ type Column struct {
 func (p *Publisher) Columns(among []*peers.Peer) (owed []Column) {
 	for _, peer := range among {
 		if o := p.outlets[peer]; o != nil && o.owedColumn && o.round == p.round && p.current.Proof != nil {
-			o.owedColumn, owed = false, append(owed, Column{p.untold(o), peer, peer.Link, p.round})
+			cells := p.untold(o)
+			if first := p.overtaking(o, cells); first != nil {
+				cells = first
+			}
+			o.owedColumn, owed = false, append(owed, Column{cells, peer, peer.Link, p.round})
 		}
 	}
 	return owed
