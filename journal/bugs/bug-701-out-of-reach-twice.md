@@ -11,3 +11,7 @@
 **Left to try.** Give some of a proposal's inputs to such segments first. Hostile relays can fill old rows with segments under a proof each, so the origins must share those inputs. More inputs were tried for [bug 15](bug-15-a-backlog-is-no-flood.md), and made blocks late.
 
 **Test.** `scenarios/open/a-slow-prover-among-many-builders.toml`.
+
+**Traced, and tried again,** in the simulator. A proposal has 16 inputs, and under load leaves about a fifth of its ripe segments out of reach.
+We gave the turns of every fold, the aggregate's too, first to peers with a segment that the last block owed. With seed 1, 8 items missed their two blocks in place of 18, and 4 overtook.
+With every input given to such segments, 93 missed and 11 overtook. Neither was kept: the builder folds too little in all, whatever the order.

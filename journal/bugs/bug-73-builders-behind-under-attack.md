@@ -46,3 +46,28 @@ The code from before the corrections, which had passed three of them on another 
 Its mark has one more violation. A builder that is far behind now says that it is not ready unless a third are shedding, and it hears late that they are.
 
 **With a machine for each builder,** [hostile relays still put two builders 4 s behind](../full-size-third-time.md#where-the-misses-come-from), on hosts that stole 24 and 37% of their time.
+
+## The expiries
+
+**How they show.** `scenarios/open/short-lives-end-while-builders-are-behind.toml` is the first scenario with a chain, and lives of 8 to 12 s. Every figure below is simulated, with 2a9c06a as the base.
+With seed 1, 163 of 16,679 items expire. None does with two cores for the seven builders, or with no attack.
+
+**Cause.** All 163 were accepted from 1 s before the shortage to 3 s after its start. The proposers at 10.3 and 12.8 s lacked them: the second held 447 ripe segments, and the next 919.
+Only 20 segments with an item about to expire were held and out of a proposal's reach. So most of what expires is accepted before any voucher is overdue.
+
+**Tried, and failed.** For the first three rows, builders told their feeds that they were shedding for want of cores. A relay took them to be behind if all its builders said so and its own vouchers were late, so that one liar could throttle nobody.
+
+| trial | expired, with seeds 1 to 3 | refused, of about 16,600 |
+| --- | --- | --- |
+| none | 163, 1,056, 819 | 0 |
+| It halves the relay's window. | 344, 163, 777 | 2,100 to 2,400 |
+| Also, lives of under 20 ticks and an interval are refused. | 61, 410, 759 | 5,300 to 5,800 |
+| Only such lives are refused, a tick sooner and for 8 ticks longer. | 56, 340, 726 | 7,000 to 7,800 |
+| A relay refuses while it has four unvouched segments. | 205, 581, 647 | 3,900 to 5,500 |
+
+None ends the expiries, and what each gains is less than the spread among seeds, so none was kept. Each still broke the shortage's bound on late pairs. A builder's work here goes mostly by proofs, and hostile relays heed no window. Folding overdue rows first, as tried for [bug 701](bug-701-out-of-reach-twice.md), made it 291 with seed 1.
+The count is very sensitive to timing: with other bugs' fixes, at bfb22959, it is 1,110, 392 and 1,704.
+
+**Left to try.** A builder that sheds could first ask for the rows of the shortage's onset, which now wait behind all fresh ones.
+
+**The first scenario's mark is narrower** since the fix of [bug 546](bug-546-two-missed-exports.md): its 3 pairs beyond 20 ticks no longer show, probably by chance.

@@ -33,3 +33,22 @@ and whatever least life it demands, some cut ends just that long before the expi
 
 **Left to try.** For cuts, a transport whose sessions outlive one, and that retransmits every tick. For pauses, let the kernel end a link (`TCP_USER_TIMEOUT`) in place of the count of Beats: a paused process's kernel still acknowledges, so nothing backs off.
 The lab's cuts would first have to look different from pauses, and the simulator to model the backoff.
+
+## The expiries
+
+**How they show.** In `scenarios/open/short-lives-end-as-a-cut-heals.toml`, 110 of 503 items expire. None does without the cut. Every figure below is simulated.
+
+**Cause.** They are due at 12 s, and are covered from 12.6 s to 14 s. A block is dated 12.64 s, and under the delay the next is dated 16.25 s. The items expire between the two.
+
+**Tried, and failed.**
+
+| trial | expired, with seeds 1, 3 and 5 | otherwise |
+| --- | --- | --- |
+| none | 110, 107, 111 | Seeds 2, 4 and 6 lose nothing. |
+| A relay exports its old segments that expire within 10 s, and waits for no pull. | 0, 51, 111 | A third fewer pairs are late. |
+| On a new link, a builder sends another all that is new since the old link, unasked. | 110, 107, 111 | Late pairs fall from 3,109 to 1,998 in `seed-5300571`, and from 693 to 241 after the pause. |
+| A relay refuses while it has four unvouched segments. | 57 with seed 1 | It refuses 172 items within the rating. |
+| A relay halves its window and refuses short lives while its vouchers are 4 ticks late. | 106 with seed 1 | It refuses 112. |
+| Links are kept through 20 s of silence. | 0 with seed 1 | No pair is late, but only since the simulator has no backoff, as above. |
+
+None was kept. The items that expire are the cut's first, which no refusal can reach in time. The two pushes each save a round trip, and leave the scenarios failing.

@@ -36,3 +36,6 @@ Now it doubts none until one denies. `TestARelayWhoseTimeNobodyDeniesDialsOnlyIt
 That is `scenarios/open/a-wrong-clock-among-liars-at-a-long-tick.toml`. With no liars, or with a tick of 500 ms, all returned in time from an hour ahead, in one run each.
 
 **Left to try.** Weighing the time as each builder is heard, and not once a tick, while a relay is starting.
+
+**Tried, and not enough.** A starting relay weighed the time as soon as a third of the builders had denied it. In the open scenario the slowest return fell from 17.5 s to 15.2, simulated. It was not kept.
+The late relay's clock is still unconfirmed in its fifth tick.

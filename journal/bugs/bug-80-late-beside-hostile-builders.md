@@ -27,3 +27,5 @@ Later, under a delay of over 0.3 tick, any builder that gets a stray's fresh seg
 **Left to try.** When a delay begins, export again the strays' segments of the last few ticks.
 
 **Rarer again** with [deputies](../short-critical-path.md): 1 seed of 15, at 6.14 ticks. The scenario has that seed, and its last is a regression.
+
+**Tried, with no effect:** when a delay begins, a builder sends the others its strays' fresh segments unasked. The scenario still has 6 late pairs, the worst at 6.14 ticks. We did not trace why.

@@ -48,3 +48,5 @@ Muting for 8 ticks only: each return to exports fills the line again, and shows 
 | 22 and 25 | all: 1.3% to 5.3% of the pairs in the shortage are late, and 1% may be |
 
 `scenarios/open/a-thinner-line-fills-at-a-heal.toml` is the first seed of the last row.
+
+**Tried, and failed:** a builder takes one more feed of a shard only every four ticks. That scenario breaks the same bound, simulated.

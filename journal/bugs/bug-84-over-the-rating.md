@@ -35,3 +35,17 @@ That took what was accepted from 115% to 93%, and never under 90%. It also kept 
 **Seed 3049862 is an expected failure again.** It had passed by luck, and stood among the regressions. A change of timing, [vouchers by digest](../voucher-routes.md), took it to 128.8%.
 A reviewer who wrote none of the code played the same file with seeds 1 to 12, in the simulator: 9 fail at dc2b026, by up to 153.5%, and 10 fail now, by up to 153.5%. So the second cause is not mended for a delay of 2 s.
 The audit is right: a delay raises no allowance. The file moved to `scenarios/open` with its seed, load and limits unchanged, so **a pass became an expected failure.**
+
+**Tried, and failed: one quota for bugs 83, 84, 85, 330 and 360.** Each gate also had a bucket with its part of 112% of the rating, and of a depth that keeps 10 s within 125%.
+The parts went by the demand declared in rows 3 to 16 ticks old, so they add up to one wherever relays have heard the same. Each run is simulated, once.
+
+| scenario | with the quota |
+| --- | --- |
+| `an-overload-outruns-a-long-tick` (bug 83) | passes |
+| `bundles-outlast-an-overload` (330) | no late refusal, but too many `unconfirmed` |
+| `an-overload-at-a-small-rating`, `an-overload-hides-in-a-small-rating` | within 125%, but under 90%, and refusals outlast the overload |
+| `seed-3049862-too-much-accepted-in-a-delay` | still over 125% |
+| `too-little-accepted-after-a-delay` (85), `an-overload-of-bundles-seed-2` (360) | still under 90% |
+| `jump`, which passes without it | refusals outlast the overload |
+
+Parts that are old enough to be agreed are too old to follow the load. It was not kept.
