@@ -24,7 +24,7 @@ type forksCmd struct {
 	// not measured. They are off so that a seed draws what it always drew. Give each after a change to the chain, as CI does.
 	Hostile  bool   `help:"Make as many builders hostile as the chain can bear: they propose wrong blocks, equivocate, or run twice with one key."`
 	Relays   bool   `help:"Also leave relays down, behind and cut off, while the builders lose their disks."`
-	KnownBug []int  `placeholder:"NUMBER" help:"Let a seed pass that meets only these of the known issues: a lost batch, a replaced one, or a halt that operators end."`
+	KnownBug []int  `placeholder:"NUMBER" help:"Let a seed pass that meets only these of the known issues: a lost or replaced batch that no client was served, or a halt that operators end. Each may show in half of the seeds at most."`
 	Program  string `type:"existingfile" placeholder:"FILE" help:"The tidewater binary that the nodes run; by default, this one."`
 }
 
@@ -43,7 +43,7 @@ func (c *forksCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 	}
 	var mu sync.Mutex
 	var failed, episodes, disks int
-	endings := map[forks.Ending]int{}
+	endings, shown := map[forks.Ending]int{}, map[int]int{}
 	runs, ctx := errgroup.WithContext(ctx)
 	runs.SetLimit(c.Parallel)
 	for seed := c.Seed; seed < c.Seed+c.Count && ctx.Err() == nil; seed++ {
@@ -63,6 +63,9 @@ func (c *forksCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 			}
 			if met := r.Bugs(); len(met) > 0 {
 				fmt.Fprintln(k.Stdout, "  it met the known bugs", met)
+				for _, bug := range met {
+					shown[bug]++
+				}
 			}
 			if !r.Passed(c.KnownBug) {
 				failed++
@@ -80,6 +83,11 @@ func (c *forksCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 	}
 	if failed > 0 {
 		return fmt.Errorf("%d seeds failed", failed)
+	}
+	for bug, seeds := range shown {
+		if most := int(c.Count+1) / 2; seeds > most {
+			return fmt.Errorf("bug %d showed in %d seeds, and is excused in %d", bug, seeds, most)
+		}
 	}
 	return nil
 }

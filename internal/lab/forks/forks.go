@@ -55,13 +55,14 @@ type Ending string
 const (
 	// Recovered means that after each episode the chain went on, and in the end every batch had a copy at an honest builder.
 	Recovered Ending = "recovered"
-	// Lost is the same, but for batches of which an episode left no honest builder a copy, and that relays did not bring back.
+	// Lost is the same, but for batches that no client was served, of which an episode left no honest builder a copy, and that relays did not bring back.
 	Lost Ending = "went on without a lost batch"
 	// Unheard means a second batch at a height that no client was served, that no honest builder had which came back on its
 	// own disk, and that no relay in reach had heard of: either it was too new, or the relays that had were taken away.
 	Unheard Ending = "replaced a batch that nobody had heard of"
 
 	Forked  Ending = "FORKED"
+	Gone    Ending = "LOST A BATCH THAT WAS SERVED"
 	Invalid Ending = "FINALIZED AN INVALID BATCH"
 	Twice   Ending = "INCLUDED AN ITEM TWICE"
 	Stuck   Ending = "STUCK"
@@ -117,6 +118,10 @@ type run struct {
 	replaced map[uint64]chain.Head
 	// kept is the heights of which the last episode spared a copy, on an honest builder's disk.
 	kept map[uint64]bool
+	// owed is the heights that had been served when an episode took their last copy. Relays must bring those back.
+	owed map[uint64]bool
+	// missed is all of which an episode has spared none.
+	missed map[uint64]bool
 	// lost is the highest of which an episode has spared none, and beyondReach the same without the absent.
 	lost, beyondReach uint64
 }
@@ -144,6 +149,7 @@ func Run(ctx context.Context, program string, seed uint64, o Options) (Result, e
 	r := &run{
 		Result: Result{Cast: cast.String()}, random: rand.New(rand.NewPCG(seed, 1)),
 		final: map[uint64]chain.Head{}, items: map[chain.Head][]item.ID{}, unheard: map[uint64]bool{}, replaced: map[uint64]chain.Head{},
+		owed: map[uint64]bool{}, missed: map[uint64]bool{},
 	}
 	if o.Relays {
 		r.outages = rand.New(rand.NewPCG(seed, 3))
@@ -184,6 +190,7 @@ func (r *run) play(ctx context.Context, draws *rand.Rand) (err error) {
 	if err = errors.Join(err, clients.Wait()); err != nil {
 		return err
 	}
+	r.awaitOwed(ctx)
 	return r.judge(ctx, recovered)
 }
 
@@ -239,6 +246,7 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 		err = errors.Join(err, r.tamper(builder, e.fates[builder]))
 	}
 	err = errors.Join(err, r.noteWhatWasKept(e, known))
+	r.noteWhatIsOwed(served)
 	for _, n := range r.nodes() {
 		if !slices.Contains(r.pick(e.absent), n) && !slices.Contains(away, n) {
 			err = errors.Join(err, n.start())
@@ -294,6 +302,25 @@ func (r *run) noteWhatWasKept(e episode, known uint64) error {
 	r.kept = copies(disks)
 	r.lost, r.beyondReach = max(r.lost, lastGap(r.kept, known)), max(r.beyondReach, lastGap(copies(inReach), known))
 	return nil
+}
+
+// noteWhatIsOwed sorts the heights that have just lost their last copy by whether a client could have had them.
+func (r *run) noteWhatIsOwed(served uint64) {
+	for height := uint64(1); height <= r.lost; height++ {
+		if !r.kept[height] && !r.missed[height] && height <= served {
+			r.owed[height] = true
+		}
+		r.missed[height] = !r.kept[height]
+	}
+}
+
+// awaitOwed gives relays the time to bring batches back, and strikes off each that some builder serves again.
+func (r *run) awaitOwed(ctx context.Context) {
+	for deadline := time.Now().Add(recovery); len(r.owed) > 0 && time.Now().Before(deadline) && wait.For(ctx, poll); {
+		maps.DeleteFunc(r.owed, func(height uint64, _ bool) bool {
+			return slices.ContainsFunc(r.honest(), func(n *node) bool { return n.serves(ctx, height, height) })
+		})
+	}
 }
 
 func lastGap(heights map[uint64]bool, top uint64) uint64 {
@@ -452,18 +479,22 @@ func (r *run) judge(ctx context.Context, recovered bool) error {
 	}
 	r.countItems()
 	left := copies(disks)
-	maps.DeleteFunc(r.kept, func(height uint64, _ bool) bool { return left[height] })
+	replaced := slices.Sorted(maps.Keys(r.replaced))
+	maps.DeleteFunc(r.kept, func(height uint64, _ bool) bool { return left[height] || len(replaced) > 0 && height >= replaced[0] })
+	maps.DeleteFunc(r.owed, func(height uint64, _ bool) bool { return left[height] })
 	switch givenUp := r.final[r.Height].Lost.Height; {
 	case crash != "":
 		r.end(Crashed, "%s", crash)
 	case !recovered:
 		r.end(Stuck, "%v after every node was back, some builder did not serve %d new batches and all from %d%s", recovery, r.newBatches(), r.lost+1, excuses)
-	case len(r.replaced) > 0:
-		r.end(Unheard, "heights %v", slices.Sorted(maps.Keys(r.replaced)))
-	case len(r.Procedures) > 0 && !r.mayHalt():
-		r.end(Stuck, "it needed operators, though no batch was lost or replaced")
+	case len(r.owed) > 0:
+		r.end(Gone, "heights %v", slices.Sorted(maps.Keys(r.owed)))
 	case len(r.kept) > 0:
 		r.end(Stuck, "the builders themselves lost heights %v, of which the episode had left a copy", slices.Sorted(maps.Keys(r.kept)))
+	case len(replaced) > 0:
+		r.end(Unheard, "heights %v", replaced)
+	case len(r.Procedures) > 0 && !r.mayHalt():
+		r.end(Stuck, "it needed operators, though no batch was lost or replaced")
 	case givenUp > r.beyondReach:
 		r.end(Stuck, "the chain gave up height %d, of which an honest builder that was up had a copy", givenUp)
 	case lastGap(left, r.lost) > 0:
