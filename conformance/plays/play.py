@@ -22,7 +22,7 @@ def play(rate=20, **settings):
         name = settings.pop("name", script.__name__.replace("_", "-"))
         PLAYS[name] = SimpleNamespace(**LAYOUT | dict(
             name=name, script=script, about=script.__doc__, loads=[(NEVER, rate, 0.5)], lifetime=(10, 30), habits="mixed", asking=1, proofs=15, bundles=0, bundle_items=1000,
-            settle=True, seed=1, cores=1.3, payload=(0, 300), prepare=nothing) | settings)
+            settle=True, seed=1, cores=1.3, payload=(0, 300), prepare=nothing, patience_s=900) | settings)
         return script
     return register
 
