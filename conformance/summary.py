@@ -5,6 +5,7 @@ from collections import Counter, namedtuple
 from pathlib import Path
 
 from known import BY_CHANCE, IN_ANY, KNOWN_BUGS
+from marks import unexcused
 from verdicts.facts import group
 
 FAILED = "THE CHECKER FAILED"
@@ -43,11 +44,11 @@ def show(result):
     return result
 
 
-def sum_up(results):
+def sum_up(results, held="held"):
     """Returns the exit code. A known bug's promise is still printed as broken."""
     broken = 0
     for promise, text in PROMISES.items():
-        word, detail = verdict(promise, results)
+        word, detail = verdict(promise, results, held)
         broken += word == "BROKEN"
         print(f"{promise:2} {word:11} {text[:70]:70} {detail}")
     print(f"{broken} promises broken in {len(results)} scenarios")
@@ -60,7 +61,7 @@ def sum_up(results):
     return 1 if failures else 2 if unsure else 0
 
 
-def verdict(promise, results):
+def verdict(promise, results, held):
     real, starved, seen = [], [], 0
     for result in results:
         wanted = {promise} | BY_SCENARIO.get(promise, {}).get(result.name, set())
@@ -71,20 +72,11 @@ def verdict(promise, results):
         return "BROKEN", ", ".join(real)
     if starved:
         return "unsure", f"missed only while the machine was starved: {', '.join(starved)}"
-    return ("held", f"{seen} seen") if seen else ("not checked", "")
+    return (held, f"{seen} seen") if seen else ("not checked", "")
 
 
 def promises(result, starved):
     return {miss.promise for miss in result.misses if miss.starved == starved}
-
-
-def markable(result, starved):
-    """What a mark names: a timetable's check, or a script's promise."""
-    return {check if (check := miss.kind.partition(":")[0]) in PROMISE_OF else miss.promise for miss in result.misses if miss.starved == starved}
-
-
-def fits(miss, mark):
-    return f"{miss.promise}: {miss.kind}".startswith(mark) or miss.kind.partition(":")[0] == mark
 
 
 def surprises(result):
@@ -92,16 +84,6 @@ def surprises(result):
     if any(line.startswith(FAILED) for line in result.lines):
         yield "the checker itself failed, or saw too little"
         return
-    marks, broken = KNOWN_BUGS.get(result.name, {}), markable(result, False)
-    caps = {mark: int(share * result.for_replicated) for chances in IN_ANY.values() for mark, share in chances.items()}
-    caps |= {mark: cap for chances in BY_CHANCE.get(result.name, {}).values() for mark, cap in chances.items()}
-    certain = [miss for miss in result.misses if not any(fits(miss, mark) for mark in caps)]
-    for mark, cap in caps.items():
-        narrower = [other for other in caps if other != mark and other.startswith(mark + ",")]
-        if (count := sum(fits(miss, mark) and not miss.starved and not any(fits(miss, other) for other in narrower) for miss in result.misses)) > cap:
-            yield f"it has {count} misses of the kind '{mark}', where a known bug explains {cap}"
-    if others := markable(result._replace(misses=certain), False).difference(*marks.values()):
-        yield f"it breaks {sorted(others)}"
-    for bug, marked in marks.items():
-        if held := marked - broken - markable(result, True):
-            yield f"known bug {bug} is marked as breaking {sorted(held)}, which held. If it is mended, take the mark out of known.py"
+    certain, possible = ({mark: cap for marks in table.get(result.name, {}).values() for mark, cap in marks.items()} for table in (KNOWN_BUGS, BY_CHANCE))
+    anywhere = {mark: int(share * result.for_replicated) for marks in IN_ANY.values() for mark, share in marks.items()}
+    yield from unexcused(result.misses, certain, anywhere | possible)

@@ -150,6 +150,8 @@ def chain_goes_on(j):
             if time - since > (allowed := 20 * TICK + j.interval + min(most * j.interval, 20 * TICK)):
                 yield Miss(41 if doubt else 40, "the chain stands still",
                            f"for {(time - since) / 1000:.1f} s from {j.t(since)}, with {most} of {r.builders} builders away; {allowed / 1000:.0f} s are allowed", j.starved(since, time))
+                for s in {s.id: s for s in j.taken.values() if since < s.expiry < time and j.expired(s) and any((s.id, b) in j.covered for b in j.builders)}.values():
+                    yield Miss(41 if doubt else 40, "an item expires as the chain stands still", f"{s.id[:12]} accepted by {j.where(s)}", j.starved(since, time))
             since, most = time + TICK, 0
     j.seen[42] += 1
     j.figures.append(f"{len(j.chain)} heights; the longest wait for a block that was owed: {longest / 1000:.1f} s"

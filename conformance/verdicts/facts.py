@@ -178,6 +178,11 @@ class Facts:
         had = max(min(self.covered.get((item, builder), [NEVER])) for builder in self.builders)
         return item not in self.included and any(key[0] <= self.lost_height and had < key[1] + TICK for key in self.unseen)
 
+    def expired(self, s):
+        """Whether an item's life ended in no batch, as far as every batch of that time was read."""
+        return (bool(self.interval) and s.id not in self.included and s.id not in self.told and any(time > s.expiry for _, time in self.batches)
+                and not any(s.sent < key[1] < s.expiry for key in self.unseen if key in self.stands))
+
     def final_since(self, item):
         return self.final.get(self.included.get(item), NEVER)
 

@@ -146,7 +146,8 @@ def six_ticks(j):
                 if late > 0:
                     worst = max(worst, late)
                     delayed = "under a delay" if j.faults(due - SIX, due, kinds={"delay"}) else j.state_of(builder, due)
-                    yield Miss(14, f"{'late' if seen < NEVER else 'never covered'}, {delayed}",
+                    kind = "never covered" if seen == NEVER else "expired after it was late" if j.expired(s) else "late"
+                    yield Miss(14, f"{kind}, {delayed}",
                                f"{s.id[:12]} accepted by {j.where(s)}: due at {j.name(builder)} by {j.t(due)}, covered {j.t(seen)}, left the pool {j.t(ended)}",
                                j.starved(due - SIX, due + late))
     if worst:

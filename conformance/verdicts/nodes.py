@@ -10,6 +10,7 @@ from checks.traffic import BUILDER_IN, BUILDER_LINKS, ONE_MESH, RELAY_LINKS_TROU
 
 from .facts import SIX, TICK, Miss, group
 
+FAR_OVER, FAR_UNDER = 2.75, 0.6  # of the rating. No mark excuses a miss beyond these
 RELAY_MEMORY, BUILDER_MEMORY = 250e6, 2e9
 # From docs/operations.md: a few seconds of uploads, and a story for each item; and 7 MB for each second of batches, for at least 130 s.
 UPLOAD_BYTES, STORY_BYTES, BUILDER_DISK_PER_S = 132e3, 1e3, 7e6
@@ -74,9 +75,12 @@ def admission(j):
             high, low = max(shares, key=lambda s: s[1]), min(owed or full or shares, key=lambda s: s[2])
             j.figures.append(f"an overload from {j.t(start)} was accepted at {low[2]:.0%} to {high[1]:.0%} of a rating of {rating}")
             if high[1] > 1.25:
-                yield Miss(21, f"over 125% of a rating of {rating}", f"{high[1]:.0%} in the 10 s from {j.t(high[0])}")
+                yield Miss(21, "far " * (high[1] > FAR_OVER) + f"over 125% of a rating of {rating}", f"{high[1]:.0%} in the 10 s from {j.t(high[0])}")
             if low[2] < 0.9:
-                yield Miss(22, f"under 90% of a rating of {rating}", f"{low[2]:.0%} in the 10 s from {j.t(low[0])}", j.starved(low[0], low[0] + 10_000))
+                yield Miss(22, "far " * (low[2] < FAR_UNDER) + f"under 90% of a rating of {rating}", f"{low[2]:.0%} in the 10 s from {j.t(low[0])}", j.starved(low[0], low[0] + 10_000))
+            short = [(t, share) for t, _, share in shares if share < 0.9 * min(1, (bisect_left(heard, t + 10_000) - bisect_left(heard, t)) / rating / 10)]
+            for t, share in short[:low[2] >= 0.9]:
+                yield Miss(22, f"not 90% of what was offered, at a rating of {rating}", f"{share:.0%} of the rating in the 10 s from {j.t(t)}", j.starved(t, t + 10_000))
     offered, rating = sorted(s.sent for s in j.valid), r.genesis["rated_items_per_s"]
     calm = [s for s in j.valid if s.status and s.sent > r.start + 10_000 and not any(a <= s.answered and s.sent < b + SIX for a, b in spans)
             and j.running(s.node, s.sent - 2000, s.answered + 3000) and not j.faults(s.sent - 2000, s.answered, s.node, {"cut", "disk", "prover", "app", "drain"})

@@ -53,6 +53,12 @@ def _busy_with_no_quorum(j: Facts, relay: int, time: float, reached: int) -> boo
     return 3 * reached <= 2 * len(j.builders) and sum(s.node == relay and s.sent < time for s in j.taken.values()) > bundle
 
 
+def _restarted_in_this_halt(j: Facts, node: int, time: float) -> bool:
+    """Whether a node has restarted, and no batch from after that is final yet."""
+    start = j.life(node, time).start
+    return bool(start > j.r.start) and not any(start < sealed and at + TICK < time for (_, sealed), at in j.final.items())
+
+
 def unconfirmed(j):
     """Promise 23, in a run that is not healthy. In one that is, `unconfirmed` counts as a refusal."""
     if j.healthy:
@@ -70,6 +76,8 @@ def unconfirmed(j):
             copy = j.sent[s.id][0].answered < s.sent < j.final_since(s.id) and j.heard.get(j.included.get(s.id), NEVER) < s.answered
             why = ", at a restarted relay with no quorum" if unsearched else ", for a copy of what is just decided" * copy
             why = why or BUSY * _busy_with_no_quorum(j, s.node, s.answered, sum(able(s, b) for b in j.builders))
+            if _restarted_in_this_halt(j, s.node, s.sent) and all(_restarted_in_this_halt(j, b, s.sent) and j.life(b, s.sent).disk == "empty" for b in j.builders):
+                why = ", at a restarted relay while every builder is empty"
             if any(asked < s.answered and s.sent < ready + SIX for asked, ready in getattr(j.r, "handovers", ())):
                 why = ", while every builder's key changes"
             yield Miss(23, f"too many `unconfirmed` {kind}{why}", f"{j.where(s)}, of {len(requests)} requests", j.starved(s.sent - SIX, s.answered))
