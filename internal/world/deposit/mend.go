@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +27,7 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 	d.lookedAt = time.Now()
 	round := d.holders()
 	settled := slices.DeleteFunc(slices.Clone(round), func(h *holder) bool { return h.owed.Swap(false) || !look })
+	mayRecut := sync.OnceValue(d.reachesHalf)
 	return func(ctx context.Context, height uint64, notice, file []byte) bool {
 		holders := d.holders()
 		if len(holders) == 0 {
@@ -35,7 +38,7 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 		for _, h := range round {
 			d.exchanges.Go(func() {
 				if i := slices.Index(holders, h); i >= 0 {
-					if has, _ := d.mend(h, height, old, i); has {
+					if has, _ := d.mend(h, height, old, i, mayRecut); has {
 						have <- h
 						return
 					}
@@ -59,6 +62,22 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 	}
 }
 
+// reachesHalf reports whether so many of the group answer that their pieces would rebuild a batch. With fewer, the old cut is the only one that can.
+func (d *Dealer) reachesHalf() bool {
+	var asking sync.WaitGroup
+	var answers atomic.Int64
+	holders := d.holders()
+	for _, h := range holders {
+		asking.Go(func() {
+			if d.exchange(h, frame{height: 1}).came {
+				answers.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return int(answers.Load()) >= half(len(holders))
+}
+
 // Restore is Deal for an old batch. It sends no piece that a relay has, and pushes out none that is later.
 // It is content, and reports full, if those that have no room for it are needed to make up half of the group.
 func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte) (full bool, _ error) {
@@ -74,7 +93,7 @@ func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte
 	results, present, refused := make(chan result, len(holders)), []int(nil), 0
 	for i, h := range holders {
 		d.exchanges.Go(func() {
-			has, full := d.mend(h, height, old, i)
+			has, full := d.mend(h, height, old, i, func() bool { return true }) // those that are up cover for the rest
 			results <- result{i, has, full}
 		})
 	}
@@ -99,10 +118,14 @@ func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte
 	return false, d.cover(ctx, holders, present, frame{height: height, wanted: true}, old)
 }
 
-// mend reports whether a relay has a piece in the end, or else has no room for it. One of another deal has another seal, and is replaced.
-func (d *Dealer) mend(h *holder, height uint64, old recut, index int) (has, full bool) {
+// mend reports whether a relay has a piece in the end, or else has no room for it. One of another deal has another seal, and is replaced if it may be.
+func (d *Dealer) mend(h *holder, height uint64, old recut, index int, mayReplace func() bool) (has, full bool) {
 	answer := d.exchange(h, frame{height: height})
 	if answer.came && !bytes.Equal(answer.piece, old.seal(index)) {
+		if answer.height == height && !mayReplace() {
+			h.owed.Store(true)
+			return true, false
+		}
 		pieces, err := old.pieces()
 		if err != nil {
 			return false, false
