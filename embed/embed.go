@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client/verify"
@@ -72,6 +73,8 @@ type Config struct {
 	Join []string
 	// Checkpoint is the operator's word on the chain, for a node that has been away for longer than the trusting period.
 	Checkpoint verify.Checkpoint
+	// GiveUpOn and GiveUpOnRelays are the seats of nodes whose disks are gone for good, and for which a builder is not to wait. See docs/operations.md.
+	GiveUpOn, GiveUpOnRelays []int
 	// Token lets a builder's owner seal from another machine.
 	Token string
 	// Origins are those whose pages may call the API, and Certificate has it served over TLS.
@@ -95,11 +98,14 @@ func Run(ctx context.Context, c Config) error {
 	if err := c.Genesis.Check(); err != nil {
 		return err
 	}
+	if !seatsBelow(len(c.Genesis.Builders), c.GiveUpOn) || !seatsBelow(len(c.Genesis.Relays), c.GiveUpOnRelays) {
+		return errors.New("embed: GiveUpOn or GiveUpOnRelays names a seat that Genesis lacks")
+	}
 	log := spool.Start(cmp.Or(c.Log, slog.Default()))
 	defer log.Close()
 	opts := node.Options{
 		Genesis: c.Genesis, Key: c.Key, Dir: c.Dir, API: c.API, Address: c.Listen, Token: c.Token, Origins: c.Origins,
-		Join: c.Join, Checkpoint: c.Checkpoint, KeyFile: c.KeyFile,
+		Join: c.Join, Checkpoint: c.Checkpoint, KeyFile: c.KeyFile, Absent: c.GiveUpOn, AbsentRelays: c.GiveUpOnRelays,
 		Gateway: c.Gateway, Limits: c.Limits, KeepBatches: c.KeepBatches, Log: log.Logger(), Seams: node.Seams{Prover: c.Prover},
 	}
 	if opts.Certificate = c.GetCertificate; c.Certificate != nil {
@@ -119,6 +125,10 @@ func Run(ctx context.Context, c Config) error {
 	}
 	err := node.Run(ctx, opts)
 	return errors.Join(err, failure)
+}
+
+func seatsBelow(count int, seats []int) bool {
+	return len(seats) == 0 || slices.Min(seats) >= 0 && slices.Max(seats) < count
 }
 
 // OpenFinal checks a batch's file, as a builder serves it with its commit, offline: its proof, its order, and that

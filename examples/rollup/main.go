@@ -10,26 +10,33 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/embed"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 var (
-	genesisFile = flag.String("genesis", "genesis.json", "the network's genesis `file`")
-	keyFile     = flag.String("key", "node.key", "this node's secret key `file`")
-	dir         = flag.String("dir", "data", "this node's own `folder`")
-	api         = flag.String("api", "127.0.0.1:7400", "the `address` for Tidewater's API")
-	balances    = flag.String("balances", "127.0.0.1:0", "the `address` at which to tell balances")
-	source      = flag.String("batches", "", "the `URL` of a builder's API, from which to fetch final batches")
-	bank        item.Hash
+	genesisFile              = flag.String("genesis", "genesis.json", "the network's genesis `file`")
+	keyFile                  = flag.String("key", "node.key", "this node's secret key `file`")
+	dir                      = flag.String("dir", "data", "this node's own `folder`")
+	api                      = flag.String("api", "127.0.0.1:7400", "the `address` for Tidewater's API")
+	balances                 = flag.String("balances", "127.0.0.1:0", "the `address` at which to tell balances")
+	source                   = flag.String("batches", "", "the `URL` of a builder's API, from which to fetch final batches")
+	bank                     item.Hash
+	checkpoint               verify.Checkpoint
+	goneBuilders, goneRelays []int
 )
 
 func main() {
 	flag.TextVar(&bank, "bank", bank, "the `sender` who has all the money at first")
+	flag.Func("checkpoint", "the operator's `word` on the chain", func(text string) error { return checkpoint.UnmarshalText([]byte(text)) })
+	flag.Func("give-up-on", "the `seat` of a builder whose disk is gone for good; it may be repeated", addTo(&goneBuilders))
+	flag.Func("give-up-on-relays", "the `seat` of such a relay", addTo(&goneRelays))
 	if flag.Parse(); *source == "" || bank == (item.Hash{}) {
 		log.Fatal("-batches and -bank are required")
 	}
@@ -37,6 +44,14 @@ func main() {
 	defer stop()
 	if err := run(ctx); err != nil {
 		log.Fatal(err)
+	}
+}
+
+func addTo(seats *[]int) func(string) error {
+	return func(text string) error {
+		seat, err := strconv.Atoi(text)
+		*seats = append(*seats, seat)
+		return err
 	}
 }
 
@@ -55,7 +70,8 @@ func run(ctx context.Context) error {
 	}
 	accounts := newLedger(bank, client.NewNode(*api, nil))
 	node := embed.Config{
-		Genesis: g, Key: key, Dir: *dir, API: *api,
+		Genesis: g, Key: key, KeyFile: *keyFile, Dir: *dir, API: *api,
+		Checkpoint: checkpoint, GiveUpOn: goneBuilders, GiveUpOnRelays: goneRelays,
 		Checker: accounts, Orderer: accounts, Engine: sequencer{g, key},
 	}
 	go accounts.follow(ctx, node, client.NewNode(*source, nil))
