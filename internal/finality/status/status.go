@@ -109,7 +109,7 @@ func (t *Tracker) Full() bool { return t.stories.overdue >= maxOverdue }
 // MayBeAlive reports whether some item is neither in a witnessed batch nor surely past its expiry.
 func (t *Tracker) MayBeAlive() bool {
 	return slices.ContainsFunc(t.stories.open, func(s *story) bool {
-		return s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && t.mempool.InDoubt()
+		return s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && (t.mempool.InDoubt() || !s.Final && t.tally != nil && !t.tally.BearsOutClock())
 	})
 }
 
