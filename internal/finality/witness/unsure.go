@@ -82,7 +82,12 @@ func (t *Tally) noteAssent(a *assent, b *wire.Beat) {
 
 // assents yields that of each other builder which has a seat, and is not given up. One with no link has the zero value.
 func (t *Tally) assents(yield func(genesis.Node, assent) bool) {
+	r := t.chain.Roster()
+	voters := r.Epoch(0, t.chain.Tip().Height())
 	for _, builder := range t.builders() {
+		if voter := r.Holder(builder, voters); voter.Vacant() { // it can link only after the next block, which may need this builder's vote
+			continue
+		}
 		var a assent
 		if l := t.links[builder]; l != nil {
 			a = l.assent
