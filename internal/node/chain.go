@@ -115,7 +115,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	c.engine, err = b.openVoter(comet.Config{
 		Genesis: b.opts.Genesis, Key: b.opts.Key, Trust: b.roster.Trust,
 		App: b.opts.App(c.app), Backbone: builders, Absent: b.opts.Absent,
-		WAL: c.wal, Signed: c.signed, Log: b.log,
+		WAL: c.wal, Signed: c.signed, Copied: c.memory.shownCopy, Log: b.log,
 		Now: c.time, Relays: func() comet.Hearsay { return *c.hearsay.Load() }, Damaged: b.noteDamage, Pressed: c.pressed,
 	})
 	if err != nil {

@@ -27,11 +27,12 @@ type memoryFile struct {
 	saved   atomic.Pointer[origin]
 
 	// These belong to the loop.
-	found    origin
-	birth    uint64
-	voteless bool // it started with no record of votes, and none of a witnessed batch
-	launched bool // see launchMark
-	unmarked bool // it has no such mark, and could make none
+	found     origin
+	birth     uint64
+	voteless  bool // it started with no record of votes, and none of a witnessed batch
+	shownCopy bool // it is copied, and not just an older release's
+	launched  bool // see launchMark
+	unmarked  bool // it has no such mark, and could make none
 }
 
 // An origin is the folder in which a builder last saw the chain go on, and its first start since then in the folder that it has now.
@@ -70,9 +71,9 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 		f.found.sureIn = unknownBirth
 	}
 	if f.found.startedAt == 0 || cell.Restored() || f.found.startedIn != f.birth {
-		f.found.startedIn, f.found.startedAt = f.birth, item.TimeOf(n.opts.Wall())
+		f.found.startedIn, f.found.startedAt = f.birth, max(item.TimeOf(n.opts.Wall()), n.opts.Checkpoint.AsOf) // the clock may be slow
 	}
-	if f.copied() && !unnoted {
+	if f.shownCopy = f.copied() && !unnoted; f.shownCopy {
 		n.log.Warn("this builder's folder may be a copy, so it may have forgotten final batches")
 	}
 	if n.opts.KeyFile != "" {

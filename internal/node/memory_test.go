@@ -109,6 +109,48 @@ func TestABackupFromBeforeTheUpgradeIsACopyEvenWithoutItsVotes(t *testing.T) {
 	}
 }
 
+func TestASlowClockMakesNoOldCheckpointAnOperatorsWord(t *testing.T) {
+	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "node.key")
+	var old chain.Checkpoint
+	j.awaitFile(j.apis[juryBuilder], 3)
+	fixture.Must(0, old.UnmarshalText([]byte(j.awaitTicks(juryBuilder, 8).Chain.Checkpoint)))
+	j.down(juryBuilder, 0, 1, 2)
+	for n := range j.apis {
+		j.loseDisk(t, n, restoreAnew)
+	}
+	j.up(0, 1, 2)
+	old.AsOf = old.AsOf.Add(time.Hour) // the only builder's clock is a quorum's, so the checkpoint is moved instead
+	builder, _ := j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, old })
+	s := j.awaitStatus("the survey", builder, votesOrAsksForAWord)
+	if copiesShow := store.Birth(vfs.Default, j.dir) != 0; copiesShow && s.Chain.NotVoting == "" {
+		t.Fatalf("every folder is a copy, and it votes after height %d", s.Height)
+	}
+}
+
+// Builder 3 may have the only copy of a vote that builder 0 has forgotten.
+func TestABuilderOnACopyWaitsForEveryBuilder(t *testing.T) {
+	w, _ := newChain(t, 4)
+	builder, stop := w.start(theBuilder, vfs.Default)
+	w.start(theBuilder+1, vfs.NewMem())
+	w.start(theBuilder+2, vfs.NewMem())
+	disk := vfs.NewMem()
+	_, stopLast := w.start(theBuilder+3, disk)
+	w.awaitFile(builder, 20)
+	stopLast()
+	stop()
+	backup := t.TempDir()
+	fixture.Must(0, errors.Join(os.CopyFS(backup, os.DirFS(w.folder(theBuilder))), restoreAnew(w.folder(theBuilder), backup)))
+	builder, _ = w.start(theBuilder, vfs.Default)
+	s := w.awaitStatus("its verdict", builder, func(s client.Status) bool {
+		return s.Ready && (s.Chain.NotVoting == "" || strings.Contains(s.Chain.NotVoting, "not heard from"))
+	})
+	if copiesShow := store.Birth(vfs.Default, w.dir) != 0; copiesShow && s.Chain.NotVoting == "" {
+		t.Fatal("it votes")
+	}
+	w.start(theBuilder+3, disk)
+	w.awaitFile(builder, s.Height+3)
+}
+
 // vouch waits until the builder asks for its operator's word, and restarts it with that.
 func (j *jury) vouch() {
 	s := j.awaitStatus("its request for a word", j.apis[juryBuilder], func(s client.Status) bool {

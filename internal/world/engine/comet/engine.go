@@ -78,6 +78,7 @@ type Config struct {
 	Backbone *backbone.Backbone
 	WAL      WAL  // for what consensus has seen at each height
 	Signed   Cell // for what the builder has signed
+	Copied   bool // both are in a folder that is known to be a copy
 	Log      *slog.Logger
 	// Absent builders are those that the operator has given up on. They are not waited for, and not listened to.
 	Absent []int

@@ -200,6 +200,8 @@ func (e *Engine) load() signState {
 		return signState{Owner: e.owner(), Doubt: "the record of its votes is damaged"}
 	case state.Owner != e.owner():
 		return signState{Owner: e.owner(), Doubt: "its disk has another builder's votes"}
+	case e.Copied && state.Doubt == "":
+		state.Doubt = "its folder is a copy"
 	}
 	return state
 }
