@@ -1,4 +1,4 @@
-# Bug 711: a relay whose only link is to one builder says `unconfirmed` too often (open)
+# Bug 711: a relay whose only link is to one builder says `unconfirmed` too often (closed)
 
 **Found by** the outside check, once [bug 477](bug-477-only-a-new-builder-in-reach.md) was fixed. It costs only time: each such item is logged, covered within six ticks, and included.
 
@@ -7,6 +7,8 @@
 
 **Cause.** With one shard there are no exports, so the other builders get the segment by backfill, 1.3 to 1.4 s after the first builder. An item that has also waited a whole tick for its segment misses the 1.9 s that a request lasts.
 
-**Not tried.** A builder could pass on at once what a relay in need gives it.
+**Fix.** A builder gave the mesh two ticks to bring each segment, though the mesh had brought none of that relay's. Once it has had to ask for an origin's segment, it now asks for the next as soon as another builder announces it, until a feed offers that origin again.
 
-**Expected failure:** `conformance/run only-a-new-builder-in-reach`, by chance. The same cut on the stage, where messages take no time, did not show it in 320 requests.
+**Cost.** With one shard, a few segments of a relay that is far away in the mesh come by backfill where the mesh would have done. The first segment after a cut is as slow as before.
+
+**Tests.** `TestWithOneShardABuilderWaitsForNoMeshThatHasStoppedBringingAnOrigin`, and `conformance/run only-a-new-builder-in-reach`, which has lost its mark. Side by side on real processes, it had 6 such answers before, and passed after.

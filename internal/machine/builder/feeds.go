@@ -45,7 +45,7 @@ type exported struct{ byAny, byNearer set.Bitmap }
 
 // Wants takes a feed's row for its own segment, for one that rides with it, for a stray's, or because the row is old enough that no export will bring the rest.
 func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
-	if b.backfill.Older(id, meshAge) || !b.exports() {
+	if b.backfill.Offered(id, origins); b.backfill.Older(id, meshAge) || !b.exports() {
 		return true
 	}
 	news := b.mesh.Pool().Find(id).News(origins)

@@ -41,7 +41,7 @@ func (b *Backfill) Have(peer *peers.Peer, have *wire.Have) (overdue bool) {
 		}
 		if news := b.news(row.RowID, row.Origins); b.pool.Fresh(row.RowID) {
 			m.fresh.add(row.RowID, news)
-			overdue = overdue || b.carried(row.RowID, news) != nil && b.Older(row.RowID, DueAge)
+			overdue = overdue || b.due(row.RowID, news) != nil
 		} else {
 			m.old.add(row.RowID, news)
 		}
@@ -208,8 +208,8 @@ func (b *Backfill) dueFresh(m *member) []wire.Cells {
 	b.age(m)
 	due := cells{}
 	for id, origins := range m.fresh {
-		if b.Older(id, DueAge) {
-			due.put(id, b.carried(id, origins).Minus(b.unpaid[id]))
+		if due.put(id, b.due(id, origins).Minus(b.unpaid[id])); due[id] != nil && b.g.ShardCount() == 1 {
+			b.unmeshed = b.unmeshed.Or(due[id])
 		}
 	}
 	return due.sorted()

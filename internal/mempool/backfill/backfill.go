@@ -47,6 +47,9 @@ type Backfill struct {
 	reserved cells // asked of a builder that keeps others from being asked
 	tried    cells // reserved once, in vain
 	unpaid   cells // for which their origins have no credit in this tick
+
+	// unmeshed is the origins that it has had to ask for, and that no feed has offered since. With shards, exports serve those.
+	unmeshed set.Bitmap
 }
 
 // Credit says which segments of a shard the builder would carry, as a credit.Ledger does.
@@ -117,6 +120,21 @@ func (b *Backfill) Vacated(name set.Name) {
 			m.old.add(name.Row(), b.news(name.Row(), cell))
 		}
 	}
+}
+
+// Offered takes the origins of a row that a feed offers.
+func (b *Backfill) Offered(id set.RowID, origins set.Bitmap) {
+	if b.pool.Fresh(id) && b.unmeshed.Common(origins) > 0 {
+		b.unmeshed = b.unmeshed.Minus(origins)
+	}
+}
+
+// due returns those of some fresh cells that should have come by now. Nobody waits for a mesh that has stopped bringing an origin's.
+func (b *Backfill) due(id set.RowID, origins set.Bitmap) set.Bitmap {
+	if !b.Older(id, DueAge) {
+		origins = origins.And(b.unmeshed)
+	}
+	return b.carried(id, origins)
 }
 
 // Older reports whether a row has reached an age.

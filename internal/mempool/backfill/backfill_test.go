@@ -483,3 +483,31 @@ func TestAWantIsForgottenThoughItsBuilderGoesOnWantingOtherCells(t *testing.T) {
 		t.Errorf("five ticks after it last asked for %v, it would be sent %v", first.Name(), wanted)
 	}
 }
+
+func TestWithOneShardABuilderWaitsForNoMeshThatHasStoppedBringingAnOrigin(t *testing.T) {
+	b := newBuilder(0)
+	other := b.link(1)
+	asksAtOnce := func() bool {
+		row := set.DefaultCadence.At(fixture.Now.Add(b.now))
+		s := network.Segment(row, 0, int(row%1000))
+		b.hear(other, have(s.Name()))
+		asked := len(take[*wire.Want](b)) > 0
+		for wakes := 0; !asked && wakes < 20 && len(take[*wire.Want](b)) == 0; wakes++ {
+			b.wake()
+			other.HearBeat(&wire.Beat{Sure: true}, 0)
+			b.ask()
+		}
+		b.prove(s)
+		for range 4 {
+			b.wake()
+		}
+		return asked
+	}
+	if first, second := asksAtOnce(), asksAtOnce(); first || !second {
+		t.Errorf("it asks at once for the first segment: %v, and for the second: %v", first, second)
+	}
+	offer := have(set.Name{Tick: set.DefaultCadence.At(fixture.Now.Add(b.now))}).Rows[0]
+	if b.Offered(offer.RowID, offer.Origins); asksAtOnce() {
+		t.Error("it does not wait for the mesh, which has the origin's segments again")
+	}
+}
