@@ -68,7 +68,7 @@ func (t *Tracker) noteDeferred(n *chain.Notice) {
 // followWitnesses is for each tick. It ends the stories whose notices lead, hash by hash, to a witnessed one.
 // Where the relay can't tell that, as after a restart, the story waits for a verdict.
 func (t *Tracker) followWitnesses() {
-	tally, witnessed := t.tally, t.tally.Witnessed()
+	tally, witnessed, rumoured := t.tally, t.tally.Witnessed(), t.tally.Rumoured()
 	for _, s := range t.stories.open {
 		switch n := s.decidedBy; {
 		case n == nil:
@@ -76,6 +76,8 @@ func (t *Tracker) followWitnesses() {
 			s.decidedBy = nil
 		case n.Height() <= witnessed.Height() && tally.Links(n.Height(), witnessed):
 			t.stories.end(s.ID, s.Height)
+		case n.Height() <= rumoured:
+			s.rumoured++
 		}
 	}
 	if tally.Withheld() {

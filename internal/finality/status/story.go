@@ -45,6 +45,7 @@ type story struct {
 	onDisk     bool // the ending is
 
 	endedAt   item.Time     // by the first sweep since
+	rumoured  int           // ticks for which builders short of a quorum have taken its batch as witnessed
 	tiedIn    set.Name      // its last replicated segment that later ones wait for. It may have come again, in another
 	decidedBy *chain.Notice // says that it is included, and is not witnessed yet
 	decidedAt uint64        // the Height that it was last said to be included at, though it may be undecided again

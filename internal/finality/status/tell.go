@@ -36,6 +36,9 @@ func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refu
 		refusal = errUntold
 	case s.Final && s.seemsPending() && s.endedAt != 0 && t.mempool.Time().Sub(s.endedAt) > t.cadence.Of(saveWithin):
 		refusal = errUnsaved
+	case s.decidedBy != nil && s.rumoured > rumourTicks && !s.inherited:
+		story, _ := t.stories.retell(id) // by which other items may still come after it
+		return story, false, errNoQuorum
 	case !s.inherited || s.Final:
 	case s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided):
 		return s.undecided(), true, nil
@@ -104,6 +107,11 @@ func (ss *stories) public(told core.Story) core.Story {
 
 // saveWithin is for how long a witnessed item may seem pending, while its ending is on its way to the disk.
 const saveWithin set.Ticks = 4
+
+// rumourTicks is for how long an item may seem pending, once builders serve its batch. A pledge that was missed comes again by then.
+const rumourTicks = 6
+
+var errNoQuorum = core.Refuse(core.CodeNotReady, "some builders say that the item's batch is final, but too few are in reach for this relay to be sure; try again, or ask a builder")
 
 var errUnsaved = core.Refuse(core.CodeNotReady, "this relay's disk has not taken the end of the item's story; ask /v1/fates, or another node")
 

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -98,5 +99,28 @@ func TestARelayThatCannotSaveAnEndingDoesNotCallTheItemPending(t *testing.T) {
 	s.blocks(10)
 	if story, _, refusal := s.Relay(0).Tell(body.ID()); refusal == nil {
 		t.Errorf("of an item in batch %d it says %+v", s.included[body.ID()], story)
+	}
+}
+
+func TestARelayCallsNoItemPendingWhoseBatchBuildersServedJustBeforeAHalt(t *testing.T) {
+	for _, away := range []int{1, 2} {
+		s := withFourBuilders(t)
+		s.blocks(4)
+		body := lasting(s.Stage, time.Minute)
+		confirm(t, s.Stage, 0, body)
+		gone := sagaBuilder + 4 - away
+		rewrite(s.Stage, func(_, to int, m *wire.Beat) wire.Message { // they stop before their last pledges are out
+			cut := *m
+			cut.Pledges = slices.DeleteFunc(slices.Clone(m.Pledges), func(p wire.Pledge) bool { return to == 0 && p.From >= gone })
+			return &cut
+		})
+		s.blocks(5)
+		for builder := gone; builder < sagaBuilder+4; builder++ {
+			s.Kill(builder)
+		}
+		s.Ticks(10)
+		if story, _, refusal := s.Relay(0).Tell(body.ID()); story.Final != (away == 1) || story.Final != (refusal == nil) || !story.Followed {
+			t.Errorf("with %d away, of an item in batch %d it says %+v, %v", away, s.included[body.ID()], story, refusal)
+		}
 	}
 }

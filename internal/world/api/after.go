@@ -34,7 +34,7 @@ func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 		return core.Refuse(codeOutOfOrder, "this relay has too many requests to look up item %v; send this again", after)
 	}
 	switch story, err := s.Node.Story(ctx, after); {
-	case err != nil:
+	case err != nil && !story.Followed: // a relay that can't tell an item's state may still know its place
 	case story.State == core.StateCovered && story.Segment == set.Name{}: // by builders, from another relay
 	case story.State == core.StateIncluded:
 		return nil
