@@ -54,4 +54,7 @@ What a relay says of the items of a batch that every builder has lost goes with 
 
 **Attacked** by a tester who did not write it. On real processes, wiped relays answered resends of 10 included items with 503 and then as included and final, and never as pending. Notices were not kept back, so the new case was only read, which found no fault.
 
-**Left to try.** Nothing that we know of.
+**Stories now also end by [fates](bug-476-many-old-stories-at-once.md),** so an item that a client waits for no longer queues for findings. That does not close the bug.
+On real processes and very busy cores, one run each of `a-slow-survivor` and `most-disks-lost` had none of its misses, but they come by chance. `only-tags-are-left` had seven `not_ready`, and one story that was `undecided` for over 12 ticks.
+
+**What is left** in those scripts comes after most builders have lost their disks, when no quorum can tell either. Until one can, the relay sees the same for a new item and an included one, and the argument above holds. To go by fewer builders is [bug 490](bug-490-a-third-chose-a-fate.md).

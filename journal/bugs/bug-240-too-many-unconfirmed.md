@@ -10,7 +10,6 @@
 | a relay whose links all censor, in a small network | `3-every-link-censors` | 2.0% |
 | a delay of under a tick | `no-stand-in-under-a-delay` | 34% |
 | every builder rolled back, so none can search yet | `seed-9500491-a-new-story-is-doubted` | 2.3% |
-| relays that restart while the chain is halted, likewise (at 1.9 s) | `4-halt-then-restart` | 64% |
 | a run so short that one request is over 1% | `seed-9012567-links-held-up` | 1.3% |
 
 **Cause.** Promise 3 gives an item six ticks, and admission holds a shortage to that. A request ends before four, of which a healthy network uses about two and a half.
@@ -60,4 +59,8 @@ We did not answer `replicated` without the search, since [a relay catches up bef
 
 `sharded-faults` at a tenth of its size has no `unconfirmed` in the simulator, even before these changes. Real machines nearly always have a slow builder, so this may be the rise above. That is not measured.
 
-**At a full-size launch** nearly every such request ends `unconfirmed` until the first batch, which came 16 to 26 s after the start [on real machines](../starved-machines.md#at-full-size). No small test shows a launch that long.
+**Mended: launches, and restarts in a halt.** At a full-size launch nearly every such request ended `unconfirmed` until the first batch, which came 16 to 26 s after the start [on real machines](../starved-machines.md#at-full-size).
+A starting relay waits for a third's denials, and builders made none until they could rule out a higher batch. They now make [tentative ones](bug-575-a-restarted-relay-needs-a-quorum.md).
+`TestAtALaunchReplicatedWaitsForNoBatch` fails without that. The simulated `4-halt-then-restart` was excused 52%, and now has 0.23% and no mark. No full-size launch was played again.
+
+**Still open** are the shortages, delays and censors, in which the item itself reaches a third of the builders after the request has ended. `unconfirmed` is then the true answer, and only refusing sooner could avoid it.

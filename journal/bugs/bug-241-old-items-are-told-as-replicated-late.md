@@ -21,4 +21,5 @@ Having a builder pass over a run that it had just asked about did not cure that.
 
 **What is left.** In `a-backlog-on-few-long-links` the items themselves are late ([bug 15](bug-15-a-backlog-is-no-flood.md)), and a relay can't tell which of them the builders have by now. We did not trace it. It also shows after every clock was an hour ahead.
 
-**Left to try.** Have a builder remember the questions that it could not answer, and answer each when its sync comes.
+**Tried, and not kept.** A builder remembered the questions that it could not answer, and vouched for each segment when its sync came. In the simulator that changed nothing.
+`a-backlog-on-few-long-links` now has no late story with it or without, and has lost its mark. `TestClocksThatAreAllAnHourAheadLoseNoItem` still had two with it. Those are asked for at 15 s, while builders are still catching up and items are [late themselves](bug-13-all-clocks-ahead.md), and no voucher can come before its item.

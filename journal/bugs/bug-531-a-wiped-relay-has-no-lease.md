@@ -10,3 +10,6 @@ A short simulation now has a lease throughout, so it can't show this bug. Nor do
 **A fix, not built.** Voters could start a seat's 250 s only once they have seen its announcement witnessed. Any batch could then date the queue. That takes a third amendment for each change, or else a timer that each restart would set back.
 
 **Test.** `TestARelayThatStartsInAHaltGoesByTheWitnessedBatchOnItsDisk` expects it.
+
+**Cheaper cures, refuted on paper.** The relay could take the witnessed batch from the same third that vouches, or from its peers, or date the queue by any batch that has a commit.
+But the third may be the very builders that have left, all its peers may be hostile, and a commit may be of a replaced batch that lacks the announcement. Each makes `replicated` less sure. [Tentative denials](bug-575-a-restarted-relay-needs-a-quorum.md) don't help, since it is the vouchers that don't count.

@@ -9,4 +9,8 @@ The first relay told three as included. It never answered for the other two, but
 
 **The mark.** The judges of promises 11 and 32 still count these as broken. They name them apart only if every builder had the item before a batch that was given up unread, and only that script may have them.
 
-**Left to try.** The first relay knows the ending, but can't prove it to another node without the batch.
+**Why no answer can be better.** Take two worlds. In one, the lost batch had this item. In the other, it had another item with the same tag, which anybody can bring about ([bug 469](bug-469-a-tag-matched-across-two.md)).
+The second relay and every builder hold the same bytes in both. `included` is false in the second, and `expired` in the first. `covered` promises a batch that neither will have. So `undecided` or a 503 is all that is left. Fates don't help, since builders are in the same doubt.
+
+Only the first relay's memory differs, and it may be hostile. It could prove its word with the item's path under the head, but it never has that. Fetching one for every item would cost a commit and a leaf for each relay and batch.
+The second relay could also look for its items in others' segments as they are settled. But in this script it is cut off while that happens. Neither was built.
