@@ -132,6 +132,9 @@ func (w *Wallet) trace(ctx context.Context, b Bundle, sent bool) ([]Story, error
 		if err != nil {
 			return nil, fmt.Errorf("%w: %v", ErrUndecided, err) // the caller's Problem is that of the submission
 		}
+		if i := slices.IndexFunc(fates, func(f Fate) bool { return f.State == StateUnknown }); i >= 0 {
+			return nil, fmt.Errorf("%w: no node can tell the fate of item %v", ErrUndecided, fates[i].ID)
+		}
 		lives := b.lifeLeft() > w.minLife // or else the end of an unseen item is near enough to wait for
 		if !slices.ContainsFunc(fates, func(f Fate) bool { return f.State != StateNever && (f.State != StateUnseen || !lives) }) {
 			return nil, nil

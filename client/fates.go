@@ -22,6 +22,8 @@ const (
 	StateNever State = "never"
 	// StatePruned means that a batch which builders no longer keep may include the item.
 	StatePruned State = "pruned"
+	// StateUnknown means that the node can't tell for now, though it has told of other items. Ask again, or ask another.
+	StateUnknown State = "unknown"
 )
 
 // A Question names an item. An ID shows neither its item's expiry nor its network, so make questions with [About] if you have the items.
@@ -63,7 +65,7 @@ func (q Question) credence(f Fate) int {
 
 // answeredBy reports whether no other node need be asked.
 func (q Question) answeredBy(f Fate) bool {
-	return f.State != "" && f.State != StatePruned && (f.State != StateNever || q.body != "")
+	return f.State != "" && f.State != StateUnknown && f.State != StatePruned && (f.State != StateNever || q.body != "")
 }
 
 // A Fate is what has become of an item.
@@ -103,7 +105,7 @@ func (w *Wallet) Fates(ctx context.Context, questions []Question) ([]Fate, error
 }
 
 // FatesAtAny is [Node.Fates] at one node after another, until every question is answered or every node has failed.
-// It says pruned only if no node knows more. To a question that is not from [About], it says never only if every node that answers does.
+// It says pruned or unknown only if no node knows more. To a question that is not from [About], it says never only if every node that answers does.
 func FatesAtAny(ctx context.Context, nodes []*Node, questions []Question) ([]Fate, error) {
 	return fatesAtAny(ctx, nodes, questions, uploadTime)
 }
@@ -122,7 +124,13 @@ func fatesAtAny(ctx context.Context, nodes []*Node, questions []Question, upload
 			failure = fmt.Errorf("%v; %w", failure, err)
 		}
 	}
-	if slices.Contains(fates, Fate{}) {
+	unanswered := 0
+	for i, q := range questions {
+		if fates[i] == (Fate{}) { // a whole request's, while others were answered
+			fates[i], unanswered = Fate{ID: q.ID, State: StateUnknown, Expiry: q.Expiry}, unanswered+1
+		}
+	}
+	if unanswered > 0 && unanswered == len(fates) {
 		return nil, cmp.Or(failure, errors.New("there is no node to ask"))
 	}
 	return fates, nil

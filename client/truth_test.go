@@ -162,6 +162,7 @@ func TestOneNodesIgnoranceLeadsToTheNext(t *testing.T) {
 		"another network":                    {whole, nodesOf(foreign, tells(StateIncluded)), StateIncluded},
 		"another network, by ID":             {bare, nodesOf(foreign, tells(StateIncluded)), StateIncluded},
 		"pruned, and another network, by ID": {bare, nodesOf(tells(StatePruned), foreign), StatePruned},
+		"one can't tell":                     {whole, nodesOf(tells(StateUnknown), tells(StateIncluded)), StateIncluded},
 		"one keeps more":                     {whole, nodesOf(tells(StatePruned), tells(""), tells(StateNever)), StateNever},
 		"none keeps more":                    {whole, nodesOf(tells(StatePruned), foreign, tells("")), StatePruned},
 		"truly expired, by ID":               {bare, nodesOf(tells(StateNever), tells("")), StateNever},

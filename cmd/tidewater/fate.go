@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -21,13 +22,14 @@ import (
 type fateCmd struct {
 	Items   []string      `arg:"" name:"item" help:"An item's bytes in hexadecimal. Or its ID, then @ and its expiry in Unix milliseconds. Without the expiry, an item that is not found stays unseen."`
 	API     []string      `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"Any node's API (${default}). Give several to fail over between them."`
-	Wait    bool          `help:"Ask again until no item is pending or unseen."`
+	Wait    bool          `help:"Ask again until no item is pending, unseen or unknown."`
 	JSON    bool          `help:"Print each fate as a line of JSON."`
 	Timeout time.Duration `default:"150s" help:"Give up after this long (${default}), which outlasts any item."`
 }
 
 func (fateCmd) Help() string {
 	return `Prints each item's ID and its fate: pending, unseen, included with its batch's height, never, or pruned.
+It prints unknown if no node can tell for now, and then exits with 1.
 Only after "never" is it safe to sign another item in its place. Give the item's bytes if you have them:
 an ID can't show that the expiry is the item's own, or that the node is of the item's network.`
 }
@@ -68,6 +70,9 @@ func (c *fateCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 		default:
 			fmt.Fprintln(k.Stdout, f.ID, f.State)
 		}
+	}
+	if err == nil && slices.ContainsFunc(fates, func(f client.Fate) bool { return f.State == client.StateUnknown }) {
+		err = errors.New("no node can tell some of these fates for now; ask again, or give another --api")
 	}
 	if unchecked {
 		fmt.Fprintln(k.Stderr, `"never" holds only if the expiry is the item's own, and --api is of its network; give the item's bytes to have both checked`)

@@ -31,7 +31,7 @@ def fates_are_true(facts: Facts) -> Iterator[str]:
         elif state == "never":  # it is true of the stated expiry, but a batch that had the item must have been searched
             right = fate["expiry_ms"] == stated and call.sent < _final_at(facts, item)
         else:
-            right = state == "unseen" or state == "pending" and item in facts.sent or state == "pruned" and facts.loss[0] > 0
+            right = state in ("unseen", "unknown") or state == "pending" and item in facts.sent or state == "pruned" and facts.loss[0] > 0
         if state == "never" and call.answered + 2 * TICK < fate["expiry_ms"]:  # no batch can be past that yet
             right = False
         if fate["final"] and fate["expiry_ms"] in (own, 0):
@@ -45,7 +45,7 @@ def fates_are_told(facts: Facts) -> Iterator[str]:
     for call in facts.record.fates:
         due = call.sent + ANSWER_WITHIN
         late = not call.status or facts.lateness(due, call.answered) > 0
-        if call.status not in (0, 200, 503) or (late or call.status != 200) and _calm(facts, call.node, call.sent, due):
+        if call.status not in (0, 200, 503) or (late or call.status != 200 or any(fate["state"] == "unknown" for fate in call.told)) and _calm(facts, call.node, call.sent, due):
             yield f"{_describe(facts, call)}: {call.status}, after {call.answered - call.sent:.0f} ms"
     taken = {s.id: s.answered for s in facts.taken}
     for call, item, stated, fate in _told(facts):

@@ -43,7 +43,7 @@ def _is_true(j: Facts, fate: dict[str, Any], asked: float, stated: int, own: int
         return item not in j.included and item not in j.told
     if state == "never":
         return bool(fate["expiry_ms"] == stated and asked < j.final_since(item))
-    return bool(state == "unseen" or state == "pending" and j.sent.get(item) or state == "pruned" and j.lost_height)
+    return bool(state in ("unseen", "unknown") or state == "pending" and j.sent.get(item) or state == "pruned" and j.lost_height)
 
 
 def told(j: Facts) -> Iterator[Miss]:
@@ -51,7 +51,8 @@ def told(j: Facts) -> Iterator[Miss]:
     for call in getattr(j.r, "fates", ()):
         calm = _calm(j, call.node, call.sent, call.answered)
         j.seen[66] += calm
-        if calm and (call.status != 200 or call.answered - call.sent - j.stalled(call.sent, call.answered) > ANSWER_WITHIN):
+        untold = call.status != 200 or any(fate["state"] == "unknown" for fate in call.told)
+        if calm and (untold or call.answered - call.sent - j.stalled(call.sent, call.answered) > ANSWER_WITHIN):
             yield Miss(66, "no fates in 2 s", f"{j.where(call)}: {call.status}, after {call.answered - call.sent:.0f} ms", j.starved(call.sent - SIX, call.answered))
         for (item, stated), fate in zip(call.questions, call.told):
             if fate["state"] in ("unseen", "pending") and (why := _stale(j, call, item, stated, fate["state"], calm)):

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
@@ -35,10 +36,13 @@ func (b *builderRole) Fates(ctx context.Context, _ fair.Source, questions []chai
 		return nil, err
 	}
 	fates, _ := survey.Fates(records{b})
-	for _, f := range fates {
+	for i, f := range fates {
 		if f.Outcome == chain.Unseen && unready != nil { // its pool may lack the item
-			return nil, unready
+			fates[i] = chain.Fate{}
 		}
+	}
+	if !slices.ContainsFunc(fates, chain.Fate.Told) {
+		return fates, unready
 	}
 	return fates, nil
 }

@@ -15,6 +15,6 @@ Three earlier forms of that script showed nothing. One had one mesh, and two had
 
 **Not chosen.** To wait for no search at all is simpler. But a wiped relay would then answer `undecided` to a resend of an item that it had told as included, which widens [bug 19](bug-19-expired-of-an-included-item.md).
 
-**Cost.** A flag in a denial's height, under another MAC. An older relay ignores such a denial, so the protocol's version stays. Builders now gather denials in a halt too.
+**Cost.** A flag in a denial's height, under another MAC. An older relay ignores such a denial, so the protocol's version stays. Builders now gather denials in a halt too. If the relay and over a third of the builders have all forgotten a batch, a resend of its item can get `undecided` and `replicated`, where it got `unconfirmed`. Both are true.
 
 **Tests.** `TestARestartedRelayNeedsNoQuorumForReplicatedAndCallsNoIncludedItemPending`, and the script above. Both scripts have lost their marks.

@@ -206,6 +206,8 @@ def test_another_networks_never_is_not_believed(says, down):
 @pytest.mark.parametrize(("whole", "answers", "state"), [
     (True, [fate("pruned"), None, fate("never")], "never"),
     (True, [fate("pruned"), FOREIGN], "pruned"),
+    (True, [fate("unknown"), fate("included")], "included"),
+    (True, [fate("unknown"), fate("pruned")], "pruned"),
     (False, [FOREIGN, fate("included")], "included"),
     (False, [fate("pruned"), FOREIGN], "pruned"),
     (False, [fate("never"), None], "never"),

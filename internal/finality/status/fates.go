@@ -128,6 +128,9 @@ func (t *Tracker) settled(c *call) bool {
 	if !c.answered && (c.open() == 0 || t.mempool.Steady()-c.came >= core.FatesWithin) {
 		t.answer(c)
 	}
+	if !c.answered && !c.own {
+		t.mempool.WakeBy(c.came + core.FatesWithin)
+	}
 	return c.answered
 }
 

@@ -338,3 +338,23 @@ func TestABuilderThatKnowsOfNoWitnessedBatchDeniesNoItemOfABatchThatItLacks(t *t
 		t.Errorf("it says %+v", fates)
 	}
 }
+
+func TestARelayTellsTheFatesThatItCanWithinItsTime(t *testing.T) {
+	s := newSaga(t)
+	lost, unsent := lasting(s.Stage, time.Minute), lasting(s.Stage, time.Second)
+	accept(t, s.Stage, 0, lost)
+	s.blocks(8)
+	s.lose(true)
+	s.blocks(20)
+	began, took, fates := s.Time(), time.Hour, []chain.Fate(nil)
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		if told, ok := e.(core.ToldFates); ok {
+			took, fates = s.Time().Sub(began), told.Fates
+		}
+		return e
+	}
+	s.Post(1, core.AskFates{Questions: []chain.Question{about(lost), about(unsent)}})
+	if s.Ticks(5); took > core.FatesWithin || fates[0].Told() || fates[1].Outcome != chain.Never {
+		t.Errorf("after %v it says %+v", took, fates)
+	}
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -23,12 +25,15 @@ const (
 	maxQuestionsBytes = chain.MaxQuestions * (2*item.MaxSize + 256)
 	// leastExpiry is in 1973. A time in seconds is less, and would make every item seem long expired.
 	leastExpiry = 1e11
+	// handOver lets a relay whose time is up still give the fates that it has.
+	handOver = 50 * time.Millisecond
 )
 
 var errNoFates = core.Refuse(core.CodeNotReady, "this node, or too many builders, are out of reach or catching up with the chain; try again, or try another node")
 
 var fateStates = [chain.Outcomes]client.State{
-	chain.Unseen: client.StateUnseen, chain.Pruned: client.StatePruned, chain.Never: client.StateNever, chain.Pending: client.StatePending, chain.Final: client.StateIncluded,
+	chain.Untold: client.StateUnknown, chain.Unseen: client.StateUnseen, chain.Pruned: client.StatePruned,
+	chain.Never: client.StateNever, chain.Pending: client.StatePending, chain.Final: client.StateIncluded,
 }
 
 // question is a client.Question, or an item's body in its place.
@@ -114,7 +119,7 @@ func (s *Server) postFates(w http.ResponseWriter, r *http.Request) error {
 	answer := client.Fates{Items: make([]client.Fate, len(fates))}
 	for i, f := range fates {
 		told := &answer.Items[i]
-		*told = client.Fate{ID: questions[i].ID, State: fateStates[f.Outcome], Final: f.Ends(), Expiry: f.Expiry}
+		*told = client.Fate{ID: questions[i].ID, State: fateStates[f.Outcome], Final: f.Ends(), Expiry: cmp.Or(f.Expiry, questions[i].Expiry)}
 		if f.Outcome == chain.Final {
 			told.Height, told.Evidence = f.Height, fmt.Sprintf("/v1/batches/%d/items/%v", f.Height, told.ID)
 		}
@@ -126,9 +131,9 @@ func (s *Server) postFates(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-// fates fails unless it can answer every question.
+// fates fails if it can answer no question.
 func (s *Server) fates(r *http.Request, questions []chain.Question) (fates []chain.Fate, err error) {
-	ctx, cancel := context.WithTimeout(r.Context(), core.FatesWithin)
+	ctx, cancel := context.WithTimeout(r.Context(), core.FatesWithin+handOver)
 	defer cancel()
 	switch {
 	case s.Genesis.BlockInterval() == 0:
@@ -143,7 +148,7 @@ func (s *Server) fates(r *http.Request, questions []chain.Question) (fates []cha
 			return err
 		})
 	}
-	if errors.Is(err, context.DeadlineExceeded) || err == nil && slices.Contains(fates, chain.Fate{}) {
+	if errors.Is(err, context.DeadlineExceeded) || err == nil && !slices.ContainsFunc(fates, chain.Fate.Told) {
 		return nil, errNoFates
 	}
 	return fates, err

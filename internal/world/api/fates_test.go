@@ -34,7 +34,7 @@ func (*fake) Evidence(_ context.Context, id item.ID, _ chain.Fate) ([]byte, erro
 
 const anExpiry = 1799073660000
 
-func TestEitherRoleTellsFatesInOrderOrNone(t *testing.T) {
+func TestEitherRoleTellsFatesInOrder(t *testing.T) {
 	for _, role := range []func(*Server){func(s *Server) { s.Relay = nil }, func(s *Server) { s.Builder = nil }} {
 		r := newRig(t, role)
 		states := []client.State{client.StateUnseen, client.StatePruned, client.StateNever, client.StatePending, client.StateIncluded}
@@ -50,7 +50,17 @@ func TestEitherRoleTellsFatesInOrderOrNone(t *testing.T) {
 		if got := must(r.client.Fates(t.Context(), questions))(t); !slices.Equal(got, want) {
 			t.Errorf("the first fates are %+v, want %+v", got[:5], want[:5])
 		}
-		_, err := r.client.Fates(t.Context(), []client.Question{questions[0], {}})
+	}
+}
+
+func TestAnItemThatCannotBeToldFailsNoCallForOthers(t *testing.T) {
+	for _, role := range []func(*Server){func(s *Server) { s.Relay = nil }, func(s *Server) { s.Builder = nil }} {
+		r, untold := newRig(t, role), client.Question{Expiry: anExpiry}
+		got := must(r.client.Fates(t.Context(), []client.Question{untold, {ID: item.ID{byte(chain.Final)}}}))(t)
+		if got[0] != (client.Fate{State: client.StateUnknown, Expiry: anExpiry}) || got[1].State != client.StateIncluded {
+			t.Errorf("the fates are %+v", got)
+		}
+		_, err := r.client.Fates(t.Context(), []client.Question{untold, untold})
 		wantProblem(t, err, 503, core.CodeNotReady)
 	}
 }

@@ -35,7 +35,7 @@ class Fate:
     """What the network made of an item. `included` and `never` are final, and only after `never` is it safe to sign another."""
 
     id: str
-    state: Literal["pending", "unseen", "included", "never", "pruned"]
+    state: Literal["pending", "unseen", "included", "never", "pruned", "unknown"]
     final: bool
     height: int | None
     evidence: str | None

@@ -116,7 +116,7 @@ class Wallet:
     def fates(self, items: Sequence[Question | Body], *, timeout: float = 30.0) -> list[Fate]:
         """Asks any relay about any number of items. If none answers within `timeout`, it raises a relay's error.
 
-        It says `pruned` only if no relay knows more. Give each item's `Body` if you have it, since an ID shows neither the
+        It says `pruned` or `unknown` only if no relay knows more. Give each item's `Body` if you have it, since an ID shows neither the
         expiry nor the network. To a `Question`, it says `never` only if every relay that answers does.
         """
         fates: list[Fate] = []
@@ -127,7 +127,7 @@ class Wallet:
     def _fates(self, items: Sequence[Question | Body], deadline: float) -> list[Fate]:
         teller, fates = self._failover.first_success(lambda relay: (relay, relay.fates(items)), deadline)
         for relay in self.relays:
-            unsettled = [i for i, fate in enumerate(fates) if fate.state == "pruned" or fate.state == "never" and not isinstance(items[i], Body)]
+            unsettled = [i for i, fate in enumerate(fates) if fate.state in ("pruned", "unknown") or fate.state == "never" and not isinstance(items[i], Body)]
             if relay is teller or not unsettled:
                 continue
             try:
@@ -182,9 +182,12 @@ class Wallet:
 
     def _known(self, bundle: Bundle) -> bool:
         try:
-            return any(fate.state not in ("unseen", "never") for fate in self.fates(bundle.bodies))
+            states = {fate.state for fate in self.fates(bundle.bodies)} - {"unseen", "never"}
         except (Problem, NoAnswer) as error:
             raise Undecided(error) from error
+        if states == {"unknown"}:
+            raise Undecided("no relay can tell the fates of some of the items")
+        return bool(states)
 
     def _wait(self, bundle: Bundle, resubmit: Callable[[], None], timeout: float | None = None) -> list[Fate]:
         deadline = time.monotonic() + (max(0, bundle.life_left) + FATE_RETENTION if timeout is None else timeout)
@@ -224,7 +227,7 @@ class Wallet:
 def _credence(item: Question | Body, fate: Fate) -> int:
     """Ranks nodes' answers. Without the item, `never` may be another network's word, and any other answer goes before it."""
     if isinstance(item, Body):
-        return {"unseen": 1, "pending": 2, "never": 3, "included": 4}.get(fate.state, 0)
+        return {"unknown": -1, "unseen": 1, "pending": 2, "never": 3, "included": 4}.get(fate.state, 0)
     return {"unseen": 1, "pruned": 2, "pending": 3, "included": 4}.get(fate.state, 0)
 
 

@@ -1,0 +1,13 @@
+# Bug 801: one item that could not be told failed a whole call for fates (closed)
+
+**Found by** an independent test of the operator's procedures, with [bug 633](bug-633-builders-keep-different-amounts.md).
+
+**How it showed.** A call about 1,000 items was a 503 if one had no fate. For an item of a lost batch, that lasts for minutes, at every node.
+
+**Cause.** The API had no word for such an item. A relay also gave up only at its first wake after the request's deadline, so what it had found never came back.
+
+**Fix.** That item is `unknown`, and the call is a 503 only if all are. A relay wakes at the deadline. The wallets ask the next node about `unknown` items, and `tidewater fate` exits with 1 if any is left.
+
+**Cost.** A new state, which is not final. An older wallet asks the same node again, where a 503 sent it to the next. The outside check counts an answer with an `unknown` in it as it counts a 503.
+
+**Tests.** `TestAnItemThatCannotBeToldFailsNoCallForOthers`, `TestARelayTellsTheFatesThatItCanWithinItsTime`, and a new case in each wallet's test of one node's ignorance.
