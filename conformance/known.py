@@ -35,7 +35,7 @@ ALL_EMPTY = {f"23: too many `unconfirmed` in all, {EMPTY}": 200, f"23: too many 
 BUSY = "at a busy relay with no quorum"
 HANDING_OVER = {"23: too many `unconfirmed` in all, while every builder's key changes": 25, "23: too many `unconfirmed` outside repair, while every builder's key changes": 12}
 
-# These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576, 711 and 722 has a certain test elsewhere.
+# These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576 and 722 has a certain test elsewhere.
 BY_CHANCE = {
     "builders-disks": {19: {"32: doubts_end": 100}},
     "a-slow-survivor": {820: {"14: not told as replicated, after a fault": 60, "23: too many `unconfirmed` in all": 70}, 19: {UNTOLD: Grave(10)}},
@@ -55,7 +55,6 @@ BY_CHANCE = {
     "one-witness-rolled-back": {94: GOING_OVER},
     "bundles-over-the-rating": {360: {"22: under": 1}},
     "removed-and-declined": {648: {"11: tried directly": Grave(1)}},
-    "only-a-new-builder-in-reach": {711: {"23: too many `unconfirmed`": 20}},
     "the-only-builder-is-replaced": {722: {**HANDING_OVER}},
     "a-new-key-loses-its-disk": {722: {**HANDING_OVER}},
     "every-builder-is-replaced": {722: {**HANDING_OVER}},
