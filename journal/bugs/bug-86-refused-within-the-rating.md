@@ -38,3 +38,6 @@ Of the known seeds, `traitors` 9012788 also still refuses, beside a censoring bu
 **Attacked.** Someone who did not write the fix measured what the largest items cost, and added those three scenarios. They could not refute the argument about a shard with no builder, by reading. It holds only while shards meet in the builders alone.
 
 **Left to try.** Links between shards while no builder answers, which would tell the two worlds apart. Terms that builders sign, so that peers can't invent them.
+
+**Tried, and not kept: peers outvote two builders in a busy shard too.** `two-builders-shut-a-relay-in-a-busy-shard` then passes with three seeds, with 10 to 18 refusals in place of 265 to 299, simulated.
+But hostile peers can then lift a relay's level in a real overload, against two honest builders, and `TestAFalseReportIsOutvoted` fails. The relay hears the same in both cases, unless builders sign their terms.
