@@ -26,9 +26,11 @@ func (b role) ReviewClock(o mesh.Opinions) {
 	if !c.Confirmed() && !b.mesh.AwaitsDenials() {
 		c.Bound(o.All)
 	}
+	holds := b.holdsToWallClock(o)
 	switch {
 	case !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.AwaitsBuilders():
 		return
+	case holds:
 	case others == 0:
 		c.Learn(now.Steady, o.SureRelays)
 	case len(o.SureBuilders) > 1 && oneIsHonest(o.SureBuilders, c.DeniedBy):
@@ -39,7 +41,7 @@ func (b role) ReviewClock(o mesh.Opinions) {
 	default:
 		c.Learn(now.Steady, o.SureBuilders, o.SureRelays)
 	}
-	if !c.Confirmed() && !b.mesh.AwaitsDenials() {
+	if !c.Confirmed() && !b.mesh.AwaitsDenials() && !holds {
 		b.guessTime(o)
 	}
 	if slices.ContainsFunc(o.SureBuilders, c.DeniedBy) && !oneIsHonest(o.SureBuilders, c.DeniedBy) {
@@ -52,6 +54,15 @@ func (b role) ReviewClock(o mesh.Opinions) {
 		o.All = o.SureBuilders
 	}
 	c.Review(now, o.All)
+}
+
+// holdsToWallClock reports whether those who would teach it a time have only started first. A time that was learnt adds no evidence, so it counts wall clocks.
+// Short of a quorum, the builders' that deny its own must be no fewer than those that agree, and most of its feeds' must not agree.
+func (b role) holdsToWallClock(o mesh.Opinions) bool {
+	c := b.mesh.Clock()
+	with, against := c.Walls(o.EveryBuilder)
+	feedsWith, _ := c.Walls(o.EveryRelay)
+	return c.Lead(b.mesh.Now()) == 0 && against < chain.Quorum(b.mesh.Roster().Builders()) && (with > 0 && 1+with > against || 2*feedsWith > len(o.EveryRelay))
 }
 
 // guessTime goes by as many peers as could teach the time, if they were not too far away.

@@ -108,6 +108,9 @@ type Opinion struct{ least, most, lead item.Time }
 
 func (o Opinion) middle() item.Time { return o.least + (o.most-o.least)/2 }
 
+// wall is what the peer would say if it had learnt from nobody.
+func (o Opinion) wall() Opinion { return Opinion{least: o.least + o.lead, most: o.most + o.lead} }
+
 // Hear turns a beat into an opinion. The peer read its clock before now, and
 // Held after it got the beat that it echoes. Delay therefore widens the range,
 // and never makes a right clock look wrong. An echo from before the clock was set would, and says nothing.
@@ -222,9 +225,14 @@ func (c *Clock) Seconding(now core.Now, opinions []Opinion) int {
 		return 0
 	}
 	return count(opinions, func(o Opinion, wall item.Time) bool {
-		theirs := Opinion{least: o.least + o.lead, most: o.most + o.lead}
-		return theirs.confirms(wall) && theirs.denies(c.offset)
+		return o.wall().confirms(wall) && o.wall().denies(c.offset)
 	}, New(now).offset)
+}
+
+// Walls counts the peers whose own wall clocks bear the time out, and those whose wall clocks deny it.
+func (c *Clock) Walls(opinions []Opinion) (with, against int) {
+	return count(opinions, func(o Opinion, offset item.Time) bool { return o.wall().confirms(offset) }, c.offset),
+		count(opinions, func(o Opinion, offset item.Time) bool { return o.wall().denies(offset) }, c.offset)
 }
 
 // Followed reports whether some peer that seconds the wall clock goes by that time already.
