@@ -18,8 +18,8 @@ const (
 
 // Shares divides a relay's room for items among its clients' addresses, without making any wait.
 //
-// Invariant: a host that has lately had more than its max-min share, or whose network has,
-// gets only the room beyond a reserve, and any other gets whatever there is. So nobody is held
+// Invariant: a host that has lately had more than its max-min share gets only the room beyond a reserve.
+// One whose neighbours have put its network above that network's share gets the room beyond half of the reserve, and any other gets whatever there is. So nobody is held
 // back who is alone, and while nobody is refused, only one that has most of the room. No room is wasted, as long as more than the
 // reserve can be saved up.
 //
@@ -38,23 +38,35 @@ type account struct {
 
 // Admits reports whether a source may have one of the items that the relay has room for now.
 func (s *Shares) Admits(from Source, room, reserve int) bool {
-	return room > 0 && (room > reserve || !s.AboveShare(from))
+	switch above, itself := s.standing(from); {
+	case itself:
+		return room > reserve
+	case above:
+		return room > reserve/2
+	}
+	return room > 0
 }
 
 // AboveShare reports whether a source has lately had more than its share.
 func (s *Shares) AboveShare(from Source) bool {
+	above, _ := s.standing(from)
+	return above
+}
+
+// standing reports whether any of a source's groups is above its share, and whether the smallest that has neighbours is.
+func (s *Shares) standing(from Source) (above, itself bool) {
 	group := &s.root
 	for _, key := range from.address() {
 		own := group.find(key)
-		if own == nil {
-			return false
+		if own == nil { // a new address gains nothing by being new
+			return above, above
 		}
-		if group.exceeds(own) {
-			return true
+		if len(group.children) > 1 {
+			itself = group.exceeds(own)
 		}
-		group = own
+		above, group = above || itself, own
 	}
-	return false
+	return above, itself
 }
 
 // exceeds reports whether one more item would put a child above the max-min level: that is,
