@@ -14,26 +14,31 @@ import (
 //
 // Invariant: the price only chooses among new items. It evicts nothing, and no item raises it that was not proven and accepted.
 const (
-	// recentFees are remembered. A bundle counts for a quarter of them at most.
-	recentFees = 128
+	// The fees of recentFees submissions are remembered. Each counts for its items, up to mostWeight.
+	recentFees, mostWeight = 128, 32
 	// suggestedStrain is seldom reached, so a fee that would do there is nearly always enough.
 	suggestedStrain = 0.9
 )
 
-// paid is the fees of the last items that were accepted.
+// paid is the fees of the last submissions that were accepted. A few bundles would be no sample: each has outbid the last, so the price would only climb.
 type paid struct {
-	byAge, rising []uint64
+	byAge  []payment
+	rising []uint64 // each fee, as often as its weight
+}
+
+type payment struct {
+	fee    uint64
+	weight int
 }
 
 func (p *paid) note(fee uint64, items int) {
-	for range min(items, recentFees/4) {
-		if len(p.byAge) == recentFees {
-			i, _ := slices.BinarySearch(p.rising, p.byAge[0])
-			p.byAge, p.rising = p.byAge[1:], slices.Delete(p.rising, i, i+1)
-		}
-		i, _ := slices.BinarySearch(p.rising, fee)
-		p.byAge, p.rising = append(p.byAge, fee), slices.Insert(p.rising, i, fee)
+	if len(p.byAge) == recentFees {
+		i, _ := slices.BinarySearch(p.rising, p.byAge[0].fee)
+		p.byAge, p.rising = p.byAge[1:], slices.Delete(p.rising, i, i+p.byAge[0].weight)
 	}
+	i, _ := slices.BinarySearch(p.rising, fee)
+	weight := min(items, mostWeight)
+	p.byAge, p.rising = append(p.byAge, payment{fee, weight}), slices.Insert(p.rising, i, slices.Repeat([]uint64{fee}, weight)...)
 }
 
 // at returns the fee for a strain on the gate. It rises slowly at first, so that chance turns down only the lowest fees.
