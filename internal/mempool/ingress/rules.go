@@ -19,16 +19,27 @@ func (in *Ingress) Screen(from fair.Source, sent item.Time, bodies []item.Body) 
 
 // ScreenUnseen is Screen for a client that has yet to send its items, which are taken to be new.
 func (in *Ingress) ScreenUnseen(from fair.Source, items int) *core.Refusal {
+	if refusal := in.screenSize(items); refusal != nil {
+		return refusal
+	}
 	n := need{from: from, items: items, fee: math.MaxUint64}
 	return in.turnAwayUnlessWaiting(n, in.obstacle(n))
 }
 
-func (in *Ingress) screen(q *request) *core.Refusal {
-	if refusal := core.CheckBundleSize(in.mesh.Rated(), len(q.ids)); refusal != nil {
+// screenSize blames a bundle only by a rating that the relay has caught up with.
+func (in *Ingress) screenSize(items int) *core.Refusal {
+	if items == 1 || items <= min(in.mesh.Rated().MaxBundle(), in.mesh.Roster().MaxBundleBy(in.mesh.Chain().Witnessed().Height())) { // if a raise were replaced, no segment could have it
+		return nil
+	}
+	if refusal := core.CheckBundleSize(in.mesh.Rated(), items); refusal != nil && in.obstacle(need{items: 1}) != core.CodeNotReady {
 		return refusal
 	}
-	if len(q.ids) > 1 && len(q.ids) > in.mesh.Roster().MaxBundleBy(in.mesh.Chain().Witnessed().Height()) { // if the raise were replaced, no segment could have it
-		return core.Refuse(core.CodeNotReady, "a bundle of %d items needs a raise of the rating that this relay does not yet know to be final; try again", len(q.ids))
+	return core.Refuse(core.CodeNotReady, "a bundle of %d items needs a raise of the rating that this relay does not yet know to be final; try again", items)
+}
+
+func (in *Ingress) screen(q *request) *core.Refusal {
+	if refusal := in.screenSize(len(q.ids)); refusal != nil {
+		return refusal
 	}
 	saved := true
 	refusal := q.judgeEach(func(i int, body item.Body) *core.Refusal {

@@ -175,7 +175,7 @@ func labelsOf(err error) (outcome, code string) {
 
 // submit does the cheapest thing first: the items, the relay's opinion of them, and only then the proof.
 func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items int, upload io.Reader) (_ []core.Story, err error) {
-	if refusal := core.CheckBundleSize(s.highestRated(), items); refusal != nil {
+	if refusal := core.CheckBundleSize(s.highestRated(), items); refusal != nil && items > min(item.MaxBundle, s.Genesis.MostCeiling()) { // or else the relay may have missed a raise
 		return nil, refusal
 	}
 	c, began, left := callerOf(r), time.Now(), answerTimeout
