@@ -304,6 +304,7 @@ func TestAHostileDealerCostsARelayABoundedDiskAndLine(t *testing.T) {
 	inBank(t, func(b *bank) {
 		const pieces = 2 * vaultBytes / maxPiece
 		b.shelf(0).room = vaultBytes
+		b.shelf(0).allowed.SetLimit(vaultBytesPerS) // as at full size: see TestARelayTakesPiecesAsFastAsTheRatingMakesThem
 		began, piece := time.Now(), make([]byte, maxPiece)
 		for height := uint64(1); height <= pieces; height++ {
 			c := fixture.Must(plug{b, dealerNode}.Open(b.t.Context(), 0, Service))

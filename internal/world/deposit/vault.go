@@ -139,7 +139,7 @@ func (s *shelf) resize() {
 	s.spare = chain.ForRating(s.g, vaultBytes) / s.among
 	s.room = max(s.room, s.spare, ratedRoom(s.g, count))
 	s.clock.step, s.parts.clock.step = s.g.BlockInterval(), s.g.BlockInterval()
-	s.allowed.SetLimit(rate.Limit(chain.ForRating(s.g, vaultBytesPerS)))
+	s.allowed.SetLimit(rate.Limit(max(chain.ForRating(s.g, vaultBytesPerS), 2*ratedRoom(s.g, count)/int(keptFor/time.Second)))) // a backlog drains as fast as it grew
 }
 
 // ratedRoom holds a dealer's pieces of keptFor, at the rating and in a group of some size, if every block is as early as it may be.
