@@ -152,6 +152,22 @@ func TestAPageOnAnAllowedOriginKnowsThatAnotherTabMayHavePaidWhileItsProverHung(
 	wantDoubt(ctx, t)
 }
 
+// A browser that is killed loses its last seconds of localStorage.
+func TestAPageOnAnAllowedOriginPaysOnceThroughACrash(t *testing.T) {
+	needExample(t)
+	relay := newDyingRelay(t, false)
+	ctx := openBrowser(t)
+	prover := serveProofs(ctx, t)
+	pay(ctx, t, relay.URL, prover)
+	await(ctx, t, `all("ol")[0].textContent.includes("sending it again is safe") && (localStorage.clear(), true)`)
+	relay.dead.Store(false)
+	pay(ctx, t, relay.URL, prover)
+	await(ctx, t, `/that is final|Failed/.test(all("ol")[0].textContent)`)
+	if first := <-relay.sent; len(relay.sent) == 0 || (<-relay.sent).ID() != first.ID() {
+		t.Fatal("after a crash it did not send the same item")
+	}
+}
+
 func wantDoubt(ctx context.Context, t *testing.T) {
 	await(ctx, t, `/Nothing was paid|may be included all the same/.test(all("ol")[0].textContent)`)
 	said, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("ol").innerText`))

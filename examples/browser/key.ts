@@ -2,6 +2,7 @@
 import { ml_dsa44 } from "@noble/post-quantum/ml-dsa.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import "./durable.js"; // which first puts back what a crash has undone
 
 export type Payment = { targets: string[]; amount: bigint; fee: bigint };
 

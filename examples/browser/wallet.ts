@@ -143,6 +143,7 @@ async function signAndProve({ relay, prover }: Nodes, payment: Payment, signed: 
     if (books.find(whichOf(payment))) throw new Error("another page has just signed this payment");
     signed.entry = books.enter(whichOf(payment), { name: nameOf(payment), fee: `${payment.fee}`, items: draft(network, payment) });
   }
+  await books.secure(whichOf(payment));
   return prove(prover, sign(signed.entry.items), signed.entry.items.length);
 }
 
