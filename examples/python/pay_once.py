@@ -65,6 +65,7 @@ def terms(bundle: Bundle) -> str:
 
 def pay(relays: str, invoice: str, recipient: str, amount: str) -> None:
     wallet, prover, books = Wallet(relays.split(",")), CommandProver("genesis.json", "sender.key"), Books("payments.db")
+    wallet.check_clock()
     while True:
         fresh = prover.prove(Payment(nonce=int(invoice), target=recipient, amount=int(amount), fee=3))
         bundle = books.item_for(invoice, fresh)  # only what is on the disk is ever sent

@@ -120,9 +120,10 @@ def send(relays: str, path: str) -> None:
     if falling := [payments[later] for first, later in pairwise(payments) if later.nonce <= first.nonce]:
         print(f"the nonce doesn't rise at line {falling[0]}, and within a batch the order is that of the nonces", file=sys.stderr)
     per_bundle = min(1000, json.loads(Path("genesis.json").read_bytes()).get("segment_items", 1000))
+    (wallet := Wallet(relays.split(","))).check_clock()
     books.sign(CommandProver("genesis.json", "sender.key"), payments, per_bundle)
     began, earlier = time.monotonic(), len(books.ended("included"))
-    books.settle(Wallet(relays.split(",")))
+    books.settle(wallet)
 
     included, never = books.ended("included"), books.ended("never")
     items = {payments[payment_of(body)]: body.id for bundle in books.bundles() for body in bundle.bodies if body.id not in never}
@@ -148,5 +149,5 @@ if __name__ == "__main__":
         sys.exit(__doc__)
     try:
         send(*sys.argv[1:])
-    except (TidewaterError, OSError) as failure:
+    except (TidewaterError, OSError, ValueError) as failure:
         sys.exit(str(failure))

@@ -30,6 +30,10 @@ class Chain(Wallet):
         self.ended: dict[Body, Fate] = {}
         self.expiring: set[int] = set()
         self.pruned: set[int] = set()
+        self.ahead_ms, self.name, self.relays = 0, "relay", [self]
+
+    def status(self) -> dict[str, object]:
+        return {"ready": True, "time_ms": 1000 * time.time() + self.ahead_ms}
 
     def submit(self, bundle: Bundle, **_: object) -> list[Story]:
         self.fates(bundle.bodies)
@@ -183,3 +187,11 @@ def test_each_new_try_has_smaller_bundles(chain: Chain) -> None:
     for _ in range(3):
         assert "not paid: lines 1-30" in bulk(rows(*range(30)))
     assert [items for (items,) in sqlite3.connect("day.csv.signed").execute("SELECT items FROM signed ORDER BY place")] == [30] + [3] * 10 + [1] * 30
+
+
+def test_nothing_is_signed_by_a_slow_clock(chain: Chain) -> None:
+    chain.ahead_ms = 3_600_000
+    assert "s behind that of relay" in bulk(rows(1))
+    assert "s behind that of relay" in run("pay_once", 1, SHOP, 7)
+    for books in "day.csv.signed", "payments.db":
+        assert not sqlite3.connect(books).execute("SELECT * FROM signed").fetchall()

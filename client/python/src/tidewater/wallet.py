@@ -69,6 +69,21 @@ class Wallet:
         self.relays, self.ack = nodes_of(relays), ack
         self._failover = Failover(self.relays)
 
+    def check_clock(self) -> None:
+        """Raises `ValueError` if this machine's clock is so far behind a relay's that items would be signed already expired.
+
+        Call it before you save an item: builders can't tell `never` of one that is older than their batches. It passes if no relay is ready.
+        """
+        for relay in self.relays:
+            try:
+                status = relay.status()
+            except TidewaterError:
+                continue
+            if status.get("ready"):
+                if (slow := status["time_ms"] / 1000 - time.time()) > MAX_LIFE:
+                    raise ValueError(f"this machine's clock is {slow:.0f} s behind that of {relay.name}; set it, and try again")
+                return
+
     def close(self) -> None:
         for relay in self.relays:
             relay.close()
