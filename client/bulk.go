@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -83,6 +84,7 @@ var ErrOutOfOrder = errors.New("every item is included, but not in order")
 //
 // It returns the stories of the items that were or may have been accepted, in order. If the error is nil, that is all of them, and each is included.
 // It stops at a bundle that no relay accepts and that is not included, with the error of [Wallet.Submit], and sends no later one.
+// An earlier call may have sent those, so it then waits for their expiry, unless the bundle could never be valid.
 // The error wraps ErrUndecided if it can't learn how one of those items ended, and then never ErrExpired. After that, or a crash, call it again with the same bundles.
 func (w *Wallet) SendInOrder(ctx context.Context, bundles ...Bundle) ([]Story, error) {
 	if slices.ContainsFunc(bundles, func(b Bundle) bool { return len(b.Bodies) == 0 }) {
@@ -99,13 +101,13 @@ func (w *Wallet) SendInOrder(ctx context.Context, bundles ...Bundle) ([]Story, e
 			b.After = bundles[i-1].Bodies[len(bundles[i-1].Bodies)-1].ID()
 		}
 		if stop != nil {
-			stories[i], endings[i] = w.trace(ctx, b, false)
+			stories[i], endings[i] = w.trace(ctx, b, false, neverValid(stop))
 			continue
 		}
 		receipt, err := w.SubmitBundle(ctx, b)
 		if err == nil { // waiting sends a lost bundle again, without which no other relay would take the next
 			waiting.Go(func() { stories[i], endings[i] = w.WaitBundle(ctx, receipt) })
-		} else if stories[i], endings[i] = w.trace(ctx, b, errors.Is(err, ErrUndecided)); stories[i] == nil || endings[i] != nil {
+		} else if stories[i], endings[i] = w.trace(ctx, b, errors.Is(err, ErrUndecided), neverValid(err)); stories[i] == nil || endings[i] != nil {
 			if stop = fmt.Errorf("bundle %d of %d: %w", i+1, len(bundles), err); errors.Is(err, ErrUndecided) && errors.Is(endings[i], ErrExpired) {
 				stop = fmt.Errorf("bundle %d of %d: no relay confirmed it", i+1, len(bundles))
 			}
@@ -123,24 +125,33 @@ func (w *Wallet) SendInOrder(ctx context.Context, bundles ...Bundle) ([]Story, e
 }
 
 // trace follows a bundle that has no receipt, if it may have been sent just now or the network has it from an earlier call. Otherwise it returns nothing.
-func (w *Wallet) trace(ctx context.Context, b Bundle, sent bool) ([]Story, error) {
+// An item that is unseen may be in the log of a relay that is down, so it waits for that item's end, unless no relay could have taken it.
+func (w *Wallet) trace(ctx context.Context, b Bundle, sent, impossible bool) ([]Story, error) {
 	if !w.chain {
 		return nil, nil
 	}
-	if !sent {
+	for pause, lived := pollInterval, false; !sent; pause = min(2*pause, maxPause) {
 		fates, err := w.Fates(ctx, About(b.Bodies...))
 		if err != nil {
 			return nil, fmt.Errorf("%w: %v", ErrUndecided, err) // the caller's Problem is that of the submission
 		}
-		if i := slices.IndexFunc(fates, func(f Fate) bool { return f.State == StateUnknown }); i >= 0 {
-			return nil, fmt.Errorf("%w: no node can tell the fate of item %v", ErrUndecided, fates[i].ID)
-		}
-		lives := b.lifeLeft() > w.minLife // or else the end of an unseen item is near enough to wait for
-		if !slices.ContainsFunc(fates, func(f Fate) bool { return f.State != StateNever && (f.State != StateUnseen || !lives) }) {
+		lived = lived || b.lifeLeft() > w.minLife
+		switch {
+		case slices.ContainsFunc(fates, func(f Fate) bool { return f.State != StateNever && (f.State != StateUnseen || !lived) }):
+			sent = true
+		case impossible || !slices.ContainsFunc(fates, func(f Fate) bool { return f.State == StateUnseen }):
 			return nil, nil
+		case b.lifeLeft() < -storyRetention || b.lifeLeft() > storyRetention || !wait.For(ctx, pause):
+			return nil, errors.Join(fmt.Errorf("%w: an earlier call may have sent it", ErrUndecided), ctx.Err())
 		}
 	}
 	return w.WaitBundle(ctx, BundleReceipt{Bundle: b})
+}
+
+// neverValid reports whether no relay would ever have taken a submission.
+func neverValid(err error) bool {
+	p := AsProblem(err)
+	return p != nil && slices.Contains([]string{"truncated", "malformed", "bad_proof"}, p.Code)
 }
 
 // checkOrder takes each bundle's stories, all included.

@@ -1,9 +1,13 @@
 package client
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func TestWaitingSendsAnItemThatIsNeverReplicatedToAnotherRelay(t *testing.T) {
@@ -26,4 +30,21 @@ func TestAPasswordThatIsNotEscapedIsNotShown(t *testing.T) {
 			t.Errorf("it shows %s", shown)
 		}
 	}
+}
+
+func TestASecondCallWaitsForWhatADeadRelayMayHave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, s := walletOf(t)
+		returns := time.Now().Add(10 * time.Second)
+		w.relays = nodesOf(transport(func(req *http.Request) (*http.Response, error) {
+			fate := Fate{State: StateUnseen}
+			if time.Now().After(returns) {
+				fate = Fate{State: StateIncluded, Height: 7}
+			}
+			return knows(rejection(422, "declined"), map[item.ID]Fate{s.Body.ID(): fate})(req)
+		}))
+		if stories, err := w.SendInOrder(t.Context(), s.bundle()); err != nil || len(stories) != 1 || stories[0].State != StateIncluded {
+			t.Errorf("of an item that was included it tells %v: %v", stories, err)
+		}
+	})
 }

@@ -21,7 +21,7 @@ import (
 
 type fateCmd struct {
 	Items   []string      `arg:"" name:"item" help:"An item's bytes in hexadecimal. Or its ID, then @ and its expiry in Unix milliseconds. Without the expiry, an item that is not found stays unseen."`
-	API     []string      `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"Any node's API (${default}). Give several to fail over between them."`
+	API     addresses     `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"Any node's API (${default}). Give several to fail over between them."`
 	Wait    bool          `help:"Ask again until no item is pending, unseen or unknown."`
 	JSON    bool          `help:"Print each fate as a line of JSON."`
 	Timeout time.Duration `default:"150s" help:"Give up after this long (${default}), which outlasts any item."`
