@@ -129,7 +129,7 @@ func (g *Generator) awaitReplicas(ctx context.Context, send scenario.Send, a rec
 		if !g.Clock.SleepUntil(ctx, at) {
 			break
 		}
-		if story, _ := g.ask(ctx, send); story.Replicated {
+		if story, _, _ := g.ask(ctx, send); story.Replicated {
 			return true
 		}
 	}
@@ -246,7 +246,7 @@ func (g *Generator) askAll(ctx context.Context, sends []scenario.Send, atOnce in
 				send := sends[i]
 				now := g.Plan.Condition(genesis.Node(send.Relay), g.Clock.Elapsed())
 				if _, skip := hung.Load(send.Relay); !skip && !now.Killed && !now.Paused {
-					if _, inTime := g.ask(ctx, send); !inTime {
+					if !g.askUntilTold(ctx, send) {
 						hung.Store(send.Relay, true)
 					}
 				}
@@ -256,20 +256,31 @@ func (g *Generator) askAll(ctx context.Context, sends []scenario.Send, atOnce in
 	asking.Wait()
 }
 
+// askUntilTold asks again while a relay refuses, as one does that has many items to look for. It reports whether the relay reacted in time.
+func (g *Generator) askUntilTold(ctx context.Context, send scenario.Send) bool {
+	retired, giveUp := g.Clock.Elapsed() >= send.Expiry+core.StoryRetention, g.Clock.Elapsed()+record.StoryPatience
+	for {
+		_, problem, inTime := g.ask(ctx, send)
+		if !retired || problem == nil || !problem.Refused() || g.Clock.Elapsed() >= giveUp || !g.Clock.SleepUntil(ctx, g.Clock.Elapsed()+problem.RetryAfter()) {
+			return inTime
+		}
+	}
+}
+
 // ask records a relay's story of an item, and reports whether the relay reacted in time.
-func (g *Generator) ask(ctx context.Context, send scenario.Send) (_ client.Story, inTime bool) {
+func (g *Generator) ask(ctx context.Context, send scenario.Send) (_ client.Story, problem *client.Problem, inTime bool) {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	told, err := g.relay(send).Story(ctx, g.Items.Body(send, g.Clock.Start()).ID())
 	_, unsure := g.unsure.Load(try{send.Seq, send.Try})
-	if problem := client.AsProblem(err); err == nil || problem != nil && problem.Status == http.StatusNotFound {
+	if problem = client.AsProblem(err); err == nil || problem != nil && problem.Status == http.StatusNotFound {
 		g.Recorder.Story(record.Story{
 			Seq: send.Seq, Try: send.Try, Asked: g.Clock.Now(), State: states[told.State], Final: told.Final, Height: told.Height,
 			Replicated: told.Replicated, Unsure: unsure,
 		})
 	}
 	ended := len(g.Plan.Outages)+len(g.Plan.Changes) == 0 && errors.Is(err, syscall.ECONNREFUSED) // its machine's run is over
-	return told, ctx.Err() == nil && !ended
+	return told, problem, ctx.Err() == nil && !ended
 }
 
 var states = map[client.State]record.State{
