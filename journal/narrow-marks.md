@@ -21,7 +21,7 @@ An item that was late and then expired broke the same check as one that was only
 
 ## Caps that rest on no run
 
-These had none, and now have an estimate: `builders-disks`, `all-wake-ahead`, `most-disks-lost`, and bug 19 in `a-slow-survivor`. `published-prover` has its caps from an earlier report.
+These had none, and now have an estimate: `builders-disks`, and those of bugs 19 and 94 that one run showed little or not at all. `published-prover` has its caps from an earlier report.
 
 ## A mistake of the audit
 
@@ -32,6 +32,12 @@ It now does so only if the item is `replicated`, if no hostile relay got it, or 
 
 After its load, the lab asked for every story, oldest first and 16 at a time. A relay that has dropped a story takes a tick to deny the item, so that came to hours.
 The lab still asks for each. Stories that relays must have come first, and the rest go 1,024 at a time.
+A run of 13 minutes with two relays then ended 11 s after its load. But it recorded only 6,203 stories of 7,559 items, since a relay looks for 256 items at most and refuses the rest. So a refused question is now asked again, for 10 s.
+Asked so, a real relay answered 256 of 256 at 64 at a time, which is the soak's share, and 2,045 of 2,048 at 512. The soak itself was not run again.
+
+## `twins-beside-rivals`
+
+It once let a `replicated` item expire on starved cores. One more run with that seed, 189593, on cores that were 100% busy, did not repeat that: all 544 items were included.
 
 ## Trouble in two steps
 
