@@ -133,7 +133,7 @@ func TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo(t *testing.T) {
 
 func TestABuilderNeedsNoFoundersThoughItsFeedsAreUnderATenthOfTheRelays(t *testing.T) {
 	const top = 39
-	c := growing(39, 13)
+	c := growing(39, 39)
 	c.giveUpTo(top, c.all()...)
 	c.tick(2 * roundTicks)
 	c.wantWitnessed(t, top, c.all()...)
