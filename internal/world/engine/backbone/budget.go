@@ -48,3 +48,12 @@ func (b *Budget) Charge(bytes int) time.Duration {
 	b.paid = b.paid.Add(time.Duration(bytes) * time.Second / time.Duration(b.bytesPerS.Load()))
 	return time.Until(b.paid)
 }
+
+// Defer has the builder wait for at least so long from now.
+func (b *Budget) Defer(d time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if until := time.Now().Add(d); b.paid.Before(until) {
+		b.paid = until
+	}
+}

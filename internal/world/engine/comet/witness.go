@@ -118,6 +118,13 @@ type findings struct {
 	proposal *cmtproto.Proposal
 }
 
+const (
+	// slowTestimony between the first and the last byte of an answer shows a thin line. Testimony grows with a halt, and could fill that.
+	slowTestimony = 2 * time.Second
+	// slowTestimonyRests times as long is then left to the batches, without which the builder can't vote anyway.
+	slowTestimonyRests = 3
+)
+
 // ask may be called again before a witness has answered. Only one of its answers can then
 // be larger than usual. All are decoded one at a time, and within the witness's budget.
 func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
@@ -132,7 +139,14 @@ func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 		noticeBytes = min(noticeBytes, usualNoticeBytes)
 	}
 	limit := 3 * (noticeBytes + (maxShown+1)*voteBytes) / 2 // in base 64
-	reply, err := e.Backbone.Call(ctx, witness, witnessService, binary.BigEndian.AppendUint64(nil, mine), limit)
+	var began time.Time
+	reply, err := e.Backbone.CallWatched(ctx, witness, witnessService, binary.BigEndian.AppendUint64(nil, mine), limit, func(_, _ int) {
+		if began.IsZero() {
+			began = time.Now()
+		} else if took := time.Since(began); took > slowTestimony {
+			e.answered[witness].Defer(slowTestimonyRests * took)
+		}
+	})
 	if err != nil {
 		return findings{}, err
 	}

@@ -25,7 +25,7 @@ const (
 // Invariant: what a builder has sent of a batch is not asked of it again, so a batch comes in the end however often its calls are cut off.
 // The start of one builder's answer is never joined to the rest of another's, so a liar spoils only its own.
 //
-// Where the line is thin, a builder is asked for one batch at a time, and of two that send the same batch the slower rests, once.
+// Where the line is thin, a builder is asked for one batch or notice at a time, and of two that send the same batch the slower rests, once.
 type line struct {
 	mu      sync.Mutex
 	senders map[int]*sender
@@ -43,7 +43,7 @@ type sender struct {
 type transfer struct {
 	line  *line
 	from  *sender
-	batch string // the request for it
+	batch string // the request for it, or "" if only a notice is sent
 
 	// These are under line.mu. Only whoever has taken it writes them.
 	taken     bool
@@ -88,6 +88,13 @@ func (l *line) take(builder int, request []byte) *transfer {
 	return t
 }
 
+// forNotice returns a transfer that only takes its turn.
+func (l *line) forNotice(builder int) *transfer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &transfer{line: l, from: l.of(builder)}
+}
+
 // release keeps the start for a later call, if all of its sender's are within so many bytes.
 func (t *transfer) release(room int) {
 	t.line.mu.Lock()
@@ -104,11 +111,12 @@ func (t *transfer) release(room int) {
 func (t *transfer) begin() bool {
 	t.line.mu.Lock()
 	defer t.line.mu.Unlock()
-	if t.rests() || t.from.thin && t.from.calls > 0 {
+	inTurn := t.from.thin && (t.batch != "" || time.Now().After(t.from.heardUntil)) // a notice that would be lost waits for no batch
+	if t.rests() || inTurn && t.from.calls > 0 {
 		return false
 	}
 	for _, other := range t.from.transfers {
-		if t.from.thin && other.taken && other.lead() > t.lead() && !other.rests() {
+		if inTurn && other.taken && other.lead() > t.lead() && !other.rests() {
 			return false
 		}
 	}

@@ -336,18 +336,21 @@ func (c crowdedConn) Write(p []byte) (int, error) {
 }
 
 func TestBatchesComeThoughManyCallsAtOnceStallEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, open := newRuin(), new(atomic.Int32)
-		for builder := 1; builder <= 2; builder++ {
-			r.has(builder, r.chain[1:]...)
-			serve := r.services[2+builder][batchService]
-			r.services[2+builder][batchService] = func(from int, c net.Conn) {
-				open.Add(1)
-				defer open.Add(-1)
-				serve(from, crowdedConn{c, open})
+	for _, service := range []string{batchService, noticeService} {
+		synctest.Test(t, func(t *testing.T) {
+			r, open := newRuin(), new(atomic.Int32)
+			r.v.Relays = nil
+			for builder := 1; builder <= 2; builder++ {
+				r.has(builder, r.chain[1:]...)
+				serve := r.services[2+builder][service]
+				r.services[2+builder][service] = func(from int, c net.Conn) {
+					open.Add(1)
+					defer open.Add(-1)
+					serve(from, crowdedConn{c, open})
+				}
 			}
-		}
-		r.silence(5)
-		r.wantApplied(t, tipHeight, 2*holdOut)
-	})
+			r.silence(5)
+			r.wantApplied(t, tipHeight, 2*holdOut)
+		})
+	}
 }

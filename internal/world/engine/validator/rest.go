@@ -51,6 +51,39 @@ func (v *Validator) answerBatch(_ int, request []byte) (backbone.File, error) {
 	return file, nil
 }
 
+var errThinLine = errors.New("the line to the builders that may have it is busy, or has stalled")
+
+// await is begin, once that allows a call.
+func (t *transfer) await(ctx context.Context) error {
+	for began := time.Now(); !t.begin(); {
+		if !wait.For(ctx, retryPause/10) || t.stalledSince(began) {
+			return errThinLine
+		}
+	}
+	return nil
+}
+
+func stalled(ctx context.Context, called time.Time, err error) bool {
+	return err != nil && ctx.Err() == nil && time.Since(called) >= veryLate*answerTime
+}
+
+// callForNotice takes turns with the batches on a thin line, since the keeper asks for as many notices at once.
+func (v *Validator) callForNotice(ctx context.Context, builder int, q query, request []byte) ([]byte, error) {
+	t := v.suppliers.line.forNotice(builder)
+	waiting, stop := context.WithTimeout(ctx, holdOut)
+	defer stop()
+	if err := t.await(waiting); err != nil {
+		return nil, err
+	}
+	defer t.end(nil, false)
+	called := time.Now()
+	reply, err := v.call(ctx, builder, q, request)
+	if stalled(ctx, called, err) {
+		t.stall()
+	}
+	return reply, err
+}
+
 // callForBatch is call for the part of a batch that a builder has yet to send. It returns the whole.
 func (v *Validator) callForBatch(ctx context.Context, builder int, q query, request []byte) ([]byte, error) {
 	ctx, stop := context.WithTimeout(ctx, max(holdOut, q.patience()))
@@ -58,10 +91,8 @@ func (v *Validator) callForBatch(ctx context.Context, builder int, q query, requ
 	t, useful := v.suppliers.line.take(builder, request), v.suppliers.meter(builder)
 	defer t.release(q.limit)
 	for {
-		for began := time.Now(); !t.begin(); {
-			if !wait.For(ctx, retryPause/10) || t.stalledSince(began) {
-				return nil, fmt.Errorf("builder %d is slow to send other batches", builder)
-			}
+		if err := t.await(ctx); err != nil {
+			return nil, err
 		}
 		had, rest, called := len(t.start), request, time.Now()
 		if had > 0 {
@@ -74,7 +105,7 @@ func (v *Validator) callForBatch(ctx context.Context, builder int, q query, requ
 			}
 		})
 		rests, refused := listening.Err() != nil && ctx.Err() == nil, errors.Is(err, backbone.ErrRefused)
-		if hangUp(); err != nil && ctx.Err() == nil && len(brought) == 0 && time.Since(called) >= veryLate*answerTime {
+		if hangUp(); len(brought) == 0 && stalled(ctx, called, err) {
 			t.stall()
 		}
 		switch all := t.end(brought, err != nil && !refused); {

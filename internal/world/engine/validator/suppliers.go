@@ -195,7 +195,7 @@ func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, 
 	}
 	began := time.Now()
 	for left := slices.Concat(silent, failed); len(left) > 0; {
-		if q.service == batchService { // nothing is lost for want of asking
+		if q.service == batchService || q.service == noticeService { // nothing is lost for want of asking
 			v.suppliers.line.hear(left)
 		}
 		var usefulAt time.Time
@@ -262,8 +262,11 @@ func (v *Validator) ask(ctx context.Context, builder int, q query, request []byt
 		return
 	}
 	call := v.call
-	if q.service == batchService {
+	switch q.service {
+	case batchService:
 		call = v.callForBatch
+	case noticeService:
+		call = v.callForNotice
 	}
 	reply, err := call(ctx, builder, q, request)
 	answers <- answer{builder, reply, err}
