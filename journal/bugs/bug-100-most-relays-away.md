@@ -18,3 +18,6 @@ Both waits end by themselves, and the status names the relays that are missing. 
 
 **Left to try.** Nothing, on machines whose disks can go back unnoticed: any smaller quorum lets two batches be served at one height. A counter in hardware would spare a builder the survey only while its disk is the latest,
 and one that is wiped must still ask the relays. So the wait would stay for serving, or grow for that builder.
+
+The argument was checked again, and stands. But only a starting builder's status named the missing relays: one that ran said nothing while no batch became final.
+After 24 ticks `chain.not_final` now names them, and the remedy. `TestABuilderNamesTheRelaysThatAreAwayUntilTheyAreBack` shows it.

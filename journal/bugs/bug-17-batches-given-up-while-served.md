@@ -30,3 +30,6 @@ Now a builder whose answer was cut off is asked again beside the backfill (`vali
 
 **Left to try.** A longer wait would let one hostile builder halt the chain for as long, since a slow liar and a slow honest builder look alike. But once the tags are known the chain needs no batch to go on.
 Its heads could then leave the batch unnamed, and call it lost only when nothing has come for minutes. That changes the head and the census, and was not built.
+
+**Going on from where an answer broke off** has [replaced lingering](bug-187-a-slow-batch-halts-the-chain.md#no-byte-is-asked-for-twice), so the first 45 s are no longer sent twice. It does not mend this bug:
+for those 45 s the honest sender of the marked test sends what a liar would, whom the chain must not wait for.

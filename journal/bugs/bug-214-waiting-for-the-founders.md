@@ -43,3 +43,14 @@ On real processes a network grew from 3 relays to 8, and two founders died. Then
 **Attacked** by a tester who did not write it. In five runs on real processes, with one builder or four, a network grew from three relays to five and two founders went down. Builders that were then wiped or damaged served again within 14 s each time, and none served a batch of a later jury before the old one had saved the amendment. After a second growth all five stood still with two relays of nine down, also when no builder had forgotten again, which by reading is bug 100.
 
 **Attacked** by a tester who did not write it. On real processes a network with four builders grew from 3 relays to 8, and two founders died. Every node was then killed four times, twice with every builder's record damaged and once with every builder wiped; batches were served again within 10 s each time, and none of 215 items was lost or wrongly told, in one run. The build before served nothing new for the 35 s that were watched after the damage, and again after the wipe; relays that recall a rival were only read for.
+
+## Relays that joined
+
+**Fix.** A relay whose seat genesis left vacant is unsure until it has known a batch to be witnessed that came after the seat was filled. So its sure pledge shows that the juries before it have done their part, and counts as a feed's word does.
+That word is under the pledge's tag, is saved with the notice, and names no batch. So it mends all three cases above, with no change of format.
+
+**Tests.** `TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo` was the expected failure. `TestABuilderNeedsNoFoundersThoughItsFeedsAreUnderATenthOfTheRelays` fails without the fix too.
+On real processes a network grew from 3 relays to 8, two founders died, and every node lost its record of what is witnessed. 2a9c06a served nothing in 45 s, and this served after 7 s, in one run each.
+
+**Cost.** None was seen. If no more than a tenth of the relays have joined, an old jury is still asked, but that is then nine tenths of the present one, so the wait is [bug 100](bug-100-most-relays-away.md).
+So it is if the newcomers have lost their whole disks, since nothing then shows that the founders ever heard of them. The status now names the founders.

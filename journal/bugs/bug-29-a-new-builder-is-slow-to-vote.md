@@ -26,3 +26,5 @@ But its next head gave up batch 6, and that of a builder with every batch gave u
 To vote without checking the census is no way out: such a builder and a hostile third could then certify a false `expired`.
 
 **Left to try.** A ledger needs only each item's ID and expiry, which are an eighth of a batch. A new builder could fetch those first, and take them if over a third of the builders give the same. That was not built.
+
+[Going on from where an answer broke off](bug-187-a-slow-batch-halts-the-chain.md#no-byte-is-asked-for-twice) does not mend this. The marked test wastes no byte, and still fails.

@@ -29,3 +29,5 @@ But a builder would then sign on the silence of others, which an old disk or a l
 
 **In churn the wait adds up.** In the script `fates-in-churn`, all four builders come back on old or empty disks within 40 s. Each further fault starts their waits again, and faults come every 2 to 6 s.
 So the chain stood for 67 s, until 7 s after the last fault. The judge counts the longest stretch with under a third away, which was 17 to 25 s, as at e9d4227. That script now has this bug's mark.
+
+The argument was checked again, and stands. The status now gives the remedy beside the absent builders, as `TestOperatorsGiveUpOnABuilderThatNeverTestifies` checks.

@@ -24,3 +24,5 @@ Another read the record with the block in it. It is one atomic write with the pr
 The tests of power cuts and failing disks were run again with the race detector. That reader found no flaw in the argument above.
 
 **Left to try.** Nothing that we know of, unless one assumes that no builder lies.
+
+The argument was checked again, and stands. The status now gives the remedy too, as the marked test checks.

@@ -81,3 +81,15 @@ And every relay would catch up one notice at a time, and take none below a lost 
 
 **Bug 512 is this restart.** `two-builders-rolled-back` [met it once](../reviews/review-from-outside-of-fates.md): 3.5 s, 14 refusals, and 3 requests with no answer. That script has no mark for it, so it can fail again.
 `TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed` now counts the relay's starts, and expects to fail on the second.
+
+## The two waits that never end
+
+Both arguments above were checked again, and stand. These ways round them were worked out on paper, and none was built.
+
+| idea | why not |
+| --- | --- |
+| A relay changes its pledge once so many are pledged to the other branch that its own can't have been witnessed. | That number is a majority, or one fewer. It would end only an exact tie, in which both sides could change at once, and so witness both. |
+| A relay that has answered a survey pledges to no older batch that it lacked, until one is built on it. | It would prevent the split. But the relay would have to leave a branch before any rival is witnessed, and remember its answers across restarts. **This is left to try.** |
+| No change of builders takes effect until it is witnessed. | Where every key changes, only the new builders can witness it. |
+
+The status now names each wait, and its remedy: `TestABuilderNamesTheRelaysThatArePledgedToAnotherBranch`, `TestARelaySaysHowToLeaveABranchThatChangedItsBuilders`. The remedies were not played on real processes.
