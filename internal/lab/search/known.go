@@ -24,7 +24,6 @@ var symptoms = []symptom{
 	{83, "more than 125% of the rating was accepted", func(r *audit.Result) bool { return r.TickMs >= 1000 }, 10, 200},
 	{84, "more than 125% of the rating was accepted", func(r *audit.Result) bool { return r.Rated <= 200 }, 20, 200},
 	{646, "send to acknowledgement, p99 in ms", under("overload", "hostile"), 1, 900},
-	{647, "valid items refused, in percent", func(r *audit.Result) bool { return r.Relays >= 200 && under("partition", "one-way")(r) }, 1, 50},
 	{840, "a node took more than 10 s to return", func(r *audit.Result) bool { return hits(r, "", r.Relays/2) && r.RosterChanges > 0 }, 1, 70},
 	{841, "an item was covered late", thinBuilders, 70, 3},
 	{841, "an item was never covered before its inclusion", thinBuilders, 200, 6},
