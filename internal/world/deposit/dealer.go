@@ -172,7 +172,7 @@ func (d *Dealer) Survey(ctx context.Context, height uint64) (below uint64, err e
 	if len(holders) == 0 || height <= 1 {
 		return 0, nil
 	}
-	heights, highest, heard, enough := []uint64(nil), 0, 0, fewest(len(holders), d.overlap)
+	heights, highest, heard, enough := []uint64(nil), 0, 0, d.leastToRebuild()
 	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height - 1} }) {
 		if heights = append(heights, min(answer.height, height-1)); answer.came {
 			heard++
@@ -198,10 +198,21 @@ func (d *Dealer) Survey(ctx context.Context, height uint64) (below uint64, err e
 	return below, err
 }
 
+// leastToRebuild goes by the group's founding seats, since a batch may have been cut before the others were taken.
+func (d *Dealer) leastToRebuild() int {
+	founders := 0
+	for _, relay := range d.group(d.self) {
+		if !d.g.Relays[relay].Vacant() {
+			founders++
+		}
+	}
+	return max(1, fewest(founders, d.overlap))
+}
+
 // InReach reports whether so many relays have a height's pieces, or so many lack them, that those which are away can't matter.
 func (d *Dealer) InReach(ctx context.Context, height uint64) bool {
 	holders := d.holders()
-	have, may, enough := 0, len(holders), max(1, fewest(len(holders), d.overlap))
+	have, may, enough := 0, len(holders), d.leastToRebuild()
 	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height} }) {
 		if answer.height == height {
 			have++
