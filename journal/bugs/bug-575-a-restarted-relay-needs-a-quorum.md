@@ -18,3 +18,5 @@ Three earlier forms of that script showed nothing. One had one mesh, and two had
 **Cost.** A flag in a denial's height, under another MAC. An older relay ignores such a denial, so the protocol's version stays. Builders now gather denials in a halt too. If the relay and over a third of the builders have all forgotten a batch, a resend of its item can get `undecided` and `replicated`, where it got `unconfirmed`. Both are true.
 
 **Tests.** `TestARestartedRelayNeedsNoQuorumForReplicatedAndCallsNoIncludedItemPending`, and the script above. Both scripts have lost their marks.
+
+The script went from 19 `unconfirmed` of 19 to 0 of 24. Two runs of `chained-with-after`, on cores too busy for a verdict, each still had two at a restarted relay with no quorum. Those are not traced.

@@ -11,3 +11,7 @@
 **Cost.** A new state, which is not final. An older wallet asks the same node again, where a 503 sent it to the next. The outside check counts an answer with an `unknown` in it as it counts a 503.
 
 **Tests.** `TestAnItemThatCannotBeToldFailsNoCallForOthers`, `TestARelayTellsTheFatesThatItCanWithinItsTime`, and a new case in each wallet's test of one node's ignorance.
+
+**Seen beside it, on real processes, and at 2a9c06a too.** In `exit-queue-in-churn`, one builder can't tell some fates in the seconds before a seat changes hands. In `fates-in-churn` the chain stands for 25 s, and over 400 items expire.
+One of two runs of that script after this change also gave up batches 1 to 7, on starved cores. None of these is traced.
+Requests for evidence got 28 to 61 503s in a run, where they got 0 or 1, and about as many succeeded. That is probably because the checker now asks nodes whose call for fates used to fail.
