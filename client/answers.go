@@ -28,8 +28,7 @@ type Story struct {
 	// is. An undecided one is only on a network with no chain, where no relay learns more.
 	Final bool `json:"final"`
 	// Height is that of the batch that includes the item.
-	Height uint64 `json:"height,omitempty"`
-	// Expiry is 0 if the item is included, and its bytes are lost with its batch.
+	Height uint64    `json:"height,omitempty"`
 	Expiry item.Time `json:"expiry_ms"`
 	// Segment is where the item travels. It is zero until the relay's tick has closed one.
 	Segment set.Name `json:"segment,omitzero"`

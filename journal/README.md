@@ -131,6 +131,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
+| [checks-at-2a9c06a](checks-at-2a9c06a.md) | Why did two steps of the long tier fail, and what did three independent tests find? |
 | [checks-at-37165cf](checks-at-37165cf.md) | What did the fixes of the bugs from 600 up cost the main job, and what is not traced? |
 | [checks-at-8a60a6c](checks-at-8a60a6c.md) | What did new seeds, a soak and the two tiers show after the last change? |
 
