@@ -4,12 +4,16 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Accepted notes that an item is on disk with a proof that was checked.
+// Accepted notes that an item is on disk with a proof that was checked. It may be a copy of one whose fate the relay has told.
 func (t *Tracker) Accepted(id item.ID, expiry item.Time) {
+	if fate := t.fates.recall(id); fate.Outcome == chain.Final {
+		t.endByFate(id, fate, true)
+	}
 	s := t.stories.begin(id, expiry)
 	s.carried = true
 	t.stories.apply(s, synced)

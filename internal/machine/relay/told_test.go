@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -121,6 +122,10 @@ func TestARelayCallsNoItemPendingWhoseBatchBuildersServedJustBeforeAHalt(t *test
 		s.Ticks(10)
 		if story, _, refusal := s.Relay(0).Tell(body.ID()); story.Final != (away == 1) || story.Final != (refusal == nil) || !story.Followed {
 			t.Errorf("with %d away, of an item in batch %d it says %+v, %v", away, s.included[body.ID()], story, refusal)
+		}
+		if away == 2 {
+			a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{body}})
+			knownbug.Expect(t, 881, a.Story().State == core.StateCovered, "to a resend the answer is %+v", a)
 		}
 	}
 }
