@@ -60,6 +60,26 @@ func TestAStoryEndsOnAFateThatAClientAskedForButNotOnAWrongExpiry(t *testing.T) 
 	}
 }
 
+func TestAWrongExpiryEndsNoStoryOfAnItemWhoseBatchIsPruned(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(4)
+	s.Kill(0)
+	body := lasting(s.Stage, 8*time.Second)
+	accept(t, s.Stage, 1, body)
+	s.Nodes[0].Disk.Stories = []core.Story{{ID: body.ID(), State: core.StateUndecided, Expiry: body.Expiry()}}
+	s.blocks(140)
+	s.Records.Batches = s.Records.Batches[s.included[body.ID()]:]
+	later := s.Time()
+	s.withOnlyFates()
+	s.Start(0)
+	s.blocks(8)
+	s.wantFate(0, chain.Question{ID: body.ID(), Expiry: later}, chain.Never, later)
+	s.Ticks(2)
+	if story, _ := s.Relay(0).Story(body.ID()); story.State == core.StateExpired {
+		t.Errorf("of an item in batch %d the story is %+v", s.included[body.ID()], story)
+	}
+}
+
 func TestAWipedRelayTellsTheStoriesOfManyBatchesAtOnce(t *testing.T) {
 	s := withFourBuilders(t)
 	var ids []item.ID

@@ -53,6 +53,23 @@ func TestAtALaunchReplicatedWaitsForNoBatch(t *testing.T) {
 	s.wantReplicatedButUndecided(lasting(s.Stage, time.Minute))
 }
 
+func TestAQuorumsTentativeDenialsClearNoSiftedItem(t *testing.T) {
+	s, _ := restartedInAShard(t)
+	s.Records.Stale = true
+	var ids []item.ID
+	for i := range 80 { // more than one search takes
+		body := lasting(s.Stage, time.Minute+time.Duration(i)*time.Millisecond)
+		accept(t, s.Stage, 0, body)
+		ids = append(ids, body.ID())
+	}
+	s.Ticks(10)
+	for _, id := range ids {
+		if story, _, refusal := s.Relay(0).Tell(id); story.State != core.StateUndecided {
+			t.Fatalf("it says %+v, %v", story, refusal)
+		}
+	}
+}
+
 func TestACopyOfAnItemWhoseBatchIsNotYetWitnessedIsReplicated(t *testing.T) {
 	s, _ := restartedInAShard(t)
 	s.unsaved = true
