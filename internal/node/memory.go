@@ -43,8 +43,11 @@ type origin struct {
 	startedAt item.Time
 }
 
-// unknownBirth is no folder's.
-const unknownBirth = 1
+// These are no folder's.
+const (
+	unknownBirth = 1
+	unnotedBirth = 2 // an older release had the folder, and nothing shows it to be a copy
+)
 
 func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFile, error) {
 	path := filepath.Join(n.opts.Dir, "chain", "origin")
@@ -66,14 +69,16 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 		f.found.term = n.term
 	}
 	// An older release noted no origin. If its folder is no copy, the relays' own disks end the survey as usual.
-	unnoted := text == nil && (votes != nil || len(notices.SharedHeights()) > 0) // after a restore the guide has the votes deleted
-	if unnoted || cell.Restored() || n.firm.cell.Restored() {
+	switch {
+	case cell.Restored(), n.firm.cell.Restored(), f.found.sureIn == unnotedBirth && f.found.startedIn != f.birth:
 		f.found.sureIn = unknownBirth
+	case text == nil && (votes != nil || len(notices.SharedHeights()) > 0): // after a restore the guide has the votes deleted
+		f.found.sureIn = unnotedBirth
 	}
 	if f.found.startedAt == 0 || cell.Restored() || f.found.startedIn != f.birth {
 		f.found.startedIn, f.found.startedAt = f.birth, max(item.TimeOf(n.opts.Wall()), n.opts.Checkpoint.AsOf) // the clock may be slow
 	}
-	if f.shownCopy = f.copied() && !unnoted; f.shownCopy {
+	if f.shownCopy = f.copied() && f.found.sureIn != unnotedBirth; f.shownCopy {
 		n.log.Warn("this builder's folder may be a copy, so it may have forgotten final batches")
 	}
 	if n.opts.KeyFile != "" {

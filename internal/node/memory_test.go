@@ -127,28 +127,55 @@ func TestASlowClockMakesNoOldCheckpointAnOperatorsWord(t *testing.T) {
 	}
 }
 
-// Builder 3 may have the only copy of a vote that builder 0 has forgotten.
+// Builder 3 may have the only copy of a vote that builder 0 has forgotten. A start in a halt sees no block, which would end all doubt.
 func TestABuilderOnACopyWaitsForEveryBuilder(t *testing.T) {
-	w, _ := newChain(t, 4)
-	builder, stop := w.start(theBuilder, vfs.Default)
-	w.start(theBuilder+1, vfs.NewMem())
-	w.start(theBuilder+2, vfs.NewMem())
-	disk := vfs.NewMem()
-	_, stopLast := w.start(theBuilder+3, disk)
-	w.awaitFile(builder, 20)
-	stopLast()
-	stop()
-	backup := t.TempDir()
-	fixture.Must(0, errors.Join(os.CopyFS(backup, os.DirFS(w.folder(theBuilder))), restoreAnew(w.folder(theBuilder), backup)))
-	builder, _ = w.start(theBuilder, vfs.Default)
-	s := w.awaitStatus("its verdict", builder, func(s client.Status) bool {
-		return s.Ready && (s.Chain.NotVoting == "" || strings.Contains(s.Chain.NotVoting, "not heard from"))
-	})
-	if copiesShow := store.Birth(vfs.Default, w.dir) != 0; copiesShow && s.Chain.NotVoting == "" {
-		t.Fatal("it votes")
+	for name, c := range map[string]struct {
+		older, startsInHalt bool
+		restore             func(folder, backup string) error
+	}{
+		"a copy": {restore: restoreAnew},
+		"an older release's folder, from an archive":        {older: true, restore: restoreInPlace},
+		"an older release's folder, copied after one start": {older: true, startsInHalt: true, restore: restoreAnew},
+		"but not its own, at the second start":              {older: true, startsInHalt: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := newChain(t, 4)
+			builder, stop := w.start(theBuilder, vfs.Default)
+			disks, stops := []vfs.FS{vfs.NewMem(), vfs.NewMem(), vfs.NewMem()}, make([]func(), 3)
+			for i, disk := range disks {
+				_, stops[i] = w.start(theBuilder+1+i, disk)
+			}
+			w.awaitFile(builder, 20)
+			stops[2]()
+			stop()
+			folder, backup := w.folder(theBuilder), t.TempDir()
+			if c.older {
+				fixture.Must(0, os.RemoveAll(filepath.Join(folder, "chain", "origin")))
+			}
+			if c.startsInHalt {
+				stops[1]()
+				builder, stop = w.start(theBuilder, vfs.Default)
+				w.awaitStatus("its note", builder, func(client.Status) bool {
+					_, err := os.Stat(filepath.Join(folder, "chain", "origin", "value"))
+					return err == nil
+				})
+				stop()
+				w.start(theBuilder+2, disks[1])
+			}
+			if c.restore != nil {
+				fixture.Must(0, errors.Join(os.CopyFS(backup, os.DirFS(folder)), c.restore(folder, backup)))
+			}
+			builder, _ = w.start(theBuilder, vfs.Default)
+			s := w.awaitStatus("its verdict", builder, func(s client.Status) bool {
+				return s.Ready && (s.Chain.NotVoting == "" || c.restore != nil && strings.Contains(s.Chain.NotVoting, "not heard from"))
+			})
+			if copiesShow := store.Birth(vfs.Default, w.dir) != 0; copiesShow && c.restore != nil && s.Chain.NotVoting == "" {
+				t.Fatal("it votes")
+			}
+			w.start(theBuilder+3, disks[2])
+			w.awaitFile(builder, s.Height+3)
+		})
 	}
-	w.start(theBuilder+3, disk)
-	w.awaitFile(builder, s.Height+3)
 }
 
 // vouch waits until the builder asks for its operator's word, and restarts it with that.
