@@ -62,10 +62,14 @@ func (r *Reader) Opening() (in proof.Input) {
 	if !r.OK() {
 		return proof.Input{}
 	}
+	listed := make(map[set.Head]bool, len(in.Heads))
+	for _, h := range in.Heads {
+		listed[h] = true
+	}
 	var err error
 	if in.Open, err = set.Of(cells...); err != nil {
 		r.Failf("%w", err)
-	} else if slices.ContainsFunc(in.Open.Rows(), func(row *set.Row) bool { return !slices.Contains(in.Heads, row.Head()) }) {
+	} else if slices.ContainsFunc(in.Open.Rows(), func(row *set.Row) bool { return !listed[row.Head()] }) {
 		r.Failf("an open row is not among the heads")
 	}
 	return in
