@@ -20,10 +20,16 @@ const (
 // Invariant: an origin that is not strained has room for two base claims and its recent load, whatever the others have drawn.
 type allowances struct {
 	usages    [][]usage // by shard and origin
-	drawn     map[genesis.Seat]drawing
+	drawn     map[account]drawing
 	overdrawn int // of the common room, by all together
 	base      int
 	rating    float64 // for a tick
+}
+
+// An account is whose allowance a segment draws on. A seat's void segments have their own, or a retired key would strain the next.
+type account struct {
+	genesis.Seat
+	void bool
 }
 
 // usage is the weight of an origin's segments that have lately become live, and of those that are live.
@@ -32,7 +38,7 @@ type usage struct{ load, live int }
 func (as *allowances) usage(seat genesis.Seat) *usage { return &as.usages[seat.Shard][seat.Origin] }
 
 func newAllowances(g *genesis.Genesis) *allowances {
-	as := &allowances{drawn: map[genesis.Seat]drawing{}}
+	as := &allowances{drawn: map[account]drawing{}}
 	for shard := range g.ShardCount() {
 		as.usages = append(as.usages, make([]usage, g.ShardSize(shard)))
 	}
@@ -52,10 +58,10 @@ func (as *allowances) tick(g *genesis.Genesis, spare bool) {
 		return
 	}
 	repaid := 1 + int(repaidPart*as.rating)/max(1, len(as.drawn))
-	for seat, d := range as.drawn {
+	for a, d := range as.drawn {
 		d.adopted = max(0, d.adopted-repaid)
-		as.drawn[seat] = d
-		as.repay(seat, repaid, false)
+		as.drawn[a] = d
+		as.repay(a, repaid, false)
 	}
 }
 
@@ -63,45 +69,45 @@ func (as *allowances) tick(g *genesis.Genesis, spare bool) {
 type drawing struct{ own, common, adopted int }
 
 // left is what an origin has yet to draw of its own, for a segment that is excess or is not.
-func (as *allowances) left(seat genesis.Seat, excess bool) int {
+func (as *allowances) left(a account, excess bool) int {
 	if excess {
 		return 0
 	}
-	return max(0, as.base+as.base/slackPart+as.usage(seat).load-as.drawn[seat].own)
+	return max(0, as.base+as.base/slackPart+as.usage(a.Seat).load-as.drawn[a].own)
 }
 
 // room is the most that an origin may draw now.
-func (as *allowances) room(seat genesis.Seat, excess bool) int {
-	return as.left(seat, excess) + max(0, int(commonTicks*as.rating)-as.overdrawn)
+func (as *allowances) room(a account, excess bool) int {
+	return as.left(a, excess) + max(0, int(commonTicks*as.rating)-as.overdrawn)
 }
 
-func (as *allowances) draw(seat genesis.Seat, weight int, excess bool) {
-	d, own := as.drawn[seat], min(weight, as.left(seat, excess))
+func (as *allowances) draw(a account, weight int, excess bool) {
+	d, own := as.drawn[a], min(weight, as.left(a, excess))
 	d.own, d.common, as.overdrawn = d.own+own, d.common+weight-own, as.overdrawn+weight-own
-	as.drawn[seat] = d
+	as.drawn[a] = d
 }
 
-func (as *allowances) adopt(s *set.Segment) {
-	if seat := genesis.SeatOf(s.Name()); !s.Excess() {
-		d := as.drawn[seat]
-		d.adopted = min(d.adopted+bequest.Weight(s), as.base+as.usage(seat).load)
-		as.drawn[seat] = d
+func (as *allowances) adopt(a account, s *set.Segment) {
+	if !s.Excess() {
+		d := as.drawn[a]
+		d.adopted = min(d.adopted+bequest.Weight(s), as.base+as.usage(a.Seat).load)
+		as.drawn[a] = d
 	}
 }
 
-func (as *allowances) repay(seat genesis.Seat, weight int, excess bool) {
-	d := as.drawn[seat]
+func (as *allowances) repay(a account, weight int, excess bool) {
+	d := as.drawn[a]
 	if own := min(weight, d.own); !excess {
 		d.own, weight = d.own-own, weight-own
 	}
 	common := min(weight, d.common)
 	d.common, as.overdrawn = d.common-common, as.overdrawn-common
-	if as.drawn[seat] = d; d == (drawing{}) {
-		delete(as.drawn, seat)
+	if as.drawn[a] = d; d == (drawing{}) {
+		delete(as.drawn, a)
 	}
 }
 
-func (as *allowances) strained(seat genesis.Seat) bool {
-	d := as.drawn[seat]
+func (as *allowances) strained(a account) bool {
+	d := as.drawn[a]
 	return d.own+d.adopted > as.base/slackPart
 }

@@ -88,7 +88,7 @@ func (p *Pool) Answer(key bequest.Giver, list []bequest.Listed) (a bequest.Answe
 				a.Rivalled.Add(i)
 			}
 			c := claim{genesis.SeatOf(l.Stub.Name()), l.Excess}
-			if room = p.hasRoom(key, l.Stub.Name(), invited[c]+l.Weight, l.Excess); room {
+			if room = p.hasRoom(key, l.Stub, invited[c]+l.Weight, l.Excess); room {
 				invited[c] += l.Weight
 			}
 		} else if o := p.find(l.Stub); o != nil {

@@ -128,7 +128,7 @@ func (p *Pool) Adopt(under proof.Input, segments []*set.Segment) {
 		if o := p.find(a.Segment); o != nil {
 			*o = Orphan{Asset: a}
 		} else if a.Expiry() > p.mesh.Time() && !settled.settle(a.Segment) {
-			p.allowances.adopt(a.Segment)
+			p.allowances.adopt(p.accountOf(a.Segment), a.Segment)
 			p.add(&Orphan{Asset: a})
 		}
 	}

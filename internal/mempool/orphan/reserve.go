@@ -29,19 +29,19 @@ const (
 // reservations is what the reserved orphans take. It is counted afresh in each tick.
 type reservations struct {
 	weight   int
-	segments map[genesis.Seat]int
+	segments map[account]int
 	versions map[set.Name]int
 	gifts    map[*gift]bool
 	unmerged map[bequest.Giver]int
 }
 
 func newReservations() reservations {
-	return reservations{0, map[genesis.Seat]int{}, map[set.Name]int{}, map[*gift]bool{}, map[bequest.Giver]int{}}
+	return reservations{0, map[account]int{}, map[set.Name]int{}, map[*gift]bool{}, map[bequest.Giver]int{}}
 }
 
-func (r *reservations) count(o *Orphan) {
+func (r *reservations) count(a account, o *Orphan) {
 	r.weight += bequest.Weight(o.Segment)
-	r.segments[genesis.SeatOf(o.Name())]++
+	r.segments[a]++
 	if r.versions[o.Name()]++; !r.gifts[o.gift] {
 		r.gifts[o.gift], r.unmerged[o.from] = true, r.unmerged[o.from]+o.bytes
 	}
@@ -75,13 +75,13 @@ func (p *Pool) Exposed() (seats []genesis.Seat) {
 }
 
 // Strained reports whether an origin's orphans may have left too little room for its next segments, should those be orphans too.
-func (p *Pool) Strained(seat genesis.Seat) bool { return p.allowances.strained(seat) }
+func (p *Pool) Strained(seat genesis.Seat) bool { return p.allowances.strained(account{Seat: seat}) }
 
 // debts lists what the strained origins have drawn, the largest first.
 func (p *Pool) debts() (debts []bequest.Debt) {
-	for seat, d := range p.allowances.drawn {
-		if p.Strained(seat) {
-			debts = append(debts, bequest.Debt{Relay: p.cfg.Genesis.RelayAt(seat), Weight: d.own + d.adopted})
+	for a, d := range p.allowances.drawn {
+		if !a.void && p.allowances.strained(a) {
+			debts = append(debts, bequest.Debt{Relay: p.cfg.Genesis.RelayAt(a.Seat), Weight: d.own + d.adopted})
 		}
 	}
 	slices.SortFunc(debts, func(a, b bequest.Debt) int { return cmp.Or(b.Weight-a.Weight, a.Relay-b.Relay) })
@@ -91,21 +91,29 @@ func (p *Pool) debts() (debts []bequest.Debt) {
 // Owe takes what origins have drawn at other builders. That strains them here too, and takes none of their room.
 func (p *Pool) Owe(debts []bequest.Debt) {
 	for _, debt := range debts {
-		seat := p.cfg.Genesis.Seat(debt.Relay)
-		d := p.allowances.drawn[seat]
+		a := account{Seat: p.cfg.Genesis.Seat(debt.Relay)}
+		d := p.allowances.drawn[a]
 		d.adopted = max(d.adopted, debt.Weight-d.own)
-		p.allowances.drawn[seat] = d
+		p.allowances.drawn[a] = d
 	}
 }
 
-func (p *Pool) hasRoom(from bequest.Giver, name set.Name, weight int, excess bool) bool {
-	r, seat := &p.reserved, genesis.SeatOf(name)
-	return weight <= p.allowances.room(seat, excess) && r.segments[seat] < reservedSegments && r.versions[name] < reservedVersions &&
+// accountOf takes a stub, which shows no key, to be of the key that had the seat in its tick.
+func (p *Pool) accountOf(s *set.Segment) account {
+	if s.IsStub() {
+		return account{genesis.SeatOf(s.Name()), !p.mesh.Roster().Contested(s)}
+	}
+	return account{genesis.SeatOf(s.Name()), p.mesh.Roster().Void(s)}
+}
+
+func (p *Pool) hasRoom(from bequest.Giver, s *set.Segment, weight int, excess bool) bool {
+	r, a := &p.reserved, p.accountOf(s)
+	return weight <= p.allowances.room(a, excess) && r.segments[a] < reservedSegments && r.versions[s.Name()] < reservedVersions &&
 		r.unmerged[from] < unmergedBytes && r.weight+weight <= chain.ForRating(p.mesh.Rated(), reservedWeight)
 }
 
 func (p *Pool) mayReserve(from bequest.Giver, s *set.Segment) bool {
-	return p.hasRoom(from, s.Name(), bequest.Weight(s), s.Excess()) && !p.isLive(s) && chain.Fits(s, p.mesh.Time())
+	return p.hasRoom(from, s, bequest.Weight(s), s.Excess()) && !p.isLive(s) && chain.Fits(s, p.mesh.Time())
 }
 
 // reserve gives an inherited orphan room, if it needs some and its origin has enough.
@@ -114,8 +122,8 @@ func (p *Pool) reserve(o *Orphan) {
 		return
 	}
 	o.Reserved, o.Segment = true, o.Unpacked()
-	p.allowances.draw(genesis.SeatOf(o.Name()), bequest.Weight(o.Segment), o.Excess())
-	p.reserved.count(o)
+	p.allowances.draw(p.accountOf(o.Segment), bequest.Weight(o.Segment), o.Excess())
+	p.reserved.count(p.accountOf(o.Segment), o)
 }
 
 // tickReservations gives back the room of an orphan that the mesh has brought after all.
@@ -125,9 +133,9 @@ func (p *Pool) tickReservations() {
 	for _, o := range p.orphans {
 		if o.Reserved && p.isLive(o.Segment) {
 			o.Reserved = false
-			p.allowances.repay(genesis.SeatOf(o.Name()), bequest.Weight(o.Segment), o.Excess())
+			p.allowances.repay(p.accountOf(o.Segment), bequest.Weight(o.Segment), o.Excess())
 		} else if o.Reserved {
-			p.reserved.count(o)
+			p.reserved.count(p.accountOf(o.Segment), o)
 			p.showUp(o.Segment)
 		}
 	}
