@@ -293,8 +293,8 @@ type (
 		Request     uint64
 		Unavailable int           // proposals at this height whose segments the builder could not get in time
 		Lead        time.Duration // by which to date it later than it expects to be done
-		// Had reports whether a batch has had a name, and may be called off the loop. If it is nil, no link holds a segment back.
-		Had func(set.Name) bool
+		// Had reports whether a batch has had a name, under a term or a later one, and may be called off the loop. If it is nil, no link holds a segment back.
+		Had func(set.Name, set.Term) bool
 	}
 	// Proposed is an effect.
 	Proposed struct {

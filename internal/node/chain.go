@@ -220,7 +220,7 @@ func (c *chainSeat) closeFiles() error {
 }
 
 // Aggregate implements validator.Pool.
-func (c *chainSeat) Aggregate(ctx context.Context, unavailable int, lead time.Duration, had func(set.Name) bool) (proof.Aggregate, error) {
+func (c *chainSeat) Aggregate(ctx context.Context, unavailable int, lead time.Duration, had func(set.Name, set.Term) bool) (proof.Aggregate, error) {
 	proposed, err := c.proposals.ask(ctx, c.node, func(request uint64) core.Event {
 		return core.Propose{Request: request, Unavailable: unavailable, Lead: lead, Had: had}
 	})

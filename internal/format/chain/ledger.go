@@ -181,7 +181,7 @@ func (l *Ledger) measure(seats *roster.Roster, limits Limits, at item.Time, a pr
 		if seats != nil && seats.Lapsed(s, dateOf) {
 			return 0, 0, fmt.Errorf("%w: segment %v is signed by a key that did not have the seat", ErrUnfit, s.Name())
 		}
-		if err := l.checkLinks(s, a.Set, a.Cutoff, limits.Tick); err != nil {
+		if err := l.checkLinks(seats, s, a.Set, a.Cutoff, limits.Tick); err != nil {
 			return 0, 0, err
 		}
 		if segments, items = segments+1, items+s.Len(); seats != nil && seats.Void(s) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -25,7 +26,8 @@ type taken struct {
 
 type takenRow struct {
 	origins set.Bitmap
-	date    item.Time // of the last batch that had any
+	terms   map[int]set.Term // the latest of each origin, unless that is 0
+	date    item.Time        // of the last batch that had any
 }
 
 func (t *taken) add(last, head Head, b *batch.Batch) {
@@ -40,27 +42,32 @@ func (t *taken) add(last, head Head, b *batch.Batch) {
 		name := b.Parts[i].Name
 		r := t.rows[name.Row()]
 		if r == nil {
-			r = new(takenRow)
+			r = &takenRow{terms: map[int]set.Term{}}
 			t.rows[name.Row()] = r
 		}
 		r.origins.Add(name.Origin)
+		if term := b.Parts[i].Title.Term; term > r.terms[name.Origin] {
+			r.terms[name.Origin] = term
+		}
 		r.date = max(r.date, head.Date())
 	}
 }
 
-// Had reports whether a batch has had a segment of a name. It says so too if one that the ledger
+// Had reports whether a batch has had a segment of a name, and of at least some term. It says so too if one that the ledger
 // lacks may have, since a lost batch must hold up nothing. Like Includes, it may be called at any time.
-func (l *Ledger) Had(name set.Name, tick set.Cadence) bool {
+func (l *Ledger) Had(name set.Name, least set.Term, tick set.Cadence) bool {
 	l.changing.RLock()
 	defer l.changing.RUnlock()
 	r := l.taken.rows[name.Row()]
-	return r != nil && r.origins.Has(name.Origin) || tick.Start(name.Tick-aheadTicks) <= l.taken.unseen
+	return r != nil && r.origins.Has(name.Origin) && r.terms[name.Origin] >= least || tick.Start(name.Tick-aheadTicks) <= l.taken.unseen
 }
 
 // checkLinks is for one segment of a batch that has a set and a date.
-func (l *Ledger) checkLinks(s *set.Segment, all set.Set, date item.Time, tick set.Cadence) error {
+func (l *Ledger) checkLinks(seats *roster.Roster, s *set.Segment, all set.Set, date item.Time, tick set.Cadence) error {
 	for _, link := range s.Links() {
-		if earlier, until := link.Target(s.Name(), tick); date < until && all.Segment(earlier) == nil && !l.Had(earlier, tick) {
+		earlier, until := link.Target(s.Name(), tick)
+		beside, least := all.Segment(earlier), seats.LeastLinked(s.Term(), earlier)
+		if date < until && (beside == nil || beside.Term() < least) && !l.Had(earlier, least, tick) {
 			return fmt.Errorf("%w: segment %v would overtake %v", ErrUnfit, s.Name(), earlier)
 		}
 	}

@@ -78,6 +78,24 @@ func (r *Roster) ending(s *set.Segment) (last Holder) {
 // ShutOut reports whether a whole, proven segment is void, and of no retired key. Builders take no such segment from its relay.
 func (r *Roster) ShutOut(s *set.Segment) bool { return r.Void(s) && r.ending(s).oldKey != Retired }
 
+// LeastLinked is the earliest term whose segment of a name meets a link that the key of some term has signed.
+// A key that was retired by that tick can't stand in for a later one. A nil roster has retired none.
+func (r *Roster) LeastLinked(linker set.Term, name set.Name) (least set.Term) {
+	if r == nil || linker == 0 {
+		return 0
+	}
+	for _, h := range r.history[r.g.RelayAt(genesis.SeatOf(name))] {
+		next := h.Term
+		if h.Vacant() {
+			next++
+		}
+		if h.oldKey == Retired && next <= linker && h.Since <= r.inForceAt(name.Tick) {
+			least = next
+		}
+	}
+	return least
+}
+
 // heardTicks after a block's date, none of its voters takes a segment by an older roster: 2 for the block's age, 2 for rows that are ahead, and 1 for clocks.
 const heardTicks = 5
 

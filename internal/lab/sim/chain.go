@@ -120,7 +120,7 @@ func (c *consensus) askForProposal() {
 	if reached && c.told[c.turn] == c.ledger.Tip().Height {
 		c.post(proposer.actor, 0, func() {
 			if p := proposer.process; p != nil {
-				p.proposeBy(due, core.Propose{Request: attempt, Lead: lead, Had: func(name set.Name) bool { return c.ledger.Had(name, c.genesis.Tick()) }})
+				p.proposeBy(due, core.Propose{Request: attempt, Lead: lead, Had: func(name set.Name, least set.Term) bool { return c.ledger.Had(name, least, c.genesis.Tick()) }})
 			}
 		})
 	}

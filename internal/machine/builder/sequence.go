@@ -4,36 +4,46 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // sequence keeps a proposal to what its segments' links allow: see set.Link.
 type sequence struct {
-	tick set.Cadence
-	now  item.Time // no later than the block's date
-	had  func(set.Name) bool
+	tick  set.Cadence
+	now   item.Time // no later than the block's date
+	had   func(set.Name, set.Term) bool
+	seats *roster.Roster
 }
 
-func (q sequence) binds(earlier set.Name, until item.Time) bool {
-	return q.now < until && q.had != nil && !q.had(earlier)
+// A target is what a link waits for: a segment of a name, and of at least some term.
+type target struct {
+	name  set.Name
+	least set.Term
+}
+
+func (q sequence) awaited(s linked, link set.Link) (_ target, binds bool) {
+	earlier, until := link.Target(s.Name(), q.tick)
+	least := q.seats.LeastLinked(s.Term(), earlier)
+	return target{earlier, least}, q.now < until && q.had != nil && !q.had(earlier, least)
 }
 
 // unblocked returns a test of whether a segment fits a block, with some version of each that it must wait for. Any other yields its name to a rival.
 func (b *Builder) unblocked(q sequence, fits func(*set.Segment) bool) (test func(*set.Segment) bool) {
-	reached := map[set.Name]bool{}
-	reaches := func(name set.Name) bool {
-		if _, known := reached[name]; !known {
-			reached[name] = false // a link may name its own segment
-			live := b.mesh.Live(name)
-			reached[name] = live != nil && test(live) || slices.ContainsFunc(b.orphans.Named(name), test)
+	reached := map[target]bool{}
+	reaches := func(t target) bool {
+		if _, known := reached[t]; !known {
+			reached[t] = false // a link may name its own segment
+			live, meets := b.mesh.Live(t.name), func(s *set.Segment) bool { return s.Term() >= t.least && test(s) }
+			reached[t] = live != nil && meets(live) || slices.ContainsFunc(b.orphans.Named(t.name), meets)
 		}
-		return reached[name]
+		return reached[t]
 	}
 	return func(s *set.Segment) bool {
 		return fits(s) && !slices.ContainsFunc(s.Links(), func(link set.Link) bool {
-			earlier, until := link.Target(s.Name(), q.tick)
-			return q.binds(earlier, until) && !reaches(earlier)
+			t, binds := q.awaited(s, link)
+			return binds && !reaches(t)
 		})
 	}
 }
@@ -67,6 +77,7 @@ func leftOut(live snapshot, reaches func(set.Name) bool, overdue set.Tick, next 
 
 type linked interface {
 	Name() set.Name
+	Term() set.Term
 	Links() []set.Link
 }
 
@@ -85,8 +96,8 @@ func inSequence[S linked](q sequence, segments []S) []S {
 		}
 		states[i] = waits
 		for _, link := range segments[i].Links() {
-			earlier, until := link.Target(segments[i].Name(), q.tick)
-			if j, listed := places[earlier]; !(listed && place(j)) && q.binds(earlier, until) {
+			t, binds := q.awaited(segments[i], link)
+			if j, listed := places[t.name]; !(listed && segments[j].Term() >= t.least && place(j)) && binds {
 				return false
 			}
 		}

@@ -261,7 +261,7 @@ func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 		}
 		proposer, proposes := s.first+1+tick/burstBlockTicks%(burstHonest-1), tick >= shown && (tick-shown)%burstBlockTicks == 0
 		if proposes {
-			s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name) bool { return ledger.Had(name, s.Genesis.Tick()) }})
+			s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name, least set.Term) bool { return ledger.Had(name, least, s.Genesis.Tick()) }})
 		}
 		s.Ticks(1)
 		for _, o := range ours {

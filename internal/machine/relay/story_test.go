@@ -42,7 +42,7 @@ func sagaOf(t *testing.T, n *fixture.Network) *saga {
 func (s *saga) blocks(n int) {
 	for range n {
 		s.Nodes[sagaBuilder].Effects = nil
-		s.Post(sagaBuilder, core.Propose{Request: 1, Had: func(name set.Name) bool { return s.ledger.Had(name, s.Genesis.Tick()) }})
+		s.Post(sagaBuilder, core.Propose{Request: 1, Had: func(name set.Name, least set.Term) bool { return s.ledger.Had(name, least, s.Genesis.Tick()) }})
 		s.Ticks(1)
 		if p := stage.Effects[core.Proposed](s.Nodes[sagaBuilder])[0]; p.Refusal == nil {
 			d := fixture.Must(s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate))

@@ -91,7 +91,7 @@ func TestASeatsNextKeyWaitsForNoSegmentOfTheLast(t *testing.T) {
 	accept(t, s, 0, body)
 	s.Ticks(8)
 	s.Nodes[3].Effects = nil
-	s.Post(3, core.Propose{Request: 1, Had: func(set.Name) bool { return false }})
+	s.Post(3, core.Propose{Request: 1, Had: func(set.Name, set.Term) bool { return false }})
 	s.Ticks(1)
 	if p := stage.Effects[core.Proposed](s.Nodes[3])[0]; !s.Covered(body) || p.Refusal != nil || itemsIn(p.Aggregate) == 0 {
 		t.Errorf("the builder has the item: %v; it proposes %d items: %v", s.Covered(body), itemsIn(p.Aggregate), p.Refusal)
@@ -167,7 +167,7 @@ func twinsThatExpire(siege int, life time.Duration, links ...set.Link) int {
 		}
 		proposer := hostileBuilder + block%3
 		s.Nodes[proposer].Effects = nil
-		s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name) bool { return ledger.Had(name, s.Genesis.Tick()) }})
+		s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name, least set.Term) bool { return ledger.Had(name, least, s.Genesis.Tick()) }})
 		s.Ticks(1)
 		decided := finalize(s, &ledger, stage.Effects[core.Proposed](s.Nodes[proposer])[0].Aggregate)
 		owed = slices.DeleteFunc(owed, func(o *set.Segment) bool { return holds(decided, o) })

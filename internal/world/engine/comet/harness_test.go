@@ -443,7 +443,7 @@ func (s *seat) pool() []*set.Segment {
 }
 
 // Aggregate implements validator.Pool.
-func (s *seat) Aggregate(_ context.Context, unavailable int, lead time.Duration, _ func(set.Name) bool) (proof.Aggregate, error) {
+func (s *seat) Aggregate(_ context.Context, unavailable int, lead time.Duration, _ func(set.Name, set.Term) bool) (proof.Aggregate, error) {
 	s.cautious.Store(unavailable > 0)
 	if height := s.height(); height < uint64(len(s.backlog)) {
 		return s.redate(s.backlog[height], s.now().Add(lead)), nil

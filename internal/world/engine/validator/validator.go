@@ -41,7 +41,7 @@ type Pool interface {
 	// Aggregate folds the segments that wait into one proof, cut off now. It is told how many proposals
 	// at this height have had segments that could not be fetched in time, so that its own doesn't go the same way.
 	// A lead puts the cutoff later.
-	Aggregate(_ context.Context, unavailable int, lead time.Duration, had func(set.Name) bool) (proof.Aggregate, error)
+	Aggregate(_ context.Context, unavailable int, lead time.Duration, had func(set.Name, set.Term) bool) (proof.Aggregate, error)
 	// Segments returns the whole segments that the builder holds under these names.
 	Segments(context.Context, *chain.Settlement) ([]*set.Segment, error)
 	// Finalized is called, in order, with each batch that is on the disk. The census may be nil.
@@ -225,7 +225,7 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 	}
 	requests := v.nextRequests()
 	overrun := v.Tick.Of(chain.MaxAge * set.Ticks(v.proposals.lateDrafts.Load()))
-	aggregate, err := v.Pool.Aggregate(ctx, int(v.proposals.unavailable.Load()), max(lead, overrun), func(name set.Name) bool { return ledger.Had(name, v.Tick) })
+	aggregate, err := v.Pool.Aggregate(ctx, int(v.proposals.unavailable.Load()), max(lead, overrun), func(name set.Name, least set.Term) bool { return ledger.Had(name, least, v.Tick) })
 	if err != nil {
 		return nil, err
 	}
