@@ -196,5 +196,7 @@ func goes(r *roster.Roster, q *roster.Request, status client.Status) bool {
 
 func losesKey(r *roster.Roster, q *roster.Request, n genesis.Node) bool {
 	was := r.Holder(n, roster.Epoch{Relays: min(q.Since, r.Number()), Builders: min(q.Since, r.Number())})
-	return slices.ContainsFunc(q.Changes, func(c roster.Change) bool { return c.Node == n && c.Member.MemberKey != was.MemberKey })
+	return slices.ContainsFunc(q.Changes, func(c roster.Change) bool {
+		return c.Node == n && c.OldKey != roster.Revoked && c.Member.MemberKey != was.MemberKey
+	})
 }

@@ -57,7 +57,7 @@ func held(r *roster.Roster, seat string) (roster.Change, error) {
 			return roster.Change{Node: n, Member: h.Member}, nil
 		}
 	}
-	return roster.Change{}, errors.New("no member has such a seat; `tidewater roster` lists them, as relay0 and builder0")
+	return roster.Change{}, errors.New("no member has such a seat; `tidewater roster` lists them, as relay0 and builder0. To shut out a key that was retired, use `roster revoke`")
 }
 
 type rosterJoinCmd struct {
@@ -143,7 +143,7 @@ func (c *rosterRevokeCmd) Run(ctx context.Context, k *kong.Context) error {
 	return c.draft(ctx, k, func(r *roster.Roster) ([]roster.Change, error) {
 		for n := range r.Genesis().Relays {
 			if seatName(r.Genesis(), n) == c.Seat {
-				return []roster.Change{{Node: n, Member: r.Latest(n).Member, OldKey: roster.Revoked}}, nil
+				return []roster.Change{{Node: n, OldKey: roster.Revoked}}, nil
 			}
 		}
 		return nil, fmt.Errorf("%s is no relay's seat; those are relay0 to relay%d", c.Seat, len(r.Genesis().Relays)-1)

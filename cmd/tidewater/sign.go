@@ -59,7 +59,7 @@ func describeRequest(out io.Writer, r *roster.Roster, q *roster.Request) {
 	for _, c := range q.Changes {
 		fmt.Fprintln(out, seatName(g, c.Node))
 		was := fieldsOf(r.Latest(c.Node).Member)
-		for i, is := range fieldsOf(c.Member) {
+		for i, is := range fieldsOf(r.EntryAfter(c)) {
 			if is != was[i] {
 				fmt.Fprintf(out, "  %-13s  was  %s\n  %13s  now  %s\n", fieldNames[i], was[i], "", is)
 			}
@@ -154,7 +154,7 @@ func (c *rosterSignCmd) sign(r *roster.Roster, q *roster.Request, key genesis.Ke
 	if !found || !r.Latest(n).Holds(term) || g.IsRelay(n) && own < 0 {
 		return "", fmt.Errorf("--key: %s is not a builder's, nor the old or new key of a seat that the request changes", c.Key)
 	}
-	if g.IsRelay(n) && q.Changes[own].Member.MemberKey != hash && !c.FolderLost {
+	if g.IsRelay(n) && r.EntryAfter(q.Changes[own]).MemberKey != hash && !c.FolderLost {
 		defer syscall.Umask(syscall.Umask(0o022)) // root may sign, and the relay's own user must read the mark
 		if err := (store.Owner{Network: q.Network, Seat: g.Describe(n)}).Retire(vfs.Default, c.Dir, hash, item.TimeOf(time.Now())); err != nil {
 			return "", fmt.Errorf("not signed, since this ends the relay's key, and --dir must show that it has handed on its items: %w", err)

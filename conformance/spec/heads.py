@@ -11,6 +11,7 @@ EXTENDED = 1 << 31  # added to the builder once the roster has changed, and to t
 LEAPT = 1 << 30  # added to the items if the head has a leap, which begins with the batch's date
 NO_GRANTS = b"\xff"  # of an amendment that changes no seat
 OLD_KEY = 2**20  # added to a change's node if it retires a key, and twice if it revokes
+REVOKED = 2  # such a change leaves its seat as it is
 ANNOUNCED = 2  # a flag of a grant: its seat only joins the exit queue
 RAISE = 4  # it changes no seat, and a rating follows
 IN_FORCE_AFTER = 12  # ticks, for a relay's entry
@@ -54,10 +55,10 @@ def read_head(final_batch, kinds=(b"TWF1",)):
 
 def _grants(reader):
     while not reader.done():
-        node, member_key = reader.uint() % OLD_KEY, reader.raw(32)
+        (old_key, node), member_key = divmod(reader.uint(), OLD_KEY), reader.raw(32)
         _dial_key = reader.raw(32 if any(member_key) else 0)
         _address, _validator_key, flags = reader.raw(reader.uint()), reader.raw(reader.uint()), reader.uint()
         if flags & RAISE:
             _rating, _tick = reader.uint(), reader.uint()
-        elif not flags & ANNOUNCED:
+        elif not flags & ANNOUNCED and old_key != REVOKED:
             yield node, member_key

@@ -213,7 +213,7 @@ func (d *draft) add(changes []Change) error {
 			seated = &relays
 		}
 		switch {
-		case was.Vacant() == c.Member.Vacant():
+		case was.Vacant() == c.Member.Vacant(), c.OldKey == Revoked:
 		case was.Vacant():
 			*seated++
 		default:
@@ -354,7 +354,7 @@ func (r *Roster) Granting(q *Request) *Amendment {
 		return a
 	}
 	for _, h := range r.history[q.Changes[0].Node] { // no other amendment can have
-		if h.Since <= q.Since || !q.Changes[0].same(Change{q.Changes[0].Node, h.Member, h.oldKey}) {
+		if h.Since <= q.Since || h.oldKey != Revoked && !q.Changes[0].same(Change{q.Changes[0].Node, h.Member, h.oldKey}) {
 			continue
 		}
 		a := r.amendments[h.Since-1]

@@ -21,7 +21,7 @@ type OldKey uint8
 const (
 	// Retired is for the key that the change ends. It gets no link, but builders take its segments.
 	Retired OldKey = iota + 1
-	// Revoked shuts out all the seat's keys that were retired.
+	// Revoked shuts out all the seat's keys that were retired. Its change has no entry, and the seat stays as it is, whatever its holder does meanwhile.
 	Revoked
 )
 
@@ -40,12 +40,22 @@ func (k *OldKey) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// EntryAfter is what a change leaves its seat with.
+func (r *Roster) EntryAfter(c Change) genesis.Member {
+	if c.OldKey == Revoked {
+		return r.Latest(c.Node).Member
+	}
+	return c.Member
+}
+
 func (r *Roster) checkOldKey(c Change) error {
 	switch {
 	case c.OldKey == Retired && !r.g.IsRelay(c.Node):
 		return errors.New("only a relay can be retired; remove or replace a builder")
 	case c.OldKey == Retired && !c.Member.Vacant() && c.Member.MemberKey == r.Latest(c.Node).MemberKey:
 		return errors.New("its key would be retired, and keep the seat")
+	case c.OldKey == Revoked && !c.Member.Vacant():
+		return errors.New("a revocation leaves the seat as it is, so it names no member")
 	case c.OldKey == Revoked && !r.hasRetiredKey(c.Node):
 		return errors.New("it has no retired key to revoke")
 	}

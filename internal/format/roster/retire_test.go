@@ -44,10 +44,10 @@ func TestARetiredKeysSegmentsLapseOnceItIsRevoked(t *testing.T) {
 	late := fixture.Tick + 1000
 	for _, next := range []genesis.Member{nobody, newcomer} {
 		removed := grant(first, byQuorum(first, next, 0))
-		want(t, "revoking a removed key", removed, byQuorum(removed, next, roster.Revoked), roster.ErrInvalid)
+		want(t, "revoking a removed key", removed, byQuorum(removed, nobody, roster.Revoked), roster.ErrInvalid)
 		retired := grant(first, byQuorum(first, next, roster.Retired))
 		refilled := grant(retired, byQuorum(retired, key(101).Relay("next:1"), 0))
-		revoked := grant(retired, byQuorum(retired, next, roster.Revoked))
+		revoked := grant(retired, byQuorum(retired, nobody, roster.Revoked))
 		if lapsed(retired, late) || lapsed(refilled, late) {
 			t.Error("a retired key's segment has lapsed")
 		}
@@ -68,4 +68,22 @@ func TestARetiredKeyLastsOnlyAsLongAsItsRelayCanHaveItems(t *testing.T) {
 	if lapsed(r, last) || !lapsed(r, last+1) {
 		t.Errorf("lapsed is %v in the last tick, and %v in the next", lapsed(r, last), lapsed(r, last+1))
 	}
+}
+
+func TestARevocationNeitherUndoesTheNextHoldersChangeNorIsVoidedByIt(t *testing.T) {
+	holder := key(101)
+	retired := grant(first, byQuorum(first, holder.Relay("next:1"), roster.Retired))
+	revocation := byQuorum(retired, nobody, roster.Revoked)
+	for _, entry := range []genesis.Member{holder.Relay("moved:1"), key(102).Relay("next:1"), nobody} {
+		changed := grant(retired, network.Request(retired, 0, entry, holder))
+		want(t, "the revocation", changed, revocation, nil)
+		revoked := grant(changed, revocation)
+		if h := revoked.Latest(0); h.MemberKey != entry.MemberKey || h.Address != entry.Address {
+			t.Errorf("the seat has %v at %q, want %v at %q", h.MemberKey, h.Address, entry.MemberKey, entry.Address)
+		}
+		if !lapsed(revoked, fixture.Tick+1000) || revoked.Granting(revocation) == nil {
+			t.Error("the key is not revoked")
+		}
+	}
+	want(t, "a revocation with an entry", retired, byQuorum(retired, holder.Relay("next:1"), roster.Revoked), roster.ErrInvalid)
 }

@@ -116,7 +116,7 @@ func (r *Roster) With(a *Amendment) *Roster {
 		if !grant.Member.Vacant() && grant.Member.MemberKey != h.MemberKey {
 			h.Term++
 		}
-		if h.Member, h.Since, h.oldKey = grant.Member, a.Number, grant.OldKey; grant.ByBuilders {
+		if h.Member, h.Since, h.oldKey = r.EntryAfter(grant.Change), a.Number, grant.OldKey; grant.ByBuilders {
 			h.decided = a.Number
 		} else {
 			h.asked = from
