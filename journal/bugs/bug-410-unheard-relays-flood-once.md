@@ -13,3 +13,5 @@ In the simulator at full size, such a burst brought a builder 28 MB/s of exports
 **Not built.** Unheard origins could share only the sum of their equal parts. By calculation the test's 64 relays would then have 180,000 items. But a whole tenth would still empty the store, and a gateway that was cut off when the builder started would lose its backlog.
 
 **Left to try.** To learn origins' loads from the chain's batches, which every builder has. To believe no unheard origin while a quorum of builders is linked and nearly all relays' pledges come.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. One fix is ruled out by a calculation, and two are untried, so nothing shows that none is possible. Nor is it shown that the bug costs only time: an item expires if a flood outlasts it.

@@ -56,3 +56,7 @@ The loss itself was not reproduced. In virtual time, among 40 builders and 25 ho
 A builder was made to ask the others about an origin's live segments as soon as they passed two claims, so as to find a twin before any block does.
 In `TestBusyTwinsSegmentsReachEveryBuilderByTheNextBlock` that left 15,000 items for further blocks, in place of 9,500, so it was not kept.
 The likely cause, which was not traced: a block has only 2,048 items of a known equivocator until a quorum holds them, and takes an unknown one's whole. Prints in the announcements would meet the same limit.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. Nothing here shows that no fix is possible. The attempt on the first row was measured once and not traced, so it says nothing sure about prints.
+A starting builder need not choose between waiting for a quorum and not waiting. It could withhold vouchers only until the builders in its reach have answered or timed out, which would close the second case and spare a halt.
+The survey also learns nothing while hostile and absent builders leave only a third to report.

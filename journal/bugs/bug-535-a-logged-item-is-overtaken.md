@@ -24,3 +24,5 @@ The runs on real machines were not repeated, and none of their items was traced.
 **Left to try.** A segment could name its predecessor as a hint, which binds no voter, and for which an honest proposer waits one block. That changes the segment's format. It would mend the last two rows whenever promise 3 holds.
 
 **Tests.** That scenario fails with one more violation than its mark if the fix is undone. `TestAnOwedSegmentDoesNotPassOneThatIsOutOfReach`, in `builder`, is the first row, and is expected to fail.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The first row is a true conflict between two promises. For the other two, no fix has been ruled out or tried: the hint costs a format, and at most one block.

@@ -68,3 +68,5 @@ In `TestADeliveredItemWaitsForNoSegmentThatEveryHonestBuilderLacks` B was then i
 A busy relay is past it at once. So the bug stays wherever builders are away for long, and a higher limit only fills the pools sooner. A hostile builder could still keep both items back.
 
 The other two ways were not built. One changes only a word, and the other refuses nearly every item of a steady client.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The two runs stand, and the attempt was a real one. Its limit of 64 items is not what defeats it: B's segment must hold all that B waits for, which grows without bound in a halt. So repeats end in refusals or in links.

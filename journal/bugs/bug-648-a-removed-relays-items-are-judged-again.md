@@ -52,3 +52,6 @@ The relay still resubmits, since it would not hear of being revoked, so its item
 **Weighed, and not built.** `remove` could retire unless told otherwise. But it is the documented answer to a theft, and every script for that would then let the thief back in.
 
 **Still open** is the case of the two runs: the honest process of a key that is shut out. `removed-and-declined` now declines only half of the items, and its mark excuses one miss, in place of all of promise 11.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The two runs stand for a key that is shut out. Retiring ends the loss only for a relay that runs, and reaches a builder itself, within its items' lives. If it reaches only relays, they still judge its items.
+On real processes the fix held, but it caused bugs [886](bug-886-a-retired-key-meets-the-next-keys-links.md), [887](bug-887-a-retired-key-strains-the-next.md) and [888](bug-888-a-revocation-undoes-a-move.md).

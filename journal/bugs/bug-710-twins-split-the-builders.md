@@ -10,3 +10,5 @@
 Orphans with no chain would do, and are not built.
 
 **Expected failure:** `TestWithNoChainATwinsReplicatedItemReachesEveryBuilder`.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The objections to asking every builder are sound. But the page names a fix that would do, and none was attempted. The bug is open for want of work.

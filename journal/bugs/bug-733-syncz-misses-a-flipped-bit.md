@@ -16,3 +16,6 @@ A folder that can be read in 200 ms has a round of 10 s. By arithmetic, 60 GB on
 It has 2 s to answer, and may have 60 GB to read. To fail until a round has ended would not be exact either, since a file can be damaged after its turn.
 
 **Tests.** `TestABuilderMendsABitThatFlippedUnseen` fails without the fix. `TestAReviewFindsABitThatFlippedUnseen` is what is left, and is expected to fail.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. No probe can be exact within 2 s. But the last objection proves too much, since a file can also be damaged just after an exact answer.
+An operator needs only that every batch was read after the decision to wipe. A builder could read them all at full speed when its owner asks, and fail the probe meanwhile: two minutes for those 60 GB. That is left to try.

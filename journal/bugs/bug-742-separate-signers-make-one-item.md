@@ -16,3 +16,7 @@ That is a certain wrong result in place of a rare one. The commands and Python c
 Every other byte of an item is the caller's or the expiry's, so no fix is possible while items keep their format.
 
 **Test.** `TestWalletsThatShareNothingMakeDifferentItemsOfEqualPayments` is expected to fail. Different nonces avoid the bug.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The argument holds for signers that share nothing, not even a relay. It does not cover the rest of what is left.
+A second signer looks like a retry to the relay, but its wallet knows that it has not retried. If a relay said that it had the item already, a wallet could report that on a first try.
+And processes with one key file could reserve ranges of expiries under a short lock. So these cases have fixes left to try.

@@ -28,3 +28,5 @@ And while it went on taking its peers' proofs and trying builders, the first app
 **Still open.** The relay can't know its line before it has tried it, so some line is always too thin for what it took meanwhile. What fills a line of 120 kbit/s, on which a proof should take 9 s, was not traced.
 
 **Expected failure:** `open/a-line-too-thin-for-one-proof`, whose items live for 25 s. The simulator also lets closed links send all that they had begun, so no appeal gets through there.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The argument holds only for a line that can't carry one proof within an item's life, which is under 20 kbit/s for 60 s. Above that the limit is the call's 16 s, which is a choice. So the loss at 120 kbit/s has a fix left to try.

@@ -25,3 +25,5 @@ The first row could cost less. A refusal that comes before the wallet has sent a
 **Tried: the first row, at that lower price,** in the Go wallet. Only a refusal before any upload, or of bytes that no relay could take, stayed conclusive. The bug's test then passed, and two others failed:
 `TestSubmitSaysWhetherTheItemMayHaveGotIn` and `TestAWalletLooksForTheEarlierItemsRelayOnlyWhileThatIsFree`. They hold two promises to users with no such proxy: that a relay's own refusal lets them sign again, and that sending in order finds the right relay behind a balancer.
 The trial was taken back, since it breaks programs that follow the API's page for the sake of a proxy that the same page forbids.
+
+**Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The trial was a real one, and the two tests that it broke hold documented promises. It confirms a conflict between promises, and not that no fix is possible. The second row is untried.
