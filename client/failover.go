@@ -63,12 +63,12 @@ type round struct {
 }
 
 // offer tries each relay that has not rejected the bundle. It asks for room before each upload if every relay has refused, and so none has the items from this wallet.
-func (d *delivery) offer(ctx context.Context, refused bool) round {
+func (d *delivery) offer(ctx context.Context, refused bool, except ...*Node) round {
 	w, pause, reached := d.wallet, maxPause, false
 	first := int(w.first.Load())
 	for i := range w.relays {
 		at := (first + i) % len(w.relays)
-		if rejects(d.failures[at]) {
+		if rejects(d.failures[at]) || slices.Contains(except, w.relays[at]) {
 			continue
 		}
 		relay := *w.relays[at]

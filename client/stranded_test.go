@@ -24,6 +24,24 @@ func TestWaitingSendsAnItemThatIsNeverReplicatedToAnotherRelay(t *testing.T) {
 	})
 }
 
+func TestAStrandedItemPassesOverARelayThatWontTakeIt(t *testing.T) {
+	for name, answer := range map[string]any{"dead": errDown, "declining": rejection(422, "declined")} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cutOff := says(Story{State: StateCovered})
+				w, s := walletOf(t, says(answer), cutOff, says(Story{State: StateIncluded, Final: true, Replicated: true}))
+				receipt, err := w.Submit(t.Context(), s)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if story, err := w.Wait(t.Context(), receipt, nil); story.State != StateIncluded || len(cutOff.posts) != 1 {
+					t.Errorf("after %d uploads to the relay that is cut off it is %q: %v", len(cutOff.posts), story.State, err)
+				}
+			})
+		})
+	}
+}
+
 func TestAPasswordThatIsNotEscapedIsNotShown(t *testing.T) {
 	for _, password := range []string{"#secret", "123/secret", "?secret"} {
 		if shown := NewNode("http://user:"+password+"@relay", nil).URL(); strings.Contains(shown, "secret") {

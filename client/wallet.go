@@ -280,14 +280,13 @@ func (w *Wallet) awaitFinal(ctx context.Context, b Bundle, position int, holders
 		}
 		news, ok := ask(ctx, *holders, story.ID)
 		gone := news.State == StateLost || !ok && time.Since(heard) > patience
-		other := slices.IndexFunc(w.relays, func(n *Node) bool { return !slices.Contains(*holders, n) })
-		stranded := ok && !news.Replicated && !news.Final && time.Now().After(overdue) && other >= 0 // its relay may be cut off
-		if stranded {
-			overdue = time.Now().Add(w.tick.Of(overdueTicks))
-			w.first.Store(int64(other))
+		stranded := ok && !news.Replicated && !news.Final && time.Now().After(overdue) // its relay may be cut off
+		var except []*Node
+		if stranded && !gone {
+			overdue, except = time.Now().Add(w.tick.Of(overdueTicks)), *holders
 		}
 		if (gone || stranded) && b.lifeLeft() > w.minLife {
-			if again := d.offer(ctx, false); again.err == nil {
+			if again := d.offer(ctx, false, except...); again.err == nil {
 				news, ok = again.receipt.Stories[position], true
 				if !slices.Contains(*holders, again.receipt.Relay) {
 					*holders = append(*holders, again.receipt.Relay)
