@@ -4,21 +4,22 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 )
 
 func TestEveryClientTakesTheSameCodesAsConclusive(t *testing.T) {
-	want := slices.Sorted(slices.Values(notAccepted))
-	for _, path := range []string{"python/src/tidewater/errors.py", "../examples/browser/wallet.ts"} {
+	// A page can't count its connections, so it leaves out each code that one relay can give after another has taken the item.
+	ofEveryRelay := slices.DeleteFunc(slices.Clone(notAccepted), func(code string) bool {
+		return !slices.Contains([]string{"truncated", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed", "bad_proof", "wrong_network"}, code)
+	})
+	for path, codes := range map[string][]string{"python/src/tidewater/errors.py": notAccepted, "../examples/browser/wallet.ts": ofEveryRelay} {
 		source, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
 		}
 		list := regexp.MustCompile(`"truncated"[^\]}]*`).FindString(string(source))
 		got := slices.Sorted(slices.Values(regexp.MustCompile(`\w+`).FindAllString(list, -1)))
-		fewer := len(got) > 0 && !slices.ContainsFunc(got, func(code string) bool { return !slices.Contains(want, code) })
-		if !slices.Equal(got, want) && !(fewer && strings.HasSuffix(path, ".ts")) { // a page can't count its connections
+		if want := slices.Sorted(slices.Values(codes)); !slices.Equal(got, want) {
 			t.Errorf("%s lists %q, want %q", path, got, want)
 		}
 	}
