@@ -20,6 +20,7 @@ from tidewater import (
     NotAccepted,
     OutOfOrder,
     Payment,
+    Problem,
     Stopped,
     TidewaterError,
     Undecided,
@@ -28,7 +29,9 @@ from tidewater import (
 
 FEE = 3
 HEADER = ["nonce", "recipient", "amount"]
-SHRINK = 10  # by how much each new try cuts the bundles, since a relay's quota or its application may be what refused them
+SMALL_BUNDLE = 100  # for a second try
+SHRINK = 10  # by how much bundles are cut once a relay's quota or its application has refused one
+MOST_BUNDLES = 500  # of a later try, or the first could expire while the rest are proven
 
 
 def read(path: str) -> dict[Payment, int]:
@@ -66,6 +69,7 @@ class Books:
         self.db.execute("PRAGMA synchronous = EXTRA")  # by default a power cut can undo the last commit, after its items were sent
         self.db.execute("CREATE TABLE IF NOT EXISTS signed (place INTEGER PRIMARY KEY, bundle BLOB, items INTEGER)")
         self.db.execute("CREATE TABLE IF NOT EXISTS fates (id TEXT PRIMARY KEY, state TEXT, height INTEGER)")
+        self.db.execute("CREATE TABLE IF NOT EXISTS refused (items INTEGER)")
 
     def bundles(self) -> list[Bundle]:
         return [Bundle.from_bytes(*row) for row in self.db.execute("SELECT bundle, items FROM signed ORDER BY place")]
@@ -87,8 +91,9 @@ class Books:
                 sys.exit(f"line {line} is not what was signed in {self.path}. Put new payments, and only those, in a file with a new name. Nothing was sent")
             taken = {payment_of(body) for body in saved if body.id not in never}
             due = [payment for payment in payments if payment not in taken]
-            if expired := [len(bundle.bodies) for bundle in self.bundles() if due and due[0] in map(payment_of, bundle.bodies)]:
-                per_bundle = max(1, expired[-1] // SHRINK)
+            if saved:
+                per_bundle = min(per_bundle, SMALL_BUNDLE, *(max(1, items // SHRINK) for (items,) in self.db.execute("SELECT items FROM refused")))
+                due = due[: per_bundle * MOST_BUNDLES]
             for bundle in prover.prove_all(due, per_bundle=per_bundle):
                 self.db.execute("INSERT INTO signed (bundle, items) VALUES (?, ?)", (bytes(bundle), len(bundle.bodies)))
 
@@ -96,17 +101,21 @@ class Books:
         """Sends the bundles that have not ended, and saves every final fate."""
         ended = self.ended("included") | self.ended("never")
         bundles, fates = [bundle for bundle in self.bundles() if not all(i in ended for i in bundle.ids)], []
+        cause = None
         try:
             fates = wallet.send_in_order(bundles)
         except (Stopped, OutOfOrder) as error:
             print(error, file=sys.stderr)
-            fates = error.fates
+            fates, cause = error.fates, error.__cause__
         except (Undecided, NotAccepted, ValueError) as error:
             print(error, file=sys.stderr)
+            cause = error.__cause__
             with suppress(TidewaterError):  # the lines are then listed as unknown
                 fates = wallet.fates([body for bundle in bundles for body in bundle.bodies])
         with self.db:
             self.db.executemany("INSERT OR IGNORE INTO fates VALUES (?, ?, ?)", [(f.id, f.state, f.height) for f in fates if f.final])
+            if isinstance(cause, Problem) and cause.code in ("oversized", "over_quota", "checker_failing"):  # an outage is no reason for small bundles, which are slow
+                self.db.execute("INSERT INTO refused VALUES (?)", [max(len(bundle.bodies) for bundle in bundles)])
 
 
 def spans(lines: list[int]) -> str:

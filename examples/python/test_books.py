@@ -182,11 +182,16 @@ def test_a_commit_also_syncs_its_folder(recipe: str, tmp_path: Path) -> None:
     assert books.db.execute("PRAGMA synchronous").fetchone() == (extra,)
 
 
-def test_each_new_try_has_smaller_bundles(chain: Chain) -> None:
+@pytest.mark.parametrize(("code", "sizes"), [("checker_failing", [30] + [3] * 10 + [1] * 30), ("not_ready", [30] * 3)])
+def test_each_new_try_has_smaller_bundles_only_if_that_can_help(chain: Chain, monkeypatch: pytest.MonkeyPatch, code: str, sizes: list[int]) -> None:
+    def refuse(*_: object, **__: object) -> list[Story]:
+        raise tidewater.NotAccepted(tidewater.Problem(503, {"code": code}))
+
+    monkeypatch.setattr(chain, "submit", refuse)
     chain.expiring = set(range(30))
     for _ in range(3):
         assert "not paid: lines 1-30" in bulk(rows(*range(30)))
-    assert [items for (items,) in sqlite3.connect("day.csv.signed").execute("SELECT items FROM signed ORDER BY place")] == [30] + [3] * 10 + [1] * 30
+    assert [items for (items,) in sqlite3.connect("day.csv.signed").execute("SELECT items FROM signed ORDER BY place")] == sizes
 
 
 def test_nothing_is_signed_by_a_slow_clock(chain: Chain) -> None:

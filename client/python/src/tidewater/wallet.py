@@ -193,7 +193,8 @@ class Wallet:
         if all_included(len(bundles)):
             return _in_order(ended)
         ended += [self._wait(bundle, lambda: None) for bundle in bundles[len(ended) :]]  # an earlier call may have sent them
-        raise Stopped(str(failure.args[0]) if failure else "they expired", [fate for fates in ended for fate in fates])
+        reason = failure.args[0] if failure else None
+        raise Stopped(str(reason or "they expired"), [fate for fates in ended for fate in fates]) from reason
 
     def _known(self, bundle: Bundle) -> bool:
         try:
