@@ -168,6 +168,21 @@ func TestAPageOnAnAllowedOriginPaysOnceThroughACrash(t *testing.T) {
 	}
 }
 
+func TestAPageOnAnAllowedOriginKeepsANewKeyThroughACrash(t *testing.T) {
+	needExample(t)
+	ctx := openBrowser(t)
+	senderUntilACrash := func() string {
+		check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet)))
+		await(ctx, t, `all("#sender")[0].textContent.length == 64`)
+		sender, err := chromedp.Run(ctx, chromedp.Evaluate[string](`localStorage.clear(), document.querySelector("#sender").textContent`))
+		check(t, err)
+		return sender
+	}
+	if before, after := senderUntilACrash(), senderUntilACrash(); before != after {
+		t.Errorf("it showed %s, and now signs as %s", before, after)
+	}
+}
+
 func wantDoubt(ctx context.Context, t *testing.T) {
 	await(ctx, t, `/Nothing was paid|may be included all the same/.test(all("ol")[0].textContent)`)
 	said, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("ol").innerText`))

@@ -32,6 +32,12 @@ func needExample(t *testing.T) {
 	}
 }
 
+// clickSend waits for the page's script, which reads its books from the disk after the page has loaded.
+func clickSend(ctx context.Context, t *testing.T) {
+	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
+	check(t, chromedp.Do(ctx, chromedp.Click("button")))
+}
+
 func TestAPageOnAnAllowedOriginSendsAndFollowsAnItem(t *testing.T) {
 	needExample(t)
 	ctx := openBrowser(t)
@@ -40,7 +46,8 @@ func TestAPageOnAnAllowedOriginSendsAndFollowsAnItem(t *testing.T) {
 		check(t, chromedp.Do(ctx, chromedp.Navigate(origin),
 			chromedp.SendKeys("[name=relay]", devnet.Relays[2]), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
 			chromedp.SendKeys("[name=prover]", prover), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
-			chromedp.SendKeys("[name=amount]", "18446744073709551600"), chromedp.SendKeys("[name=fee]", "3"), chromedp.Click("button")))
+			chromedp.SendKeys("[name=amount]", "18446744073709551600"), chromedp.SendKeys("[name=fee]", "3")))
+		clickSend(ctx, t)
 	}
 
 	send(strings.Replace(devnet.wallet, "127.0.0.1", "localhost", 1))
@@ -67,7 +74,8 @@ func TestAPageOnAnAllowedOriginPaysSeveralRecipientsInOneBundle(t *testing.T) {
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
 		chromedp.SendKeys("[name=relay]", devnet.Relays[2]), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
 		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)+" "+strings.Repeat("0a", 32)),
-		chromedp.SendKeys("[name=amount]", "4"), chromedp.SendKeys("[name=fee]", "3"), chromedp.Click("button")))
+		chromedp.SendKeys("[name=amount]", "4"), chromedp.SendKeys("[name=fee]", "3")))
+	clickSend(ctx, t)
 	await(ctx, t, `/Failed|it costs.*it costs/.test(all("ol")[0].textContent)`)
 	said, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("ol").innerText`))
 	if check(t, err); strings.Count(said, "is included, and that is final.") != 2 {
@@ -102,7 +110,8 @@ func TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterASilence(t *testing.T) {
 		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
 		chromedp.SendKeys("[name=amount]", "1"), chromedp.SendKeys("[name=fee]", "3")))
 	for clicks := 1; clicks <= 2; clicks++ {
-		check(t, chromedp.Do(ctx, chromedp.Click("button")))
+		check(t, chromedp.Do(ctx))
+		clickSend(ctx, t)
 		await(ctx, t, fmt.Sprint(`all("ol")[0].textContent.split("Failed:").length > `, clicks))
 	}
 	if len(bodies) < 2 {

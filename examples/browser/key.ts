@@ -2,7 +2,7 @@
 import { ml_dsa44 } from "@noble/post-quantum/ml-dsa.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import "./durable.js"; // which first puts back what a crash has undone
+import { save } from "./durable.js"; // which first puts back what a crash has undone
 
 export type Payment = { targets: string[]; amount: bigint; fee: bigint };
 
@@ -11,6 +11,7 @@ const lifetimeMs = 60_000;
 
 // Any script of this origin can read the seed here. A wallet for real money would encrypt it, and have it backed up.
 localStorage.seed ??= bytesToHex(randomBytes(32));
+await save("seed"); // before anybody is told to pay this key
 const { publicKey, secretKey } = ml_dsa44.keygen(hexToBytes(localStorage.seed));
 
 /** The name by which items refer to the key. */
