@@ -8,7 +8,7 @@ from typing import Any
 from acks import REPAIR_LASTS
 from checks.fates import ANSWER_WITHIN, ENDS_WITHIN
 
-from .facts import SIX, TICK, Facts, Miss, group
+from .facts import EVENT_LAG, SIX, TICK, Facts, Miss, group
 
 
 def fates(j: Facts) -> Iterator[Miss]:
@@ -48,8 +48,10 @@ def _is_true(j: Facts, fate: dict[str, Any], asked: float, stated: int, own: int
 
 def told(j: Facts) -> Iterator[Miss]:
     """Promise 66."""
+    unseated = list(_unseated(j))
     for call in getattr(j.r, "fates", ()):
-        calm = _calm(j, call.node, call.sent, call.answered)
+        calm = _calm(j, call.node, call.sent, call.answered) and not any(
+            node == call.node and start < call.answered and call.sent < end for node, start, end in unseated)
         j.seen[66] += calm
         untold = call.status != 200 or any(fate["state"] == "unknown" for fate in call.told)
         if calm and (untold or call.answered - call.sent - j.stalled(call.sent, call.answered) > ANSWER_WITHIN):
@@ -57,6 +59,13 @@ def told(j: Facts) -> Iterator[Miss]:
         for (item, stated), fate in zip(call.questions, call.told):
             if fate["state"] in ("unseen", "pending") and (why := _stale(j, call, item, stated, fate["state"], calm)):
                 yield Miss(66, f"`{fate['state']}` {why}, {j.state_of(call.node, call.answered)}", f"{j.where(call)}: {fate}", j.starved(call.sent - SIX, call.answered))
+
+
+def _unseated(j: Facts) -> Iterator[tuple[int, float, float]]:
+    """Each builder that runs on with no seat, and so is not ready: from its last block, for as long as its status says so."""
+    for node, said in group((s for s in j.r.statuses if "left the roster" in s.said.get("not_ready", "")), lambda s: s.node).items():
+        if decided := [e.at for e in j.r.events if e.node == node and e.kind == "decided" and e.at < said[-1].answered]:
+            yield node, max(decided) - EVENT_LAG, said[-1].answered + 2 * TICK
 
 
 def _stale(j: Facts, call: Any, item: str, stated: int, state: str, calm: bool) -> str:
