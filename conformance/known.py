@@ -61,7 +61,7 @@ BY_CHANCE = {
     "halt-near-the-rating": {700: {f"23: too many `unconfirmed` in all, {BUSY}": 650, f"23: too many `unconfirmed` outside repair, {BUSY}": 650, f"14: not told as replicated, after a fault, {BUSY}": 90}},
     "stories-after-a-halt": {700: {f"23: too many `unconfirmed` in all, {BUSY}": 2000, f"23: too many `unconfirmed` outside repair, {BUSY}": 2000,
                                    f"14: not told as replicated, after a fault, {BUSY}": 15, f"14: not told as replicated, with no fault, {BUSY}": 15}},
-    "fates-in-churn": {55: {"41: the chain stands still": 2}},
+    "fates-in-churn": {55: {HALT: 2, EXPIRES: Grave(1000), "66: `unseen` 25 s after its expiry": Grave(40)}},
     "rating-40": {84: {"21: over": 2}},
     "overload-as-relays-return": {84: {"21: over": 1}, 85: {"22: under": 1}},
 }

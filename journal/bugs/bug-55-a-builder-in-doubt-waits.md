@@ -31,3 +31,8 @@ But a builder would then sign on the silence of others, which an old disk or a l
 So the chain stood for 67 s, until 7 s after the last fault. The judge counts the longest stretch with under a third away, which was 17 to 25 s, as at e9d4227. That script now has this bug's mark.
 
 The argument was checked again, and stands. The status now gives the remedy beside the absent builders, as `TestOperatorsGiveUpOnABuilderThatNeverTestifies` checks.
+
+**Items expire in that halt.** In four later runs of `fates-in-churn`, on real processes, the judge counted 432 to 476. In one, batch 7 was decided at 22 s and batch 8 at 92 s, and the last fault ended at 80.4 s.
+The logs of another show the waits above throughout: each builder in doubt waits for one that is away, or gives the chain its 5.8 s, and the next fault begins that again.
+The halt also outlasts the 10 s of repair that promise 66 allows. `never` takes a witnessed batch, so two runs had 2 and 19 fates that were still `unseen` 25 s after their expiry. Those that we read were asked for at 90 to 93 s. The script's mark now names and caps both kinds.
+One run also lost a batch, which is [bug 905](bug-905-final-though-never-dealt.md).

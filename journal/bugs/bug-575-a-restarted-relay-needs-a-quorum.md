@@ -19,4 +19,4 @@ Three earlier forms of that script showed nothing. One had one mesh, and two had
 
 **Tests.** `TestARestartedRelayNeedsNoQuorumForReplicatedAndCallsNoIncludedItemPending`, and the script above. Both scripts have lost their marks.
 
-The script went from 19 `unconfirmed` of 19 to 0 of 24. Two runs of `chained-with-after`, on cores too busy for a verdict, each still had two at a restarted relay with no quorum. Those are not traced.
+The script went from 19 `unconfirmed` of 19 to 0 of 24. Two runs of `chained-with-after`, on cores too busy for a verdict, each still had two at a restarted relay with no quorum. Such answers are [bug 908](bug-908-a-search-outlasts-the-request.md).

@@ -13,5 +13,8 @@
 **Tests.** `TestAnItemThatCannotBeToldFailsNoCallForOthers`, `TestARelayTellsTheFatesThatItCanWithinItsTime`, and a new case in each wallet's test of one node's ignorance.
 
 **Seen beside it, on real processes, and at 2a9c06a too.** In `exit-queue-in-churn`, one builder can't tell some fates in the seconds before a seat changes hands. In `fates-in-churn` the chain stands for 25 s, and over 400 items expire.
-One of two runs of that script after this change also gave up batches 1 to 7, on starved cores. None of these is traced.
+One of two runs of that script after this change also gave up batches 1 to 7, on starved cores. The halt is [bug 55](bug-55-a-builder-in-doubt-waits.md), and the loss, which was of batch 7 alone, is [bug 905](bug-905-final-though-never-dealt.md).
 Requests for evidence got 28 to 61 503s in a run, where they got 0 or 1, and about as many succeeded. That is probably because the checker now asks nodes whose call for fates used to fail.
+
+**In `exit-queue-in-churn` the judge was wrong.** In the run that we traced, the leaving builder decided its last block at 265.9 s, and from then on said that it was not ready: "its key has left the roster". The misses were at 266.2 to 268.3 s.
+The script notes the change only when `roster submit` returns, at 268.6 s. Promise 66 is of ready nodes, so the judge now asks no fates of such a builder after its last block. Its answers must still be true.

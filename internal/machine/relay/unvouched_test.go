@@ -1,0 +1,78 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+)
+
+func TestLostVouchersComeAgainThoughTheItemsBatchIsDecided(t *testing.T) {
+	for _, decided := range []bool{false, true} {
+		s := withFourBuilders(t)
+		s.blocks(6)
+		s.unsaved = true // so no further batch is witnessed
+		rewrite(s.Stage, func(_, _ genesis.Node, _ *wire.Vouchers) wire.Message { return nil })
+		body := lasting(s.Stage, time.Minute)
+		accept(t, s.Stage, 0, body)
+		if s.Ticks(6); decided {
+			if s.blocks(2); s.included[body.ID()] == 0 {
+				t.Fatal("the item was not included")
+			}
+		}
+		if replicated(s.Stage, body) {
+			t.Fatal("the vouchers were not lost")
+		}
+		s.Intercept = nil
+		if s.Ticks(10); decided {
+			knownbug.Expect(t, 907, !replicated(s.Stage, body), "every builder has the item's batch, and the story does not say replicated")
+		} else if !replicated(s.Stage, body) {
+			t.Error("the vouchers of a pending item did not come again")
+		}
+	}
+}
+
+// A relay that is passing on another inquiry gives such an answer.
+func TestAFewEmptyAnswersToSearchesCostARestartedRelayNoReplicated(t *testing.T) {
+	unconfirmed := func(empty int) (count int) {
+		s, _ := restartedInAShard(t)
+		for range 5 { // each at another point of the relay's tick
+			left := empty
+			rewrite(s.Stage, func(_, to genesis.Node, m *wire.Verdict) wire.Message {
+				if to != 0 || m.ForFates || left == 0 {
+					return m
+				}
+				left--
+				return new(wire.Verdict)
+			})
+			body, next := lasting(s.Stage, 10*time.Second), s.Time().Add(5100*time.Millisecond)
+			if told(t, s.Stage, 0, body) == core.CodeUnconfirmed {
+				count++
+			}
+			if s.Pass(next.Sub(s.Time())); !replicated(s.Stage, body) {
+				t.Error("the story never says replicated")
+			}
+		}
+		return count
+	}
+	if count := unconfirmed(0); count > 0 {
+		t.Errorf("with no fault, %d requests are unconfirmed", count)
+	}
+	count := unconfirmed(3)
+	knownbug.Expect(t, 908, count > 0, "every builder has vouched, and %d requests of 5 are unconfirmed", count)
+}
+
+func TestABuilderInTheExitQueueCountsForAnItemThatExpiresBeforeItLeaves(t *testing.T) {
+	const leaver = 3
+	s := stage.New(fixture.NewChain(3, 4, time.Second).With(fixture.Dated))
+	s.Relay(0).Follower().Adopt(chain.TrustIn(throughTheQueue(s, leaver, genesis.Member{})[0]))
+	failDisks(s, leaver, leaver+1)
+	code := told(t, s, 0, lasting(s, 10*time.Second))
+	knownbug.Expect(t, 909, code == core.CodeUnconfirmed, "half of the builders have vouched, and neither can leave for minutes")
+}

@@ -1,0 +1,55 @@
+package validator
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+)
+
+func TestABatchThatIsLostBeforeItIsDealtDoesNotCountAsDealt(t *testing.T) {
+	const lost = 3
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		g := r.group(r.chain[1:lost]...)
+		r.store(t, slices.Concat(r.chain[1:lost], r.chain[lost+1:])...)
+		r.v.Witnessed = func() uint64 { return lost - 1 }
+		r.restart()
+		stop := r.run(t)
+		time.Sleep(time.Minute)
+		if stop(); r.v.Batches.Has(lost) || slices.Contains(g.dealt, lost) {
+			t.Fatalf("it has %v, and has dealt %v", r.v.Batches.Heights(), g.dealt)
+		}
+		knownbug.Expect(t, 905, r.v.Dealt() >= lost, "nobody has batch %d, and batches up to %d may become final", lost, r.v.Dealt())
+	})
+}
+
+// A distant group's pieces take half of the time that a builder would be given to send the batch.
+type distant struct{ *group }
+
+func (d distant) Withdraw(ctx context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte) {
+	if !wait.For(ctx, holdOut/2) {
+		return nil, nil
+	}
+	return d.group.Withdraw(ctx, height, fits)
+}
+
+func TestABatchWhosePiecesAreSlowIsNotSkipped(t *testing.T) {
+	const slow = 3
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.v.Deposits = distant{r.group(r.chain[slow])}
+		r.store(t, slices.Concat(r.chain[1:slow], r.chain[slow+1:])...)
+		r.restart()
+		stop := r.run(t)
+		time.Sleep(3 * time.Minute)
+		if stop(); !r.v.Batches.Has(slow) {
+			t.Errorf("its relays have the pieces of batch %d, and it ends with %v", slow, r.v.Batches.Heights())
+		}
+		knownbug.Expect(t, 17, r.v.keeper.base == slow, "it went on without batch %d, whose pieces were on their way", slow)
+	})
+}
