@@ -14,6 +14,7 @@ import (
 	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 )
 
 const (
@@ -125,6 +126,18 @@ const (
 	slowTestimonyRests = 3
 )
 
+// restIfSlow watches one answer. No call outlasts its patience, so any more time was a pause of this process.
+func restIfSlow(answered *backbone.Budget) func(_, _ int) {
+	var began time.Time
+	return func(_, _ int) {
+		if began.IsZero() {
+			began = time.Now()
+		} else if took := time.Since(began); took > slowTestimony {
+			answered.Defer(slowTestimonyRests * min(took, backbone.Patience))
+		}
+	}
+}
+
 // ask may be called again before a witness has answered. Only one of its answers can then
 // be larger than usual. All are decoded one at a time, and within the witness's budget.
 func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
@@ -139,14 +152,7 @@ func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 		noticeBytes = min(noticeBytes, usualNoticeBytes)
 	}
 	limit := 3 * (noticeBytes + (maxShown+1)*voteBytes) / 2 // in base 64
-	var began time.Time
-	reply, err := e.Backbone.CallWatched(ctx, witness, witnessService, binary.BigEndian.AppendUint64(nil, mine), limit, func(_, _ int) {
-		if began.IsZero() {
-			began = time.Now()
-		} else if took := time.Since(began); took > slowTestimony {
-			e.answered[witness].Defer(slowTestimonyRests * took)
-		}
-	})
+	reply, err := e.Backbone.CallWatched(ctx, witness, witnessService, binary.BigEndian.AppendUint64(nil, mine), limit, restIfSlow(&e.answered[witness]))
 	if err != nil {
 		return findings{}, err
 	}
