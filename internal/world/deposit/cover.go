@@ -130,7 +130,11 @@ func (d *Dealer) covered(ctx context.Context, rising []uint64, floor uint64) uin
 }
 
 // answerCover keeps another relay's piece, or gives the height's highest up to the part that is asked for.
+// It takes none unless the disk has as much room for them as its own pieces need, since each could push out the last.
 func (s *shelf) answerCover(request frame) frame {
+	if len(request.piece) > 0 && s.parts.left() < s.room {
+		return frame{}
+	}
 	first := request.height<<16 | firstCover
 	if name := s.parts.answer(frame{height: request.height<<16 | uint64(request.part)}).height; len(request.piece) == 0 && name >= first {
 		request.part = uint16(name)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
@@ -101,4 +103,15 @@ func TestCoversTakeABoundedDiskAndPushOutNoPiece(t *testing.T) {
 			b.t.Errorf("covers take %d bytes of %d, and it has the pieces %v", s.parts.bytes, s.parts.room, s.files.Heights())
 		}
 	})
+}
+
+func TestASmallDiskConfirmsNoCoverThatTheNextWouldPushOut(t *testing.T) {
+	for size, takes := range map[int]bool{logBytes + vaultBytes: false, logBytes + 3*vaultBytes: true} {
+		s, _ := twoShelves(t, &smallDisk{vfs.NewMem(), size}, 1)
+		confirmed := s.answerCover(frame{height: 1, part: firstCover, piece: []byte{1}}).height == 1
+		s.answerCover(frame{height: 2, part: firstCover, piece: []byte{2}})
+		if kept := s.parts.files.Has(1<<16 | firstCover); confirmed != takes || kept != takes {
+			t.Errorf("on a disk of %d bytes, the first cover is confirmed: %v, and kept: %v", size, confirmed, kept)
+		}
+	}
 }
