@@ -6,7 +6,7 @@
 
 **Cause.** A fate ended only a story that had already begun.
 
-**Fix.** A story that begins takes any inclusion that the relay remembers. The same script then got `included` in 8 halts of 8. A relay that never heard the fate still has [bug 882](bug-882-a-copy-is-pending-through-a-halt.md).
+**Fix.** A story that begins takes any inclusion that the relay remembers. The same script then got `included` in 8 halts of 8. As with any fate, the relay's own tally must have reached the batch: in soaks, a few stories were still pending up to 1.4 s after their fates, probably for that reason. A relay that never heard the fate still has [bug 882](bug-882-a-copy-is-pending-through-a-halt.md).
 
 **Cost.** Two lookups in memory for each accepted item. Such a story has no `segment`.
 
