@@ -226,3 +226,4 @@ form.addEventListener("submit", (event) => {
     else say("Nothing was paid.");
   });
 });
+form.hidden = false; // until now a click would only have reloaded the page

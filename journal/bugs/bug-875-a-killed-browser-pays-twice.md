@@ -11,3 +11,4 @@
 **Cost.** One sync for each payment.
 
 **Test.** `TestAPageOnAnAllowedOriginPaysOnceThroughACrash`.
+The page now waits for IndexedDB as it loads. A click in that time reloaded it, which failed a test on busy cores, so the form is hidden until then.
