@@ -261,7 +261,14 @@ func (g *Generator) askUntilTold(ctx context.Context, send scenario.Send) bool {
 	retired, giveUp := g.Clock.Elapsed() >= send.Expiry+core.StoryRetention, g.Clock.Elapsed()+record.StoryPatience
 	for {
 		_, problem, inTime := g.ask(ctx, send)
-		if !retired || problem == nil || !problem.Refused() || g.Clock.Elapsed() >= giveUp || !g.Clock.SleepUntil(ctx, g.Clock.Elapsed()+problem.RetryAfter()) {
+		if !retired || problem == nil || !problem.Refused() {
+			return inTime
+		}
+		if g.Clock.Elapsed() >= giveUp {
+			g.Recorder.Story(record.Story{Seq: send.Seq, Try: send.Try, Asked: g.Clock.Now(), State: record.Withheld})
+			return inTime
+		}
+		if !g.Clock.SleepUntil(ctx, g.Clock.Elapsed()+problem.RetryAfter()) {
 			return inTime
 		}
 	}
