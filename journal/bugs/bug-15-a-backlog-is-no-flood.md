@@ -97,6 +97,7 @@ That is `scenarios/open/short-lives-amid-a-backlog.toml`. Every figure below is 
 | now | 0, 0, 0 | 0, 0, 0 |
 
 **Cost.** Such a builder can get the relay's other segments up to six ticks later, new ones too. Late pairs changed by between -10% and 2%, and items that missed two blocks by between -10% and 19%.
+That broke the six ticks on wide lines, and was [bug 900](bug-900-short-lives-hold-up-a-backlog.md). A link now has one such export.
 
 **Tried, and not kept: a cap on what a relay holds unvouched,** at 20 segments. In three such cuts at twice the load nothing expired, where 36, 0 and 49 had, and late pairs fell from about 40,000 to 0, 0 and 2,125.
 But the relays refused 45,000 of 61,000 items, nearly all of which would have been included. Every cut of over 10 s would break the promise that each side accepts its load.

@@ -97,7 +97,7 @@ type columnExported struct {
 func (o *Outbox) exportColumns() {
 	const covers = 2 // the checkpoint's, and a peer's that has brought more back
 	for _, column := range o.publisher.Columns(o.mesh.Peers().Linked()) {
-		if e, _ := o.mesh.Folder().Extract(column.Cells, nil, covers, wire.AnswerBytes(o.cfg.Genesis)); len(e.Segments) > 0 {
+		if e, _ := o.mesh.Folder().Extract(column.Cells, nil, covers, column.Bytes); len(e.Segments) > 0 {
 			o.mesh.Emit(e.Task(core.LaneTick, o.mesh.Time(), func(a proof.Aggregate) core.Event { return columnExported{column, a} }))
 		}
 	}

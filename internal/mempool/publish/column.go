@@ -34,6 +34,7 @@ func (p *Publisher) chooseProof(o *outlet, offered set.Set) {
 // Column is some of the relay's own cells, which a builder is owed in one tick.
 type Column struct {
 	Cells []wire.Cells
+	Bytes int // at which its export is full
 	to    *peers.Peer
 	link  *peers.Link
 	round uint64
@@ -43,11 +44,11 @@ type Column struct {
 func (p *Publisher) Columns(among []*peers.Peer) (owed []Column) {
 	for _, peer := range among {
 		if o := p.outlets[peer]; o != nil && o.owedColumn && o.round == p.round && p.current.Proof != nil {
-			cells := p.untold(o)
+			cells, bytes := p.untold(o), wire.AnswerBytes(p.g)
 			if first := p.overtaking(o, cells); first != nil {
-				cells = first
+				cells, bytes, o.overtook = first, wire.MaxExportBytes(p.g), true
 			}
-			o.owedColumn, owed = false, append(owed, Column{cells, peer, peer.Link, p.round})
+			o.owedColumn, owed = false, append(owed, Column{cells, bytes, peer, peer.Link, p.round})
 		}
 	}
 	return owed

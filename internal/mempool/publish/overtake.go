@@ -11,22 +11,24 @@ import (
 
 // A builder fetches a backlog from the oldest segment, since it can't know what expires first. The backlog's own relay does know.
 //
-// Invariant: what can't wait goes first, but holds up the rest of a link's traffic for six ticks at most.
+// Invariant: what can't wait goes first, in one export, so it holds up the rest of a link's traffic for one tick.
 
 // overtaking returns those of the relay's cells that can't wait, if one of them is behind over an answer's worth of old cells that can. The cells are in order.
+// It returns none if one export can't hold them: the builder fetches many sooner than they could be sent.
 func (p *Publisher) overtaking(o *outlet, column []wire.Cells) (first []wire.Cells) {
-	if set.Ticks(o.offers) > genesis.Delivery {
+	if o.overtook || set.Ticks(o.offers) > genesis.Delivery {
 		return nil
 	}
-	pressed, ahead, stuck := p.pressed(column), 0, false
+	pressed, ahead, weight, stuck := p.pressed(column), 0, 0, false
 	for _, c := range column {
 		if name := c.Cell(p.seat.Origin); pressed[name] {
 			first, stuck = append(first, c), ahead > wire.AnswerBytes(p.g)
+			weight += wire.Weight(p.pool.Live(name))
 		} else if !p.pool.Fresh(c.RowID) {
 			ahead += wire.Weight(p.pool.Live(name))
 		}
 	}
-	if !stuck {
+	if !stuck || weight > wire.MaxExportBytes(p.g) {
 		return nil
 	}
 	return first

@@ -64,6 +64,7 @@ type outlet struct {
 	before     set.Set    // what it knew until the last offer
 	cutoff     item.Time  // of the last offer
 	offers     uint64
+	overtook   bool // see overtaking
 	owedProof  bool
 	told       []set.Tick // a builder's: the rows of our own segments that have been proven to it
 	owedColumn bool       // in place of this tick's proof
