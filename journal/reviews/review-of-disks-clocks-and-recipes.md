@@ -12,8 +12,9 @@ An independent test of the fixes of bugs 733, 734, 850 to 862, 866, 867, 869, 87
 
 - **850.** A relay and a builder started while the syncs, or the reads, of each of their folders failed, and on full disks. They stayed up, leaked no descriptors, and resumed.
 - **734.** A relay's log, its checkpoint and a builder's replicas came back, also on a full disk. Every item was included. The relay refused items for under 3 s.
+- **Both, under load.** Through 90 such starts among four relays and four builders, all 9,119 `logged` items were included.
 - **733.** A lone builder lost no batch to 25 s of read errors, even with its relays down. It mended flipped bits.
-- **862, 866 and 872 to 874.** The first cases pass. In 873's, one bundle of the best 717 was still refused.
+- **852, 858, 862, 866, 867 and 872 to 875.** The first cases pass. In 873's, one bundle of the best 717 was still refused.
 
 With its fix undone, each test of bugs 851 to 862, 866, 869, 870 and 872 to 875 fails.
 
