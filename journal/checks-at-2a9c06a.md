@@ -23,8 +23,23 @@ Three ran on real processes. Each read the code and wrote its rig for 38 minutes
 | The core, with changes to the roster, wrong clocks and hostile nodes | 13 random runs, of 19,000 items, lost nothing. | 863 to 866, 868, 870 |
 | Clients, recipes and embedding | 65,000 items under faults agreed with the chain. `verify` refused 326 spoilt files. | 851 to 861, 867, 869, 875 |
 
+## What the fixes cost
+
+These compare db17d08, which has the fixes up to bug 875, with 594437d.
+
+| check | 594437d | db17d08 |
+| --- | --- | --- |
+| `bench --for 20s` on real processes, alternately: the p99 of a tick's work | 127, 115, 115 ms | 116, 119, 113 ms |
+| `sharded`, simulated | passes, with a p99 of 2.72 ticks | the same |
+| `sharded-faults`, simulated | fails: 1.08% `unconfirmed`, and a builder is not ready twice | fails: 1.05% `unconfirmed` |
+| `sharded-hostile-builders`, simulated | fails: 0.27% `unconfirmed` outside repair; the worst wait is 4.77 ticks | fails: 0.28%, and 5.60 ticks |
+
 ## Seen and not traced
 
+- `TestAVisitorFollowsAnItemOnThePage` failed once beside four full-size simulations. The page sends its item only once, so a refusal would explain it. The test now prints what the page says.
+- At a load average of 300, `conformance/run --safety chain` had too few items accepted for a verdict. It had two thirds accepted at a third of that load.
+- `builders-disks` failed on three cores, and once missed `lost_batches_are_accounted_for`.
+- Since a call for fates can succeed in part, the outside check gets 28 to 61 refusals of evidence in a run, where it got one at most.
 - In networks that were raised 37-fold, a halt of 25 s broke the two blocks in 3 runs of 3, and 34 short-lived `replicated` items expired. That looks like [bug 28](bugs/bug-28-a-backlog-after-a-halt.md).
 - A builder's memory jumped to between 0.9 and 1.3 GB in 4 runs of 12, which is within its bound. One profile names `askForHugePages`.
 - Wiped builders logged that they went on without a batch whose pieces existed.
