@@ -58,7 +58,7 @@ func phrase(questions []Question) []any {
 // credence ranks the answers that nodes may give to a question. Without the item, `never` may be another network's word, and any other answer goes before it.
 func (q Question) credence(f Fate) int {
 	if q.body == "" {
-		return slices.Index([]State{StateNever, StateUnseen, StatePruned, StatePending, StateIncluded}, f.State)
+		return slices.Index([]State{StateNever, StateUnknown, StateUnseen, StatePruned, StatePending, StateIncluded}, f.State)
 	}
 	return slices.Index([]State{StatePruned, StateUnseen, StatePending, StateNever, StateIncluded}, f.State)
 }

@@ -66,3 +66,11 @@ func TestASecondCallWaitsForWhatADeadRelayMayHave(t *testing.T) {
 		}
 	})
 }
+
+func TestByIDAnotherNetworksNeverDoesNotOutweighUnknown(t *testing.T) {
+	id := item.ID{1}
+	nodes := nodesOf(foreign, knows(tooOld, map[item.ID]Fate{id: {State: StateUnknown}}))
+	if fates, err := FatesAtAny(t.Context(), nodes, []Question{{ID: id, Expiry: 1}}); err != nil || fates[0].State != StateUnknown {
+		t.Errorf("it says %v: %v", fates, err)
+	}
+}

@@ -18,3 +18,5 @@ Requests for evidence got 28 to 61 503s in a run, where they got 0 or 1, and abo
 
 **In `exit-queue-in-churn` the judge was wrong.** In the run that we traced, the leaving builder decided its last block at 265.9 s, and from then on said that it was not ready: "its key has left the roster". The misses were at 266.2 to 268.3 s.
 The script notes the change only when `roster submit` returns, at 268.6 s. Promise 66 is of ready nodes, so the judge now asks no fates of such a builder after its last block. Its answers must still be true.
+
+An independent reading found that, for a question by ID, the Go client put another network's `never` before `unknown`. It no longer does: `TestByIDAnotherNetworksNeverDoesNotOutweighUnknown`.
