@@ -143,6 +143,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-backlogs-and-vouchers](reviews/review-of-backlogs-and-vouchers.md), [review-of-clients-and-pages](reviews/review-of-clients-and-pages.md), [review-of-cures](reviews/review-of-cures.md), [review-of-guessed-times](reviews/review-of-guessed-times.md), [review-of-lateness-and-marks](reviews/review-of-lateness-and-marks.md), [review-of-links-and-twins](reviews/review-of-links-and-twins.md), [review-of-restores](reviews/review-of-restores.md), [review-of-rounds-and-answers](reviews/review-of-rounds-and-answers.md), [review-of-seats](reviews/review-of-seats.md), [review-of-storage](reviews/review-of-storage.md), [review-of-thin-and-far-lines](reviews/review-of-thin-and-far-lines.md) | Could independent tests break the fixes of the bugs from 600 up, and are the changed tests as strict? |
 | [review-from-outside-of-order](reviews/review-from-outside-of-order.md) | Were the checks of fates, order and fees as strict as the promises, and do those hold? |
 | [review-from-outside-of-fates](reviews/review-from-outside-of-fates.md) | Do fates, order, the exit queue and upgrades hold, by what clients were told while nodes failed? |
+| [review-of-appeals-and-retired-keys](reviews/review-of-appeals-and-retired-keys.md), [review-of-disks-clocks-and-recipes](reviews/review-of-disks-clocks-and-recipes.md), [review-of-halts-and-covers](reviews/review-of-halts-and-covers.md), [review-of-stories](reviews/review-of-stories.md) | Could others break the fixes of the bugs from 800 up, and are the changed tests as strict? |
 | [review-from-outside-of-bundles](reviews/review-from-outside-of-bundles.md) | Do the promises hold for bundles, by what clients were told while nodes failed? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
 | [changed-tests](reviews/changed-tests.md), [changed-tests-of-the-corrections](reviews/changed-tests-of-the-corrections.md), [changed-tests-of-the-later-corrections](reviews/changed-tests-of-the-later-corrections.md), [changed-tests-of-the-replicas](reviews/changed-tests-of-the-replicas.md), [changed-judges](reviews/changed-judges.md), [changed-tests-of-the-seam](reviews/changed-tests-of-the-seam.md), [changed-tests-of-fates-and-order](reviews/changed-tests-of-fates-and-order.md), [changed-tests-of-the-last-fixes](reviews/changed-tests-of-the-last-fixes.md) | Is each test that was changed as strict as it was? |

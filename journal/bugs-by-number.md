@@ -19,21 +19,21 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [12](bugs/bug-12-a-delay-teaches-a-wrong-time.md) | a delay taught nodes a wrong time | closed |
 | [13](bugs/bug-13-all-clocks-ahead.md) | every node restarted an hour ahead | open, in whole or part |
 | [14](bugs/bug-14-all-machines-sleep.md) | after all machines slept, nodes stayed behind for good | closed |
-| [15](bugs/bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open, in whole or part |
+| [15](bugs/bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open |
 | [16](bugs/bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
-| [17](bugs/bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | open, in whole or part |
+| [17](bugs/bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | open |
 | [18](bugs/bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
-| [19](bugs/bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open, in whole or part |
+| [19](bugs/bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open |
 | [20](bugs/bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
 | [21](bugs/bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
 | [22](bugs/bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |
 | [23](bugs/bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | open, in whole or part |
 | [24](bugs/bug-24-requests-stop-the-chain.md) | valid requests to change the roster stopped the chain | closed |
 | [25](bugs/bug-25-one-disk.md) | an acknowledged item is on one disk | closed |
-| [26](bugs/bug-26-a-final-batch-is-gone.md) | a final batch is gone for good if a quorum's disks are lost | open, in whole or part |
+| [26](bugs/bug-26-a-final-batch-is-gone.md) | a final batch was gone for good if a quorum's disks were lost | open |
 | [27](bugs/bug-27-a-clock-deletes-stories.md) | a wrong clock deleted the stories | closed |
 | [28](bugs/bug-28-a-backlog-after-a-halt.md) | after a halt, new items waited behind the backlog | open, in whole or part |
-| [29](bugs/bug-29-a-new-builder-is-slow-to-vote.md) | a new or wiped builder took up to 98 s to vote | open, in whole or part |
+| [29](bugs/bug-29-a-new-builder-is-slow-to-vote.md) | a new or wiped builder took up to 98 s to vote | open |
 | [30](bugs/bug-30-starved-proposers.md) | a proposer that was short of cores threw its drafts away | closed |
 | [31](bugs/bug-31-a-censored-relay.md) | a censored relay that missed its vouchers never left its builder | closed |
 | [32](bugs/bug-32-a-lagging-builder.md) | a builder that said that it lagged kept a cell reserved | closed |
@@ -59,8 +59,8 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [52](bugs/bug-52-not-caught-up.md) | nodes that had not caught up answered as if they had | closed |
 | [53](bugs/bug-53-former-builders.md) | former builders can mislead a node that has no checkpoint | closed |
 | [54](bugs/bug-54-prove-and-submit.md) | `prove --stdin` fell out of step, and `roster submit` waited in vain | closed |
-| [55](bugs/bug-55-a-builder-in-doubt-waits.md) | a builder in doubt waits for every other | open, in whole or part |
-| [56](bugs/bug-56-locked-on-a-lost-block.md) | builders that were locked on a lost block, or differed on a lost batch, needed operators | open, in whole or part |
+| [55](bugs/bug-55-a-builder-in-doubt-waits.md) | a builder in doubt waits for every other | open |
+| [56](bugs/bug-56-locked-on-a-lost-block.md) | builders that were locked on a lost block, or differed on a lost batch, needed operators | open |
 | [57](bugs/bug-57-private-blocks.md) | one relay cost every block a round | open, in whole or part |
 | [58](bugs/bug-58-crash-while-moving.md) | one crash while a builder moved halted a small chain | closed |
 | [59](bugs/bug-59-last-relay-leaves.md) | the last relay could leave | closed |
@@ -77,20 +77,20 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [70](bugs/bug-70-voucher-for-another-relay.md) | a voucher for one relay was good for another | closed |
 | [71](bugs/bug-71-web-page-takes-profiles.md) | a web page could take a node's profiles | closed |
 | [72](bugs/bug-72-too-many-rows.md) | an honest Have could have too many rows | closed |
-| [73](bugs/bug-73-builders-behind-under-attack.md) | at full size, builders fall behind under attack | open, in whole or part |
+| [73](bugs/bug-73-builders-behind-under-attack.md) | at full size, builders fall behind under attack | open |
 | [74](bugs/bug-74-relays-start-at-once.md) | items are late when a third of the relays start at once | open, in whole or part |
 | [75](bugs/bug-75-late-on-their-own-side.md) | items were late on their own side of a partition | closed |
-| [76](bugs/bug-76-late-as-a-cut-heals.md) | items are late as a cut heals under a delay | open, in whole or part |
-| [77](bugs/bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | open, in whole or part |
+| [76](bugs/bug-76-late-as-a-cut-heals.md) | items are late as a cut heals under a delay | open |
+| [77](bugs/bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | open |
 | [78](bugs/bug-78-replayed-rows.md) | replayed included segments made items late at a restarted builder | closed |
 | [79](bugs/bug-79-large-rivals.md) | large rivals kept builders from opening honest feeds' rows | closed |
-| [80](bugs/bug-80-late-beside-hostile-builders.md) | items are a tick late beside hostile builders | open, in whole or part |
+| [80](bugs/bug-80-late-beside-hostile-builders.md) | items are late beside hostile builders | open |
 | [81](bugs/bug-81-censored-all-round.md) | a relay that is censored all round takes up to 10 ticks | open, in whole or part |
-| [82](bugs/bug-82-shortages.md) | in a shortage, items are late and answers take over 2 s | open, in whole or part |
+| [82](bugs/bug-82-shortages.md) | in a shortage, items are late and answers take over 2 s | open |
 | [83](bugs/bug-83-overload-with-a-long-tick.md) | with a long tick, too little of an overload was accepted, and too much can be at first | open, in whole or part |
-| [84](bugs/bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open, in whole or part |
+| [84](bugs/bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open |
 | [85](bugs/bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open, in whole or part |
-| [86](bugs/bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open, in whole or part |
+| [86](bugs/bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open |
 | [87](bugs/bug-87-all-peers-confirm-a-wrong-clock.md) | a relay believed a wrong clock that its peers or a hostile builder confirmed | open |
 | [88](bugs/bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | closed |
 | [89](bugs/bug-89-speed.md) | two bounds of speed are missed | open, in whole or part |
@@ -98,13 +98,13 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [91](bugs/bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |
 | [92](bugs/bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | open |
 | [93](bugs/bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
-| [94](bugs/bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open, in whole or part |
+| [94](bugs/bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open |
 | [95](bugs/bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | closed |
 | [96](bugs/bug-96-lost-on-a-builders-word.md) | a relay that had kept its disk said `lost` of included items | closed |
 | [97](bugs/bug-97-a-replaced-batch-ends-a-story.md) | a replaced batch can end a story wrongly | closed |
 | [98](bugs/bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
 | [99](bugs/bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | closed |
-| [100](bugs/bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |
+| [100](bugs/bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open |
 | [101](bugs/bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | open, in whole or part |
 | [102](bugs/bug-102-acknowledgements-take-over-a-tick.md) | acknowledgements took over a tick | closed |
 | [103](bugs/bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open, in whole or part |
@@ -122,13 +122,13 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [115](bugs/bug-115-small-bytes-parse-large.md) | a stranger's headers or ClientHellos filled a relay | closed |
 | [116](bugs/bug-116-pings-held-open.md) | members filled a relay with calls that they held open | closed |
 | [117](bugs/bug-117-large-requests-to-small-services.md) | every service between builders took requests of 4 MiB | closed |
-| [118](bugs/bug-118-builders-that-decline.md) | builders that decline a surrounded relay kept it from all others | open, in whole or part |
+| [118](bugs/bug-118-builders-that-decline.md) | builders that decline a surrounded relay kept it from all others | open |
 | [119](bugs/bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | closed |
 | [120](bugs/bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | closed |
 | [121](bugs/bug-121-deleted-for-an-unwitnessed-removal.md) | items were deleted for a removal that was not witnessed | closed |
 | [122](bugs/bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |
 | [123](bugs/bug-123-a-slow-client-is-unconfirmed.md) | a healthy relay told slow clients `unconfirmed` | closed |
-| [124](bugs/bug-124-recounts-hold-up-searches.md) | hostile relays' recounts held up honest searches | open, in whole or part |
+| [124](bugs/bug-124-recounts-hold-up-searches.md) | hostile relays' recounts held up honest searches | closed |
 | [125](bugs/bug-125-a-wiped-builder-fetches-too-little.md) | a wiped builder did not fetch all that it must keep | closed |
 | [126](bugs/bug-126-a-removal-dated-in-the-past.md) | a removal took force in the past, and acknowledged items were lost | closed |
 | [127](bugs/bug-127-builders-leave-with-a-batch.md) | builders that left together took final batches with them | closed |
@@ -151,7 +151,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [144](bugs/bug-144-expired-items-in-the-pool.md) | the pool listed expired items as pending | closed |
 | [145](bugs/bug-145-a-list-sealed-in-part.md) | a seal of listed items could leave some out | closed |
 | [146](bugs/bug-146-evidence-from-a-pruned-batch.md) | evidence from a pruned batch was 503, and not 404 | closed |
-| [147](bugs/bug-147-stories-end-slowly-after-a-halt.md) | after a halt, stories end slowly | open, in whole or part |
+| [147](bugs/bug-147-stories-end-slowly-after-a-halt.md) | after a halt, stories end slowly | open |
 | [148](bugs/bug-148-a-search-that-had-to-write.md) | with a full disk, every lookup of an item could be 500 | closed |
 | [149](bugs/bug-149-waiting-for-vacant-seats.md) | relays that restarted together waited for vacant seats | closed |
 | [150](bugs/bug-150-submit-waits-for-a-builder-that-is-shut-out.md) | `roster submit` waited for a builder that could hear no more | closed |
@@ -191,7 +191,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [184](bugs/bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |
 | [185](bugs/bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | closed |
 | [186](bugs/bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches put off pruning them | closed |
-| [187](bugs/bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | open, in whole or part |
+| [187](bugs/bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | closed |
 | [188](bugs/bug-188-served-before-it-was-synced.md) | with no chain, a batch was served before it was durable | closed |
 | [189](bugs/bug-189-denied-while-still-fetching.md) | builders that were still fetching batches denied their items | closed |
 | [190](bugs/bug-190-heads-fetched-for-ever.md) | a relay that had been away for long fetched the same heads for ever | closed |
@@ -218,7 +218,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [211](bugs/bug-211-another-networks-checkpoint.md) | another network's checkpoint raised a false alarm for a fork | closed |
 | [212](bugs/bug-212-the-checker-waits-for-a-block.md) | after a long outage the rollup waited for an item, and its checker for a block | closed |
 | [213](bugs/bug-213-a-leaver-that-restarts.md) | a builder that restarted as it left halted the chain for good | closed |
-| [214](bugs/bug-214-waiting-for-the-founders.md) | a builder that has forgotten its witnessed height waits for the founding relays | open, in whole or part |
+| [214](bugs/bug-214-waiting-for-the-founders.md) | a builder that has forgotten its witnessed height waits for the founding relays | closed |
 | [215](bugs/bug-215-the-wallet-waits-on-heartbeats.md) | the Python wallet waited for ever on a quiet stream | closed |
 | [216](bugs/bug-216-final-is-late-at-a-long-tick.md) | at a long tick a relay's `final` was half a minute late | closed |
 | [217](bugs/bug-217-items-below-a-lost-batch.md) | one lost batch kept a wiped relay from telling of its items in earlier ones | closed |
@@ -235,8 +235,8 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [228](bugs/bug-228-pending-in-a-lost-batch.md) | a relay on an old disk called a final item `covered`, once its batch and tags were lost | closed |
 | [229](bugs/bug-229-an-old-roster-after-a-pause.md) | `tidewater roster` printed an old roster as the latest | closed |
 | [230](bugs/bug-230-far-from-every-builder.md) | no vouchers reached a relay that was far from every builder | closed |
-| [240](bugs/bug-240-too-many-unconfirmed.md) | over 1% of requests can end unconfirmed | open, in whole or part |
-| [241](bugs/bug-241-old-items-are-told-as-replicated-late.md) | after a restart or a long cut, old items are told as replicated late | open, in whole or part |
+| [240](bugs/bug-240-too-many-unconfirmed.md) | over 1% of requests can end unconfirmed | open |
+| [241](bugs/bug-241-old-items-are-told-as-replicated-late.md) | after a restart or a long cut, old items are told as replicated late | open |
 | [280](bugs/bug-280-a-slow-clock-ends-a-wiped-relays-doubt.md) | a slow clock ends a wiped relay's doubt too soon | fixed |
 | [290](bugs/bug-290-a-forgery-needed-a-chain.md) | the outside check crashed on a network with no chain | closed |
 | [291](bugs/bug-291-the-offenders-beat-was-short.md) | the outside check sent a valid Beat as an offence | closed |
@@ -249,14 +249,14 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [360](bugs/bug-360-an-overload-of-bundles.md) | too little is accepted in an overload of bundles | open, in whole or part |
 | [361](bugs/bug-361-not-ready-for-an-expired-item.md) | a restarted relay says `not_ready` to an expired item for longer | closed |
 | [365](bugs/bug-365-each-search-read-a-whole-batch.md) | each search read a whole batch | closed |
-| [366](bugs/bug-366-searches-add-to-a-full-builder.md) | searches add to the memory of a full builder | open, in whole or part |
+| [366](bugs/bug-366-searches-add-to-a-full-builder.md) | searches add to the memory of a full builder | open |
 | [370](bugs/bug-370-a-flood-passes-for-bundles.md) | one flooder passed for bundles | closed |
 | [371](bugs/bug-371-a-removed-key-started-for-ended-items.md) | a removed key started for items that had ended | closed |
 | [372](bugs/bug-372-a-deal-before-the-hole-shows.md) | a starting builder dealt before it saw its hole | closed |
 | [373](bugs/bug-373-a-hostile-twin-never-voted.md) | a hostile twin never came to vote | in the lab; fixed |
 | [405](bugs/bug-405-many-orphans-are-late.md) | many orphans are late, and a twin's `replicated` item can expire | closed |
 | [406](bugs/bug-406-vouchers-wait-for-a-late-backlog.md) | vouchers wait for a late backlog | closed |
-| [410](bugs/bug-410-unheard-relays-flood-once.md) | relays that were never heard can flood a builder | open, in whole or part |
+| [410](bugs/bug-410-unheard-relays-flood-once.md) | relays that were never heard can flood a builder | open |
 | [420](bugs/bug-420-a-returning-builder-is-swamped.md) | returning relays swamp the slow builders | closed |
 | [430](bugs/bug-430-a-restarted-gateway-lacks-credit.md) | a restarted gateway lacks credit | open, in whole or part |
 | [431](bugs/bug-431-the-busiest-shard-is-full.md) | the busiest gateway says `pool_full` within the rating | open, in whole or part |
@@ -272,7 +272,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [469](bugs/bug-469-a-tag-matched-across-two.md) | a tag matched across two others | closed |
 | [470](bugs/bug-470-a-bundle-under-a-replaced-raise.md) | a bundle under a replaced raise stopped its relay | closed |
 | [475](bugs/bug-475-a-wrong-expiry-hid-an-item.md) | a wrong expiry hid an item at a builder that was catching up | closed |
-| [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | open, in whole or part |
+| [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | closed |
 | [477](bugs/bug-477-only-a-new-builder-in-reach.md) | a relay that could reach only a new builder stayed cut off, and its items expired | closed |
 | [485](bugs/bug-485-replicated-before-the-builder-had-it.md) | the audit saw `replicated` before the builder had the item | closed; the lab was late |
 | [490](bugs/bug-490-a-third-chose-a-fate.md) | builders that said `final` made up the quorum for `unseen` | closed |
@@ -284,12 +284,14 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [512](bugs/bug-94-unwitnessed-branch.md) | a relay that leaves a replaced branch refuses for seconds | open, as part of bug 94 |
 | [520](bugs/bug-520-large-orphans-are-late.md) | large orphans take over six ticks to reach every builder | open |
 | [530](bugs/bug-530-a-proposer-matched-twins-prints.md) | a proposer could match the prints of a twin's two segments | closed |
-| [531](bugs/bug-531-a-wiped-relay-has-no-lease.md) | a wiped relay needs a quorum for `replicated` at first | open |
+| [531](bugs/bug-531-a-wiped-relay-has-no-lease.md) | a wiped relay needs a quorum for `replicated` until it knows of a witnessed batch | open |
 | [535](bugs/bug-535-a-logged-item-is-overtaken.md) | a logged item can be overtaken with no fault | open |
+| [546](bugs/bug-546-two-missed-exports.md) | of two missed exports, only one was made up | closed |
 | [560](bugs/bug-560-an-item-waits-for-one-out-of-reach.md) | a delivered item waits for an earlier one that no honest builder has | open |
-| [575](bugs/bug-575-a-restarted-relay-needs-a-quorum.md) | a restarted relay needs a quorum for `replicated` | open |
+| [561](bugs/bug-561-a-busy-relay-returns-late-at-a-long-tick.md) | with a tick of 3 s, a busy relay takes 12 s to return | open |
+| [575](bugs/bug-575-a-restarted-relay-needs-a-quorum.md) | a restarted relay needs a quorum for `replicated` | closed |
 | [576](bugs/bug-576-a-second-copy-of-a-lost-item.md) | a second copy of a lost batch's item stays undecided | open |
-| [577](bugs/bug-577-a-copy-of-what-is-just-decided.md) | a copy of an item that is just decided can end `unconfirmed` | open |
+| [577](bugs/bug-577-a-copy-of-what-is-just-decided.md) | a copy of an item that is just decided can end `unconfirmed` | closed |
 | [600](bugs/bug-600-a-dead-relays-backlog-expires.md) | a dead relay's replicated backlog expired beside empty blocks | closed |
 | [601](bugs/bug-601-accepted-at-an-undone-seat.md) | a relay confirmed items while its own seat could be undone | closed |
 | [602](bugs/bug-602-pieces-last-a-minute.md) | in a small network, pieces lasted 76 s and not eight minutes | closed |
@@ -337,13 +339,13 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [644](bugs/bug-644-strangers-write-to-the-log.md) | strangers could write to the log without bound | closed |
 | [645](bugs/bug-645-a-token-in-an-error.md) | an error printed the owner's token | closed |
 | [646](bugs/bug-646-logged-takes-over-a-tick.md) | the p99 of `logged` is over a tick | open |
-| [647](bugs/bug-647-refused-after-a-cut.md) | refusals within the rating after a cut | open |
+| [647](bugs/bug-647-refused-after-a-cut.md) | refusals within the rating after a cut | closed |
 | [648](bugs/bug-648-a-removed-relays-items-are-judged-again.md) | other relays may refuse what a removed relay had accepted | open |
 | [700](bugs/bug-700-a-busy-relay-needs-a-quorum.md) | a busy relay needs a quorum of the builders to say `replicated` | open |
 | [701](bugs/bug-701-out-of-reach-twice.md) | with a slow prover and many builders, an item can miss its two blocks | open |
 | [702](bugs/bug-702-a-have-of-no-seat.md) | one builder's announcement crashed all the others | closed |
 | [710](bugs/bug-710-twins-split-the-builders.md) | with no chain, a twin's item can miss the builders that had its rival | open |
-| [711](bugs/bug-711-one-builder-in-reach.md) | a relay whose only link is to one builder says `unconfirmed` too often | open |
+| [711](bugs/bug-711-one-builder-in-reach.md) | a relay whose only link is to one builder says `unconfirmed` too often | closed |
 | [712](bugs/bug-712-a-removed-relays-backlog-expires.md) | a removed relay's backlog expired, though other relays had room for it | closed |
 | [713](bugs/bug-713-an-item-loses-its-link-early.md) | in a halt, an item far from its end could lose its link | closed |
 | [714](bugs/bug-714-a-bundle-is-rejected-for-a-repeat.md) | a bundle was rejected for the age of an item that its relay already had | closed |
@@ -362,7 +364,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [731](bugs/bug-731-an-old-release-passes-over-items.md) | the last release opened a new folder, and lost its items | closed |
 | [732](bugs/bug-732-a-file-named-checkpoint.md) | a relay deleted any file whose name ended in `.checkpoint` | closed |
 | [733](bugs/bug-733-syncz-misses-a-flipped-bit.md) | `/syncz` passes though a bit of a batch has flipped | open |
-| [734](bugs/bug-734-a-file-is-tried-only-at-a-start.md) | a running node never tries an unreadable file of items again | open |
+| [734](bugs/bug-734-a-file-is-tried-only-at-a-start.md) | a running node never tried an unreadable file of items again | closed |
 | [735](bugs/bug-735-pruned-just-before-a-kill.md) | batches that were pruned just before a kill counted as missing | closed |
 | [740](bugs/bug-740-an-answer-that-trickles.md) | a node that trickled its answer held a Python call for ever | closed |
 | [741](bugs/bug-741-a-checker-that-exits.md) | a checker that ended its goroutine let its item in | closed |
@@ -394,10 +396,67 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [771](bugs/bug-771-a-wavering-delay-passes-for-a-thin-line.md) | a relay took a long delay for a thin line, and refused items | closed |
 | [772](bugs/bug-772-a-far-node-with-a-wrong-clock-keeps-its-items.md) | a node that restarted far away with a wrong clock passed nothing on | closed |
 | [773](bugs/bug-773-a-far-relays-dispute-never-ends.md) | a dispute that had passed kept a far relay from sending its log | closed |
-| [774](bugs/bug-774-repeated-stalls-pass-for-a-thin-line.md) | a relay that stalls again and again takes its line for thin | open |
+| [774](bugs/bug-774-repeated-stalls-pass-for-a-thin-line.md) | a relay that stalls again and again takes its line for thin | closed |
 | [775](bugs/bug-775-one-builder-of-two-sets-a-far-relays-clock.md) | one builder of two or three could set a far relay's right clock | closed |
 | [776](bugs/bug-776-a-guess-takes-one-builders-word.md) | a guess took one builder's wrong time, against the other peers | closed |
-| [780](bugs/bug-780-a-fork-in-the-roster-raises-no-alarm.md) | a fork whose chains have different amendments raises no alarm | open |
+| [780](bugs/bug-780-a-fork-in-the-roster-raises-no-alarm.md) | a fork whose chains have different amendments raises no alarm | closed |
 | [781](bugs/bug-781-replaced-pieces-fill-the-disk.md) | replaced pieces could fill a relay's disk | closed |
 | [790](bugs/bug-790-a-resend-is-rejected-after-a-loss.md) | a relay rejected a resend of its own living item, whose batch was lost | closed |
 | [791](bugs/bug-791-a-proxy-that-retries.md) | behind a proxy that retries, an accepted item is told as not accepted | open |
+| [800](bugs/bug-800-covered-of-a-final-batch-in-a-halt.md) | relays said `covered` of a final batch if the chain halted just after it | closed |
+| [801](bugs/bug-801-one-item-fails-a-call-for-fates.md) | one item that could not be told failed a whole call for fates | closed |
+| [820](bugs/bug-820-most-disks-wiped-needs-an-operator.md) | after most disks are wiped, the chain waits for an operator | open |
+| [821](bugs/bug-821-a-clock-set-back-in-a-commit.md) | a clock that was set back during a commit put a builder to sleep | closed |
+| [822](bugs/bug-822-a-closed-connection-fails-a-check.md) | an application that closed an idle connection failed a check | closed |
+| [830](bugs/bug-830-a-slow-first-beat.md) | a delay of over 3 s between builders halted the chain | closed |
+| [840](bugs/bug-840-a-new-relay-waits-for-witnesses.md) | a new relay is not ready until its seat is witnessed | open |
+| [841](bugs/bug-841-builders-on-thin-uplinks.md) | items are late while most builders have thin uplinks | open |
+| [842](bugs/bug-842-unconfirmed-beside-empty-builders.md) | a restarted relay says `unconfirmed` while every builder is empty | open |
+| [843](bugs/bug-843-thousands-of-old-stories.md) | a relay that is asked for thousands of old stories refuses most | open |
+| [850](bugs/bug-850-a-failing-disk-ends-a-start.md) | a node whose disk failed as it started stayed down | closed |
+| [851](bugs/bug-851-a-browser-repeats-a-request.md) | the example page said that nothing was paid, of an included item | closed |
+| [852](bugs/bug-852-another-tab-has-paid.md) | a tab said that nothing was paid, of what another tab had paid | closed |
+| [853](bugs/bug-853-a-second-call-says-declined.md) | Go's `SendInOrder` told items as declined that were then included | closed |
+| [854](bugs/bug-854-wait-stays-with-a-cut-off-relay.md) | Go's `Wait` let an item expire at a relay that was cut off | closed |
+| [855](bugs/bug-855-the-follower-goes-by-decided-batches.md) | `follow_pool.py` missed one item, and printed another twice | closed |
+| [856](bugs/bug-856-a-power-cut-undoes-the-books.md) | the paying recipes paid twice after a power cut at the payer | closed |
+| [857](bugs/bug-857-bulk-bundles-stay-too-large.md) | `send_bulk.py` never paid at a relay with a slow checker or a small quota | closed |
+| [858](bugs/bug-858-the-rollup-declines-while-behind.md) | the example rollup declined funded payments while its ledger was behind | closed |
+| [859](bugs/bug-859-a-short-first-line-hangs.md) | `prove --stdin` did not answer a first line of under three bytes | closed |
+| [860](bugs/bug-860-odd-passwords-are-printed.md) | commands printed a password that had `#`, `/` or a comma | closed |
+| [861](bugs/bug-861-python-holds-any-answer.md) | the Python client held an answer of any size | closed |
+| [862](bugs/bug-862-a-segment-larger-than-a-block.md) | after a raise from a tiny rating, a `replicated` bundle fitted no block | closed |
+| [863](bugs/bug-863-a-copy-votes-twice.md) | a builder that knew its folder for a copy signed a second vote | closed |
+| [864](bugs/bug-864-a-join-deadlocks-the-chain.md) | a builder's joining could halt the chain with every node up | closed |
+| [865](bugs/bug-865-a-slow-clock-vouches.md) | a slow clock made an old checkpoint pass for the operator's word | closed |
+| [866](bugs/bug-866-a-fast-clock-hands-on.md) | a relay with a fast clock signed its leave while its items lived | closed |
+| [867](bugs/bug-867-embed-cannot-give-up.md) | an embedded network had no way to give up on a dead node | closed |
+| [868](bugs/bug-868-pieces-are-cut-for-absent-relays.md) | admitting relays made builders overwrite the only usable pieces | closed |
+| [869](bugs/bug-869-a-slow-clock-blocks-an-invoice.md) | one run with a slow clock blocked an invoice for good | closed |
+| [870](bugs/bug-870-the-first-clock-wins.md) | a wrong clock became the network's if it started first | open |
+| [871](bugs/bug-871-pieces-come-too-slowly.md) | with few relays, `final` fell ever further behind within the rating | closed |
+| [872](bugs/bug-872-a-spammer-takes-its-neighbours-shares.md) | a spammer took the shares of the other clients in its network | closed |
+| [873](bugs/bug-873-a-few-bundles-set-the-price.md) | with small bundles, the fee market refused some of the best-paying quarter | closed |
+| [874](bugs/bug-874-a-wiped-relay-rejects-a-bundle.md) | a relay on an empty disk rejected a valid bundle as too large | closed |
+| [875](bugs/bug-875-a-killed-browser-pays-twice.md) | the example page paid twice after its browser was killed | closed |
+| [880](bugs/bug-880-a-copy-is-pending-after-its-fate.md) | a relay called a copy pending after it had told the item's fate as included | closed |
+| [881](bugs/bug-881-a-resend-is-covered-in-a-halt.md) | in a halt, a resend of an item of the last final batch is answered `covered` | open |
+| [882](bugs/bug-882-a-copy-is-pending-through-a-halt.md) | a copy of an included item is pending until its own segment is settled | open |
+| [885](bugs/bug-885-an-opening-takes-quadratic-time.md) | one appeal could cost a builder seconds of CPU time | closed |
+| [886](bugs/bug-886-a-retired-key-meets-the-next-keys-links.md) | a retired key's segment met the links of the seat's next key | closed |
+| [887](bugs/bug-887-a-retired-key-strains-the-next.md) | a retired key's backlog kept the next key from saying `replicated` | closed |
+| [888](bugs/bug-888-a-revocation-undoes-a-move.md) | a revocation undid the next holder's move | closed |
+| [890](bugs/bug-890-an-upgraded-folder-passes-for-a-copy.md) | a builder that started twice in an upgrade took its own folder for a copy | closed |
+| [891](bugs/bug-891-a-pause-passes-for-slow-testimony.md) | a starting builder took its own pause for a thin line | closed |
+| [892](bugs/bug-892-covers-push-each-other-out.md) | on a nearly full disk each cover pushed out the last | closed |
+| [895](bugs/bug-895-wait-comes-back-to-a-cut-off-relay.md) | Go's `Wait` came back to the relay that was cut off | closed |
+| [896](bugs/bug-896-outages-shrink-bundles-for-good.md) | after three failed tries, `send_bulk.py` could not pay a large file | closed |
+| [897](bugs/bug-897-a-killed-browser-loses-a-new-key.md) | the example page lost a key that it had shown | closed |
+| [898](bugs/bug-898-wrong-clocks-halt-the-chain.md) | builders that keep wrong clocks halt the chain | open |
+| [900](bugs/bug-900-short-lives-hold-up-a-backlog.md) | short lives held up a backlog, and expired for it | closed |
+| [901](bugs/bug-901-a-delay-hides-an-overload.md) | a delay hides an overload | open |
+| [905](bugs/bug-905-final-though-never-dealt.md) | a batch that is lost before it is dealt still becomes final | open |
+| [906](bugs/bug-906-prompt-builders-shed.md) | prompt builders shed work while the others are delayed | open |
+| [907](bugs/bug-907-no-voucher-once-decided.md) | no builder vouches again for a segment that a batch has taken | open |
+| [908](bugs/bug-908-a-search-outlasts-the-request.md) | a restarted relay's search can outlast the request | open |
+| [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | open |
