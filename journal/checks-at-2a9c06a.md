@@ -36,7 +36,7 @@ These compare db17d08, which has the fixes up to bug 875, with 594437d.
 
 ## Seen and not traced
 
-- `TestAVisitorFollowsAnItemOnThePage` failed once beside four full-size simulations. The page sends its item only once, so a refusal would explain it. The test now prints what the page says.
+- `TestAVisitorFollowsAnItemOnThePage` failed once beside four full-size simulations. The page sends its item only once, so a refusal would explain it.
 - At a load average of 300, `conformance/run --safety chain` had too few items accepted for a verdict. It had two thirds accepted at a third of that load.
 - `builders-disks` failed on three cores, and once missed `lost_batches_are_accounted_for`.
 - Since a call for fates can succeed in part, the outside check gets 28 to 61 refusals of evidence in a run, where it got one at most.

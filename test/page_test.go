@@ -31,11 +31,8 @@ func openBrowser(t *testing.T) context.Context {
 func TestAVisitorFollowsAnItemOnThePage(t *testing.T) {
 	ctx := openBrowser(t)
 	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1400, 1000), chromedp.Navigate(devnet.page), chromedp.Click(".node.relay:nth-of-type(5)")))
-	await(ctx, t, `/[Rr]elay \d/.test(all("#item")[0].textContent)`)
-	said, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("#item").textContent`))
-	check(t, err)
-	wantSaid(t, []byte(said), "sent to relay 3")
 	for _, condition := range []string{
+		`all("#item")[0].textContent.includes("sent to relay 3")`,
 		`all(".node.reached").length == 6 && all("#spread circle").length == 4`,
 		`all("#steps .done").length == 4`,
 		`all(".link").length >= 6`,
