@@ -12,3 +12,5 @@
 **Cost.** With one shard, a few segments of a relay that is far away in the mesh come by backfill where the mesh would have done. The first segment after a cut is as slow as before.
 
 **Tests.** `TestWithOneShardABuilderWaitsForNoMeshThatHasStoppedBringingAnOrigin`, and `conformance/run only-a-new-builder-in-reach`, which has lost its mark. Side by side on real processes, it had 6 such answers before, and passed after.
+
+At first the fix noted origins while it went through a map of rows, so what it asked for depended on their order. `TestARunReplaysExactlyOnAnyNumberOfThreads` then failed in 16 runs of 36. It now notes them afterwards.

@@ -206,12 +206,13 @@ func (b *Backfill) age(m *member) {
 // dueFresh lists the fresh cells that a builder has, and that we should have by now.
 func (b *Backfill) dueFresh(m *member) []wire.Cells {
 	b.age(m)
-	due := cells{}
+	due, unmeshed := cells{}, b.unmeshed // which decides what is due, and so must not change between rows
 	for id, origins := range m.fresh {
 		if due.put(id, b.due(id, origins).Minus(b.unpaid[id])); due[id] != nil && b.g.ShardCount() == 1 {
-			b.unmeshed = b.unmeshed.Or(due[id])
+			unmeshed = unmeshed.Or(due[id])
 		}
 	}
+	b.unmeshed = unmeshed
 	return due.sorted()
 }
 
