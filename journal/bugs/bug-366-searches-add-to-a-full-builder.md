@@ -18,3 +18,5 @@ Nor does the model count orphans. Hostile nodes can add 128 MiB of bequests, and
 The cost is up to 512 lookups in the index, and a pass over the IDs, for each batch in an answer. That was not timed.
 
 **Still open.** The batch that is being read, and the orphans. The first needs a decoder of batches that streams, which was not built. The test expects the first.
+
+**The smaller cache does not close the first case either.** With no batch being read, the builder stands at about 2,000 MB, and one run measured 2,001. The test had come to demand that this case fit. It is under this bug's mark again.
