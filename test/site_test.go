@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -91,10 +92,26 @@ func (s *site) await(n genesis.Node, what string, want func(client.Status) bool)
 		if err == nil && want(status) {
 			return status
 		}
-		if log := s.log(n); !wait.For(s.ctx, 100*time.Millisecond) {
-			s.Fatalf("%s never showed %s: %v, %+v, %+v\n%s", s.name(n), what, err, status, status.Chain, log[max(0, len(log)-2000):])
+		if !wait.For(s.ctx, 100*time.Millisecond) {
+			s.Fatalf("%s never showed %s\n%s", s.name(n), what, s.describe())
 		}
 	}
+}
+
+// describe returns the status and the end of the log of every node that was started, since what holds one node up is often at another.
+func (s *site) describe() string {
+	var all strings.Builder
+	for n := range s.genesis.Nodes() {
+		if s.running[s.name(n)] == nil {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), time.Second)
+		status, err := client.NewNode(s.api(n), nil).Status(ctx)
+		cancel()
+		log := s.log(n)
+		fmt.Fprintf(&all, "%s: %v, %s\n%s\n", s.name(n), err, fixture.Must(json.Marshal(status)), log[max(0, len(log)-4000):])
+	}
+	return all.String()
 }
 
 func (s *site) awaitReadyAbove(n genesis.Node, height uint64) client.Status {
