@@ -440,7 +440,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [874](bugs/bug-874-a-wiped-relay-rejects-a-bundle.md) | a relay on an empty disk rejected a valid bundle as too large | closed |
 | [875](bugs/bug-875-a-killed-browser-pays-twice.md) | the example page paid twice after its browser was killed | closed |
 | [880](bugs/bug-880-a-copy-is-pending-after-its-fate.md) | a relay called a copy pending after it had told the item's fate as included | closed |
-| [881](bugs/bug-881-a-resend-is-covered-in-a-halt.md) | in a halt, a resend of an item of the last final batch is answered `covered` | open |
+| [881](bugs/bug-881-a-resend-is-covered-in-a-halt.md) | in a halt, a resend of an item of the last final batch is answered `covered` | closed |
 | [882](bugs/bug-882-a-copy-is-pending-through-a-halt.md) | a copy of an included item is pending until its own segment is settled | open |
 | [885](bugs/bug-885-an-opening-takes-quadratic-time.md) | one appeal could cost a builder seconds of CPU time | closed |
 | [886](bugs/bug-886-a-retired-key-meets-the-next-keys-links.md) | a retired key's segment met the links of the seat's next key | closed |
@@ -457,6 +457,6 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [901](bugs/bug-901-a-delay-hides-an-overload.md) | a delay hides an overload | open |
 | [905](bugs/bug-905-final-though-never-dealt.md) | a batch that is lost before it is dealt still becomes final | open |
 | [906](bugs/bug-906-prompt-builders-shed.md) | prompt builders shed work while the others are delayed | open |
-| [907](bugs/bug-907-no-voucher-once-decided.md) | no builder vouches again for a segment that a batch has taken | open |
-| [908](bugs/bug-908-a-search-outlasts-the-request.md) | a restarted relay's search can outlast the request | open |
+| [907](bugs/bug-907-no-voucher-once-decided.md) | no builder vouches again for a segment that a batch has taken | closed |
+| [908](bugs/bug-908-a-search-outlasts-the-request.md) | a restarted relay's search can outlast the request | closed |
 | [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | open |

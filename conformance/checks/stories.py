@@ -91,12 +91,18 @@ def _by_its_tag(facts, story):
 
 
 def _in_doubt_since(facts, story, stories):
-    """When a relay that had just started took the item as undecided, if it says so still and has told nothing else of it since; or None."""
+    """When a relay took the item as undecided, if it says so still and has told nothing else of it since; or None."""
     if facts.record.chained and story.answer.get("state") == "undecided" and not story.answer["final"]:
         return next((s.answered for s in facts.sent[story.id] if s.relay == story.relay and s.sent <= story.answered and s.taken
-                     and s.answer.get("state", "undecided") == "undecided" and s.sent <= facts.life(s.relay, s.answered).start + HORIZON
+                     and s.answer.get("state", "undecided") == "undecided" and _may_doubt(facts, s)
                      and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.answer["state"] != "undecided" for t in stories)), None)
     return None
+
+
+def _may_doubt(facts, s):
+    """Whether a submission came to a relay that had just started, or was answered after a batch had the item."""
+    batch = facts.inclusion.get(s.id)
+    return s.sent <= facts.life(s.relay, s.answered).start + HORIZON or bool(batch) and batch.time < s.answered and len(facts.sent[s.id]) > 1
 
 
 def doubts_end(facts):

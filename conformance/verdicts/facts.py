@@ -152,10 +152,13 @@ class Facts:
             s.expiry <= key[1] <= at + 2 * TICK and at <= time + EVENT_LAG for key, at in self.heard.items() if key in self.stands))
 
     def in_doubt_since(self, story, stories):
-        """When a relay that had just started last took an item without knowing if a batch has it, if it has told nothing else of it since; or 0."""
+        """When a relay last took an item without knowing if a batch has it, if it has told nothing else of it since; or 0.
+
+        It must have just started, or else a final batch must have had the item by then.
+        """
         return max((
             s.answered for s in self.sent[story.key] if self.interval and s.node == story.node and s.taken and s.said.get("state", "undecided") == "undecided"
-            and s.sent <= story.answered and s.sent < self.life(s.node, s.answered).start + HORIZON
+            and s.sent <= story.answered and (s.sent < self.life(s.node, s.answered).start + HORIZON or self.final_since(story.key) <= s.answered + EVENT_LAG)
             and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.said["state"] != "undecided" for t in stories)), default=0)
 
     def could_ask(self, relay, start, end):

@@ -15,6 +15,10 @@ type Standings interface {
 	// LookBack returns a test of which items a batch from before the relay's start may have, or nil if there is no such batch.
 	// The test is slow, and is safe in a task. It is blind if the relay lacks what it would need to tell.
 	LookBack([]item.ID, []item.Body) (mayInclude func() map[item.ID]bool, blind bool)
+	// Copies returns a test of which items a final batch probably has, from another relay. The test is for a task.
+	Copies([]item.ID, []item.Body) func() map[item.ID]bool
+	// Copied notes that such an item was taken, so that it is not called pending.
+	Copied(item.ID)
 	// Seek has the builders searched for an item whose standing is unsure.
 	Seek(item.ID)
 	// LeftOpen reports whether the last search could not rule out that a lost batch has an item.

@@ -58,3 +58,5 @@ What a relay says of the items of a batch that every builder has lost goes with 
 On real processes and very busy cores, one run each of `a-slow-survivor` and `most-disks-lost` had none of its misses, but they come by chance. `only-tags-are-left` had seven `not_ready`, and one story that was `undecided` for over 12 ticks.
 
 **What is left** in those scripts comes after most builders have lost their disks, when no quorum can tell either. Until one can, the relay sees the same for a new item and an included one, and the argument above holds. To go by fewer builders is [bug 490](bug-490-a-third-chose-a-fate.md).
+
+**Its mark** in the outside check once covered any `undecided` of an included item at a relay on an old or empty disk. It now covers only the case that the argument is for: the relay was sent the item again, took it as `undecided`, and has said nothing else of it since.

@@ -14,3 +14,5 @@ The second relay and every builder hold the same bytes in both. `included` is fa
 
 Only the first relay's memory differs, and it may be hostile. It could prove its word with the item's path under the head, but it never has that. Fetching one for every item would cost a commit and a leaf for each relay and batch.
 The second relay could also look for its items in others' segments as they are settled. But in this script it is cut off while that happens. Neither was built.
+
+`only-tags-are-left` shows the same by chance, and has no mark for it. In one run on real processes, a relay took a copy of a lost batch's item 2 s after its start, and said `undecided` for over 40 ticks.

@@ -1,4 +1,4 @@
-# Bug 881: in a halt, a resend of an item of the last final batch is answered `covered` (open)
+# Bug 881: in a halt, a resend of an item of the last final batch is answered `covered`
 
 **Found by** an independent test of the fix of [bug 800](bug-800-covered-of-a-final-batch-in-a-halt.md), on real processes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** That fix is in `Tell`, and a submission's answer comes from `Receipt`.
 
-**Why it is open.** No fix was built. A 503 would deny `replicated` though over a third of the builders are in reach. `undecided` would be true, but the outside checks allow it before an item's expiry only at a relay that is in doubt after a start. That change needs its own review.
+**Fix.** Where `Tell` refuses to call an item pending, the answer to a submission is `undecided`, and still says `replicated`. A 503 would deny `replicated` though over a third of the builders are in reach.
+The same mistake was there for an ending that the relay's disk won't take.
 
-**Test.** The last assertion of `TestARelayCallsNoItemPendingWhoseBatchBuildersServedJustBeforeAHalt` is expected to fail.
+**Cost.** None at a node. The outside checks allowed `undecided` before an item's expiry only just after a start. They now also allow it in the answer to a submission of an item that a batch had by then, with the same 12 ticks to find out.
+
+**Tests.** `TestARelayCallsNoItemPendingWhoseBatchBuildersServedJustBeforeAHalt` and `TestARelayThatCannotSaveAnEndingDoesNotCallTheItemPending` fail without it.

@@ -1,4 +1,4 @@
-# Bug 882: a copy of an included item is pending until its own segment is settled (open)
+# Bug 882: a copy of an included item is pending until its own segment is settled (open in part)
 
 **Found by** an independent test of the fixes to stories, on real processes.
 
@@ -6,6 +6,16 @@
 
 **Cause.** A relay looks for a new item only in the batches from before its start. It learns of any other inclusion from the notice that settles the copy's segment.
 
-**Why it is open.** No fix was built. To look among all the tags reads 20 MB for each submission at the rating. To have builders search for every pending item in a halt adds a search a tick from each relay, just as builders recover, and should be measured at full size first.
+**Fix.** See `status/copies.go`.
 
-**Test.** `TestACopyOfAnIncludedItemIsNotPendingThroughAHalt` is expected to fail.
+- A relay looks for each new item among the tags of its witnessed notices. A match is `undecided` until a search brings the evidence, in about a tick. A Bloom filter for each notice spares it reading 20 MB for each submission.
+- It has no tags of other shards, and a notice may come after the copy. So once a witnessed batch is 6 ticks overdue, it has a builder look for each pending item, and again whenever the item's wait has doubled.
+  That builder asks no other, since evidence needs no quorum. So a halt costs each builder only its own feeds' searches.
+
+**Cost.** Two bytes for each tag that a relay keeps: 5 MB at the rating in one mesh. Each item takes a hash for each recent notice, off the relay's loop. A halt at full size was not played.
+
+**Tests.** `TestACopyOfAnIncludedItemIsNeverPendingInItsShard` and `TestACopyFromAnotherShardIsNotPendingThroughAHalt` fail without it.
+
+**What is left.** A relay that lacks the item's tag calls the copy pending until the next batch, or for a block's interval and about 10 ticks of a halt. The second test expects that of the first answer.
+No answer `logged` can do better. It is owed within a tick, in a cut too, and such a relay holds the same bytes whether the item is new or included. It would have to call every new item `undecided`.
+The answer `replicated` could wait for a search, as it does after a start. But then every builder would look up every item of the network, which is over the 12,000 a second that it allows itself.

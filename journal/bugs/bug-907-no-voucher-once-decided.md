@@ -1,4 +1,4 @@
-# Bug 907: no builder vouches again for a segment that a batch has taken (open)
+# Bug 907: no builder vouches again for a segment that a batch has taken
 
 **Found by** `tidewater search --family traitors --seed 56`, in the simulator. It costs only time.
 
@@ -7,6 +7,9 @@
 **Cause.** The relay was changing its links to builders, and all but one of the segment's vouchers were lost with those. It asked again at 13.63 s. A batch had taken the segment at 13.60 s.
 A builder vouches only for a live segment (`issuer.find`), so none answered. The story then has to wait until the batch is witnessed.
 
-**Test.** `TestLostVouchersComeAgainThoughTheItemsBatchIsDecided` is expected to fail. With no batch, the vouchers do come again.
+**Fix.** Until the batch is witnessed, the relay goes on asking, and a builder repeats the voucher that it would have given while the segment was live: see `courier/decided.go`.
+That makes `replicated` no less sure. The builder's replica stays on its disk until then, and the first voucher could have come just as late. The commit still stands in for nothing.
 
-**No fix was built.** The commit can't stand in for vouchers, since a batch that is not witnessed can be replaced. Builders could go on vouching until it is witnessed. Both they and the relay would then have to keep track of segments that have left the pool.
+**Cost.** A builder keeps the digests of the segments in batches that are not witnessed: 13 MB at most, which is 16 s among 4,000 relays. It forgets those at a restart.
+
+**Tests.** `TestLostVouchersComeAgainThoughTheItemsBatchIsDecided` fails without it. `TestADecidedBatchMakesNoBuilderVouchForWhatItHasNotSynced` has the other side.

@@ -1,4 +1,4 @@
-# Bug 908: a restarted relay's search can outlast the request (open)
+# Bug 908: a restarted relay's search can outlast the request
 
 **Found by** the outside check, in `chained-with-after`, after the fix of [bug 575](bug-575-a-restarted-relay-needs-a-quorum.md). It costs only time.
 
@@ -13,6 +13,8 @@ A relay sends one search a tick, so a request has three or four tries. In churn 
 - The answer is empty, or has one builder's denial. After a failure the turn goes to relays, which answer with nothing if they are passing on another inquiry.
 - The search goes to a peer that is paused.
 
-**Test.** `TestAFewEmptyAnswersToSearchesCostARestartedRelayNoReplicated` is expected to fail. Six simulated seeds with like faults and ample cores showed none, so busy cores probably make it worse.
+**Fix.** Once a client has waited a tick for its search, the relay also sends a sift, as a busy relay does. A sift has a line of its own on each link, goes to the peer that has gone longest without failing, and clears an item on the same denials.
 
-**No fix was built.** A relay could ask another peer as soon as an answer is of no use. Every search goes to every builder, so that needs a bound for when a third of the relays restart at once.
+**Cost.** At most one more inquiry in a tick, from a relay whose search has failed or is late. Sifts come out of the builders' fixed budget for fates.
+
+**Test.** `TestAFewEmptyAnswersToSearchesCostARestartedRelayNoReplicated` fails without it.

@@ -68,7 +68,8 @@ func (d *desk) deny(c *consultation) bool {
 	if denial.Tag = tag; ok {
 		c.add(denial)
 	}
-	return d.follower.genesis.IsRelay(c.from.node) && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Fates != nil || len(c.asked.IDs) == 0)
+	glance := c.asked.Extra && c.asked.Hasty
+	return d.follower.genesis.IsRelay(c.from.node) && !glance && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Fates != nil || len(c.asked.IDs) == 0)
 }
 
 // tentative is nil if the builder knows that it is behind, or if only a quorum's denials would be of use.

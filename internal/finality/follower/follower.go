@@ -164,6 +164,16 @@ func (h *Follower) AllKept() []*chain.Notice {
 	return slices.SortedFunc(maps.Values(h.kept), func(a, b *chain.Notice) int { return cmp.Compare(a.Height(), b.Height()) })
 }
 
+// Reaching lists, in any order, the kept notices up to a height whose batches could have an item with some expiry.
+func (h *Follower) Reaching(expiry item.Time, upTo uint64) (notices []*chain.Notice) {
+	for height, n := range h.kept {
+		if height <= upTo && expiry <= n.Head.LastExpiry {
+			notices = append(notices, n)
+		}
+	}
+	return notices
+}
+
 // Settling returns the notice that settles a segment, among those that are kept, or nil.
 func (h *Follower) Settling(s *set.Segment) *chain.Notice {
 	for age := range min(h.window, h.tip.Height()) {

@@ -13,6 +13,7 @@ import (
 // searches is where a relay has got to in having builders look for items.
 type searches struct {
 	searchTurn int    // whom to ask next
+	glanceTurn int    // the same, for Glance
 	searchAt   uint64 // in ticks: when the search that is under way is late
 	slow       bool   // the last that waited for every builder took over a tick, so the next is hasty
 	random     [32]byte
@@ -37,6 +38,19 @@ func (a *Asker) Search(ids []item.ID, earliest item.Time, undated bool) bool {
 	}
 	a.searchAt, a.slow = a.follower.ticks+lateTicks, false
 	a.sendSearch(p, &wire.Inquiry{Expiry: earliest, IDs: ids, Anchor: a.trace(), Undated: undated, Hasty: hasty && !undated})
+	return true
+}
+
+// Glance has just one builder look for some items, by way of each peer in turn. That can bring evidence of an inclusion, and seldom enough denials.
+func (a *Asker) Glance(doubts []Doubt) bool {
+	p := a.idleWitness(&a.glanceTurn)
+	if p == nil {
+		return false
+	}
+	m := a.inquiryAbout(doubts)
+	m.Extra, m.Hasty = true, true
+	a.sendSearch(p, m)
+	p.inquiry.extra, a.glanceTurn = true, a.glanceTurn+1
 	return true
 }
 

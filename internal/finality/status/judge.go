@@ -41,6 +41,7 @@ func (t byChain) tick() {
 func (t byChain) ask() {
 	t.search()
 	t.follower.Asker().AskFurther(t.unsearched)
+	t.lookForCopies()
 	t.pursue()
 }
 

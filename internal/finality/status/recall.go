@@ -87,7 +87,7 @@ func (t *Tracker) search() {
 		return
 	}
 	ids := t.unrecalled(chain.MaxInquiry)
-	t.sift(len(ids) == chain.MaxInquiry)
+	t.sift(t.sifting.noteFailed() || len(ids) == chain.MaxInquiry)
 	if t.ungathered && len(t.searched) > 0 && t.tally.Unfed() {
 		if t.follower.Asker().Search(nil, t.mempool.Time(), false) {
 			t.searched = nil

@@ -135,12 +135,16 @@ func (ss *stories) awaitsPlacing(id item.ID) bool {
 	return s != nil && s.sighted && s.inherited && s.seemsPending()
 }
 
-// receipt is the story in the answer to a submission.
-func (ss *stories) receipt(id item.ID) core.Story {
-	if s := ss.byID[id]; s != nil && s.inherited && s.doubted && s.seemsPending() {
+// receipt is the story in the answer to a submission. That is owed success, so where Tell would refuse to call the item pending, it is undecided.
+func (t *Tracker) receipt(id item.ID) core.Story {
+	story, _ := t.stories.retell(id)
+	switch s := t.stories.byID[id]; {
+	case s == nil || !s.seemsPending():
+	case s.inherited && s.doubted:
 		return s.undecided()
+	case s.mayBeFinal() || t.unsaved(s):
+		return core.Story{ID: id, State: core.StateUndecided, Expiry: s.Expiry, Replicated: story.Replicated}
 	}
-	story, _ := ss.retell(id)
 	return story
 }
 

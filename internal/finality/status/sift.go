@@ -12,21 +12,31 @@ import (
 
 // sifting clears the items that a busy relay has taken blind, while their clients still wait, and inherited ones that are overdue. Ordinary searches take a few hundred a second.
 //
-// Invariant: one sift is under way at a time, and only while those searches are full. What a sift doesn't clear is left to them.
+// Invariant: one sift is under way at a time, and only while those searches are full, or have failed a client. What a sift doesn't clear is left to them.
 type sifting struct {
 	unsifted []*story // oldest first
 	out      []*story // in the sift that is under way
 	askedAt  uint64   // in the follower's ticks
+	awaited  []*story // those whose clients waited for the last tick's search
 }
 
-// sift is for each tick, and is told whether more stories wait than one search takes. A sift that is late goes by another way too.
-func (t *Tracker) sift(crowded bool) {
+// noteFailed is for each tick. It reports whether some client still waits for a search, though it did at the last tick.
+// A request has time for only three or four, and a sift goes by a line and a way of its own.
+func (s *sifting) noteFailed() bool {
+	waits := func(s *story) bool { return s.inherited && s.doubted && !s.unlikely && s.pending() }
+	failed := slices.ContainsFunc(s.awaited, waits)
+	s.awaited = slices.DeleteFunc(slices.Concat(s.unsifted, s.out), func(s *story) bool { return !waits(s) })
+	return failed
+}
+
+// sift is for each tick, and is told whether ordinary searches fall short. A sift that is late goes by another way too.
+func (t *Tracker) sift(needed bool) {
 	s := &t.sifting
 	if s.out != nil && t.follower.Ticks()-s.askedAt >= follower.HedgeTicks {
 		s.unsifted, s.out = append(s.out, s.unsifted...), nil
 	}
 	s.unsifted = slices.DeleteFunc(s.unsifted, func(story *story) bool { return !story.inherited || story.Final || story.State == core.StateLost })
-	if !crowded || s.out != nil || len(s.unsifted) == 0 || !t.follower.Asker().CanAskFates() {
+	if !needed || s.out != nil || len(s.unsifted) == 0 || !t.follower.Asker().CanAskFates() {
 		return
 	}
 	older := max(0, len(s.unsifted)-wire.MaxSifted) // their clients are the likeliest to have gone

@@ -58,15 +58,17 @@ func (t *Tracker) Seek(id item.ID) {
 
 func (t *Tracker) LeftOpen(body item.Body) bool { return t.mayBeInLostBatch(body) }
 
-func (t *Tracker) Doubt(id item.ID) {
-	t.stories.doubt(id, t.likelyLevel && !t.peakKnown)
+func (t *Tracker) Doubt(id item.ID) { t.doubt(id, t.likelyLevel && !t.peakKnown) }
+
+func (t *Tracker) doubt(id item.ID, unlikely bool) {
+	t.stories.doubt(id, unlikely)
 	if s := t.stories.byID[id]; s != nil && s.doubted {
 		t.sifting.unsifted = append(t.sifting.unsifted, s)
 	}
 }
 
 func (t *Tracker) Receipt(id item.ID) (core.Story, *core.Refusal) {
-	switch story := t.stories.receipt(id); {
+	switch story := t.receipt(id); {
 	case t.stories.awaitsPlacing(id):
 		return story, core.ErrCatchingUp
 	case t.stories.withheld(id):

@@ -4,7 +4,7 @@
 // is included or has expired (settle.go). Every change of state is a row of one table (transition.go), and tell.go alone decides
 // what a client hears, and whether that is final. A restart may have cost the relay stories, so it has builders search for
 // those (recall.go), before it takes an item for new (standing.go). Builders also tell it the fate of any item (fates.go),
-// and that ends each story which a client waits for, or which is overdue (pursuit.go).
+// and that ends each story which a client waits for, or which is overdue (pursuit.go). Another relay may have got an item included already (copies.go).
 package status
 
 import (
@@ -25,6 +25,7 @@ import (
 // Tracker is one relay's stories. It is a part of a core.Machine, and as pure.
 type Tracker struct {
 	cadence  set.Cadence
+	interval time.Duration // between blocks
 	seat     genesis.Seat
 	mempool  boundary.Mempool
 	follower *follower.Follower
@@ -34,6 +35,7 @@ type Tracker struct {
 	fates    fates
 	pursuit  pursuit
 	sifting  sifting
+	copies   copies
 	evidence map[item.ID]*evidence // see Evidence
 
 	startedAt  time.Duration
@@ -48,7 +50,7 @@ type Tracker struct {
 // New returns a tracker with the stories that the disk held. Start follows.
 func New(cfg core.Config, client *finality.Client, written []core.Story) *Tracker {
 	t := &Tracker{
-		cadence: cfg.Genesis.Tick(), seat: cfg.Genesis.Seat(cfg.Self), mempool: client.Mempool, follower: client.Follower, tally: client.Tally,
+		cadence: cfg.Genesis.Tick(), interval: cfg.Genesis.BlockInterval(), seat: cfg.Genesis.Seat(cfg.Self), mempool: client.Mempool, follower: client.Follower, tally: client.Tally,
 		stories: newStories(), recovering: true,
 	}
 	t.absent, t.released = make(map[item.ID]absence), make(map[set.Name]bool)

@@ -34,7 +34,7 @@ type story struct {
 	core.Story      // Final here means ended
 	carried    bool // this life of the relay has the item with a proof
 	inherited  bool // an earlier life began it, or may have, and no search has cleared it: see recall
-	doubted    bool // it was this life that took it, blind
+	doubted    bool // it was this life that took it, blind or as a likely copy
 	sighted    bool // since then, in a batch from before the start that it can't place yet
 	unlikely   bool // to be in a batch from before the start: by builders short of a quorum, or since a later one has it
 	untold     bool // the search that cleared it could not rule out a lost batch, so it is never told as pending
@@ -44,6 +44,7 @@ type story struct {
 	dirty      bool
 	onDisk     bool // the ending is
 
+	passes    uint16        // that have found it pending while no batch was witnessed: see lookForCopies
 	endedAt   item.Time     // by the first sweep since
 	rumoured  int           // ticks for which builders short of a quorum have taken its batch as witnessed
 	tiedIn    set.Name      // its last replicated segment that later ones wait for. It may have come again, in another

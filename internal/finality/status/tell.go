@@ -34,9 +34,9 @@ func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refu
 		s.asked, refusal = true, core.ErrCatchingUp
 	case t.stories.withheld(id):
 		refusal = errUntold
-	case s.Final && s.seemsPending() && s.endedAt != 0 && t.mempool.Time().Sub(s.endedAt) > t.cadence.Of(saveWithin):
+	case t.unsaved(s):
 		refusal = errUnsaved
-	case s.decidedBy != nil && s.rumoured > rumourTicks && !s.inherited:
+	case s.mayBeFinal() && !s.inherited:
 		story, _ := t.stories.retell(id) // by which other items may still come after it
 		return story, false, errNoQuorum
 	case !s.inherited || s.Final:
@@ -108,8 +108,16 @@ func (ss *stories) public(told core.Story) core.Story {
 // saveWithin is for how long a witnessed item may seem pending, while its ending is on its way to the disk.
 const saveWithin set.Ticks = 4
 
+// unsaved reports whether that time is up.
+func (t *Tracker) unsaved(s *story) bool {
+	return s.Final && s.seemsPending() && s.endedAt != 0 && t.mempool.Time().Sub(s.endedAt) > t.cadence.Of(saveWithin)
+}
+
 // rumourTicks is for how long an item may seem pending, once builders serve its batch. A pledge that was missed comes again by then.
 const rumourTicks = 6
+
+// mayBeFinal reports whether builders short of a quorum have served the item's batch for too long for it to be called pending.
+func (s *story) mayBeFinal() bool { return s.decidedBy != nil && s.rumoured > rumourTicks }
 
 var errNoQuorum = core.Refuse(core.CodeNotReady, "some builders say that the item's batch is final, but too few are in reach for this relay to be sure; try again, or ask a builder")
 

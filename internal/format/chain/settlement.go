@@ -47,6 +47,7 @@ type Settlement struct {
 	printer *set.Printer
 	rows    []SettledRow
 	encoded []byte
+	sieve   sieve
 
 	shard int  // whose part was encoded, or allShards
 	whole bool // one part is the whole if no other has rows, as in a network of one mesh

@@ -2,7 +2,9 @@ package chain
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/blake3"
 
@@ -47,18 +49,22 @@ func hasTag(tags []byte, want tag) bool {
 // MayInclude is true of each item that the batch includes by way of the parts that are here, and hardly ever of another.
 func (s *Settlement) MayInclude(id item.ID) bool {
 	want := tagOf(s.head.Root, id)
-	return slices.ContainsFunc(s.rows, func(row SettledRow) bool { return bytes.Contains(row.tags, want[:]) && hasTag(row.tags, want) }) // the first is far quicker
+	return s.sieve.passes(s.rows, want) && slices.ContainsFunc(s.rows, func(row SettledRow) bool { return bytes.Contains(row.tags, want[:]) && hasTag(row.tags, want) }) // the first is far quicker
 }
 
-// MayIncludeAmong returns those of some items of which MayInclude is true. It reads the tags once.
+// MayIncludeAmong returns those of some items of which MayInclude is true. It reads the tags once at most, or a few times quickly.
 func (s *Settlement) MayIncludeAmong(ids []item.ID) (found []item.ID) {
-	if len(ids) == 1 && !s.MayInclude(ids[0]) { // which is quicker
-		return nil
-	}
-	wanted := make(map[tag]item.ID, len(ids))
+	const few = 8
+	wanted := make(map[tag]item.ID)
 	for _, id := range ids {
-		wanted[tagOf(s.head.Root, id)] = id
+		if t := tagOf(s.head.Root, id); s.sieve.passes(s.rows, t) {
+			wanted[t], found = id, append(found, id)
+		}
 	}
+	if len(found) <= few {
+		return slices.DeleteFunc(found, func(id item.ID) bool { return !s.MayInclude(id) })
+	}
+	found = nil
 	for _, row := range s.rows {
 		for t := range slices.Chunk(row.tags, tagBytes) {
 			if id, ok := wanted[tag(t)]; ok {
@@ -67,6 +73,37 @@ func (s *Settlement) MayIncludeAmong(ids []item.ID) (found []item.ID) {
 		}
 	}
 	return found
+}
+
+// A sieve is a Bloom filter of a settlement's tags, at two bytes each, and is made when it is first needed.
+// A relay looks for each new item in 20 MB of tags at the rated load, and so reads only about one part in 200 of them.
+type sieve struct {
+	once  sync.Once
+	words []uint64
+}
+
+// place needs no hash, since a tag is one.
+func (f *sieve) place(t tag) (word *uint64, mask uint64) {
+	return &f.words[binary.BigEndian.Uint32(t[:])%uint32(len(f.words))], 1<<(t[4]%64) | 1<<(t[5]%64) | 1<<(t[6]%64) | 1<<(t[7]%64)
+}
+
+// passes is true of every tag in the rows, which must be the same in each call.
+func (f *sieve) passes(rows []SettledRow, want tag) bool {
+	f.once.Do(func() {
+		tags := 0
+		for _, row := range rows {
+			tags += len(row.tags) / tagBytes
+		}
+		f.words = make([]uint64, 1+tags/4)
+		for _, row := range rows {
+			for t := range slices.Chunk(row.tags, tagBytes) {
+				word, mask := f.place(tag(t))
+				*word |= mask
+			}
+		}
+	})
+	word, mask := f.place(want)
+	return *word&mask == mask
 }
 
 // recalled is a batch that is known only by its notice.

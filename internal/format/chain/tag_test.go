@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/item"
@@ -13,6 +14,27 @@ func TestTheEndsOfTwoTagsAreNoTag(t *testing.T) {
 		copy(tags[offset:], want[:])
 		if s := (&Settlement{rows: []SettledRow{{tags: tags}}}); s.MayInclude(id) != (offset%tagBytes == 0) {
 			t.Errorf("at offset %d it counts: %v", offset, s.MayInclude(id))
+		}
+	}
+}
+
+func TestASettlementFindsEachOfItsItemsAndNoOther(t *testing.T) {
+	const included = 3000
+	ids, rows := make([]item.ID, 2*included), make([]SettledRow, 3)
+	for i := range ids {
+		if ids[i] = (item.ID{byte(i), byte(i >> 8)}); i < included {
+			row, tag := &rows[i*len(rows)/included], tagOf(item.Hash{}, ids[i])
+			row.tags = append(row.tags, tag[:]...)
+		}
+	}
+	s := &Settlement{rows: rows}
+	for _, atOnce := range []int{1, 7, len(ids)} {
+		var found []item.ID
+		for some := range slices.Chunk(ids, atOnce) {
+			found = append(found, s.MayIncludeAmong(some)...)
+		}
+		if !slices.Equal(found, ids[:included]) {
+			t.Errorf("asked for %d at once, it finds %d of %d", atOnce, len(found), included)
 		}
 	}
 }

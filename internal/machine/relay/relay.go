@@ -134,7 +134,9 @@ func (r clients) isIn(s *set.Segment) func(item.ID) bool {
 }
 
 func (r clients) Vouched(s *set.Segment) {
-	r.outbox.Replicated(s, r.ingress.AwaitsFirst(r.isIn(s)))
+	if r.mesh.Live(s.Name()) != nil { // nothing need link to one that is in a batch
+		r.outbox.Replicated(s, r.ingress.AwaitsFirst(r.isIn(s)))
+	}
 	if r.status.Replicated(s.IDs()); r.outbox.Follows(s.Name()) {
 		r.status.Tied(s)
 	}
@@ -287,6 +289,7 @@ func (r role) Dropped(segments []*set.Segment) {
 		if s.Name().Origin == r.seat.Origin {
 			r.outbox.Dropped(s)
 			r.custody.Dropped(s)
+			r.vouchers.Dropped(s)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -101,6 +100,7 @@ func TestARelayThatCannotSaveAnEndingDoesNotCallTheItemPending(t *testing.T) {
 	if story, _, refusal := s.Relay(0).Tell(body.ID()); refusal == nil {
 		t.Errorf("of an item in batch %d it says %+v", s.included[body.ID()], story)
 	}
+	s.wantReplicatedButUndecided(body)
 }
 
 func TestARelayCallsNoItemPendingWhoseBatchBuildersServedJustBeforeAHalt(t *testing.T) {
@@ -124,8 +124,7 @@ func TestARelayCallsNoItemPendingWhoseBatchBuildersServedJustBeforeAHalt(t *test
 			t.Errorf("with %d away, of an item in batch %d it says %+v, %v", away, s.included[body.ID()], story, refusal)
 		}
 		if away == 2 {
-			a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{body}})
-			knownbug.Expect(t, 881, a.Story().State == core.StateCovered, "to a resend the answer is %+v", a)
+			s.wantReplicatedButUndecided(body)
 		}
 	}
 }

@@ -30,11 +30,25 @@ func TestLostVouchersComeAgainThoughTheItemsBatchIsDecided(t *testing.T) {
 			t.Fatal("the vouchers were not lost")
 		}
 		s.Intercept = nil
-		if s.Ticks(10); decided {
-			knownbug.Expect(t, 907, !replicated(s.Stage, body), "every builder has the item's batch, and the story does not say replicated")
-		} else if !replicated(s.Stage, body) {
-			t.Error("the vouchers of a pending item did not come again")
+		s.Ticks(10)
+		if story, _, _ := s.Relay(0).Tell(body.ID()); !story.Replicated || !story.Followed || story.Final {
+			t.Errorf("the vouchers did not come again: with its batch decided (%v), the story is %+v", decided, story)
 		}
+	}
+}
+
+func TestADecidedBatchMakesNoBuilderVouchForWhatItHasNotSynced(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(6)
+	s.unsaved = true
+	failDisks(s.Stage, 1, 2, sagaBuilder)
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, body)
+	if s.blocks(5); s.included[body.ID()] == 0 {
+		t.Fatal("the item was not included")
+	}
+	if s.Ticks(10); replicated(s.Stage, body) {
+		t.Error("one builder of four has synced the item, and the story says replicated")
 	}
 }
 
@@ -64,8 +78,9 @@ func TestAFewEmptyAnswersToSearchesCostARestartedRelayNoReplicated(t *testing.T)
 	if count := unconfirmed(0); count > 0 {
 		t.Errorf("with no fault, %d requests are unconfirmed", count)
 	}
-	count := unconfirmed(3)
-	knownbug.Expect(t, 908, count > 0, "every builder has vouched, and %d requests of 5 are unconfirmed", count)
+	if count := unconfirmed(3); count > 0 {
+		t.Errorf("every builder has vouched, and %d requests of 5 are unconfirmed", count)
+	}
 }
 
 func TestABuilderInTheExitQueueCountsForAnItemThatExpiresBeforeItLeaves(t *testing.T) {

@@ -42,10 +42,11 @@ type Collector struct {
 	forwarder *forwarder
 
 	tallies   map[wire.Version]*tally
-	roster    *roster.Roster     // by which the builders in the tallies have seats
-	unvouched []wire.Unvouched   // to be asked about in this tick, the most urgent first
-	forPeers  int                // how many of those are shared out among the peers
-	runs      map[set.Tick][]run // that have lately been asked about, by their youngest rows
+	decided   map[set.Tick]*set.Segment // that a batch took before they had enough
+	roster    *roster.Roster            // by which the builders in the tallies have seats
+	unvouched []wire.Unvouched          // to be asked about in this tick, the most urgent first
+	forPeers  int                       // how many of those are shared out among the peers
+	runs      map[set.Tick][]run        // that have lately been asked about, by their youngest rows
 
 	// Of the last segment to get enough vouchers.
 	bringer *peers.Peer // of the voucher that made them enough
@@ -79,7 +80,7 @@ type tally struct {
 
 // NewCollector returns a collector that has no vouchers.
 func NewCollector(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, clients Clients) *Collector {
-	return &Collector{cfg: cfg, mesh: m, keys: keys, clients: clients, forwarder: newForwarder(cfg, m), tallies: map[wire.Version]*tally{}, runs: map[set.Tick][]run{}, roster: m.Roster()}
+	return &Collector{cfg: cfg, mesh: m, keys: keys, clients: clients, forwarder: newForwarder(cfg, m), tallies: map[wire.Version]*tally{}, decided: map[set.Tick]*set.Segment{}, runs: map[set.Tick][]run{}, roster: m.Roster()}
 }
 
 // Count counts the builders that have synced one of the relay's live segments.
@@ -148,10 +149,10 @@ func (c *Collector) forgetFormerBuilders() {
 	}
 }
 
-// own returns the relay's live segment of a tick, or nil.
+// own returns the relay's live or decided segment of a tick, or nil.
 func (c *Collector) own(tick set.Tick) *set.Segment {
 	seat := c.cfg.Genesis.Seat(c.cfg.Self)
-	return c.mesh.Live(set.Name{Tick: tick, Shard: seat.Shard, Origin: seat.Origin})
+	return cmp.Or(c.mesh.Live(set.Name{Tick: tick, Shard: seat.Shard, Origin: seat.Origin}), c.decided[tick])
 }
 
 // Take counts the relay's own vouchers, and passes on those that a builder has sent for its peers.
@@ -214,12 +215,12 @@ func (c *Collector) Tick() {
 	c.late = false
 	maps.DeleteFunc(c.tallies, func(v wire.Version, _ *tally) bool { return c.own(v.Tick) == nil })
 	var urgent, others []*set.Segment
-	for _, cells := range slices.Backward(c.mesh.Pool().Column(c.cfg.Genesis.Seat(c.cfg.Self))) {
-		switch s := c.own(cells.Tick); {
+	for _, s := range c.segments() {
+		switch age := c.mesh.Row() - s.Name().Tick; {
 		case c.tell(s): // fewer will do once builders have left
 		case s.Term() != c.cfg.Term:
-		case c.mesh.Row()-cells.Tick < askAfter:
-			c.late = c.late || c.mesh.Row()-cells.Tick >= awaitAfter
+		case age < askAfter:
+			c.late = c.late || age >= awaitAfter
 		case c.clients.Await(s):
 			urgent = append(urgent, s)
 		default:

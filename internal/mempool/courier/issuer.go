@@ -25,7 +25,7 @@ const (
 // An issuer makes a builder's vouchers, and sends each to every builder that has a route to its relay.
 // A batch goes by itself only for a feed of its recipient, an express route or a question. Other vouchers ride with the next batch or beat.
 //
-// Invariant: it vouches only for a live segment that the builder has synced. It does so once
+// Invariant: it vouches only for a live or decided segment that the builder has synced. It does so once
 // unasked, and otherwise for at most so many segments in a tick as each builder may ask about.
 type issuer struct {
 	cfg     core.Config
@@ -35,6 +35,7 @@ type issuer struct {
 
 	synced     map[set.RowID]set.Bitmap // of the rows that have live cells
 	unready    unready
+	decided    decided
 	recipients []recipient // by builder, this one among them
 	pressing   set.Bitmap  // those of them whose batches may not wait for a beat
 }
@@ -139,6 +140,7 @@ func (is *issuer) tick(own *wire.Beat) {
 		is.recipients[i].early, is.recipients[i].answered = 0, 0
 	}
 	maps.DeleteFunc(is.synced, func(id set.RowID, _ set.Bitmap) bool { return is.mesh.Pool().Find(id).Live.Empty() })
+	is.decided.forget(is.mesh.Chain().Witnessed().Height())
 	is.releaseAll()
 	is.heard(is.cfg.Self, own)
 	is.send(is.cfg.Self)

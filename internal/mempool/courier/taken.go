@@ -16,11 +16,13 @@ func (is *issuer) answer(u wire.Unvouched, run []*set.Segment) (v wire.Voucher, 
 	seat, pool := is.cfg.Genesis.Seat(u.Relay), is.mesh.Pool()
 	name := set.Name{Tick: u.Row, Shard: seat.Shard, Origin: seat.Origin}
 	var version vouch.Version
-	switch {
+	switch digest, decided := is.decided.digest(name); {
 	case len(run) == 1 && !pool.Fresh(name.Row()):
 		version = is.keys.VersionOf(u.Relay, run[0])
 	case len(run) > 0:
 		return is.voucher(name, vouch.RunDigest(run))
+	case decided:
+		return is.voucher(name, digest)
 	case !pool.Expired(name):
 		return v, false
 	}

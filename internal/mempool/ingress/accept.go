@@ -34,14 +34,15 @@ type request struct {
 	repeat     bool          // the relay had each item when it came, or was logging it, so the proof is never checked
 	queued     *fair.Entry[*request]
 	checked    bool
-	resent     []int     // the positions of the items that may be included already, and wait for a search
-	blind      bool      // the relay lacks tags that would tell whether they are
-	obstacle   core.Code // while it is in the lobby
-	lent       bool      // a builder has lent all the credit for it
-	undeclared bool      // it has been admitted, and has yet to count as demand
-	awaited    item.ID   // an item that keeps it from its answer: one that is not logged yet, and then one that is not replicated
-	took       bool      // room, and a place in the log
-	answered   bool      // or logged, and so out of the intake
+	resent     []int            // the positions of the items that may be included already, and wait for a search
+	blind      bool             // the relay lacks tags that would tell whether they are
+	copies     map[item.ID]bool // the items that another relay has probably got included
+	obstacle   core.Code        // while it is in the lobby
+	lent       bool             // a builder has lent all the credit for it
+	undeclared bool             // it has been admitted, and has yet to count as demand
+	awaited    item.ID          // an item that keeps it from its answer: one that is not logged yet, and then one that is not replicated
+	took       bool             // room, and a place in the log
+	answered   bool             // or logged, and so out of the intake
 }
 
 func (q *request) isBundle() bool { return len(q.ids) > 1 }
@@ -56,6 +57,7 @@ type itemChecked struct {
 	*request
 	err    error
 	tagged map[item.ID]bool // in a notice from before the start
+	copied map[item.ID]bool // in any that is witnessed
 }
 
 // Wasted implements core.Check.
@@ -119,6 +121,7 @@ func (in *Ingress) startChecks() {
 	for ; in.checks < checksPerCore*max(1, in.cfg.Cores) && in.unchecked.Size() > 0; in.checks++ {
 		q, _ := in.unchecked.Pop()
 		mayInclude, blind := in.status.LookBack(q.ids, q.Bodies)
+		copies := in.status.Copies(q.ids, q.Bodies)
 		q.blind = blind
 		in.mesh.Emit(core.Task{Lane: core.LaneItem, Run: func(system proof.System) core.Event {
 			e := itemChecked{request: q}
@@ -127,6 +130,9 @@ func (in *Ingress) startChecks() {
 			}
 			if e.err == nil && mayInclude != nil {
 				e.tagged = mayInclude()
+			}
+			if e.err == nil && !q.repeat {
+				e.copied = copies()
 			}
 			return e
 		}})
@@ -138,7 +144,7 @@ func (in *Ingress) itemChecked(e itemChecked) {
 	in.checks--
 	defer in.startChecks()
 	q := e.request
-	q.checked, q.awaited = true, q.ids[0]
+	q.checked, q.awaited, q.copies = true, q.ids[0], e.copied
 	switch {
 	case q.answered:
 	case proof.Failed(e.err):
@@ -271,9 +277,12 @@ func (in *Ingress) enqueue(written entry) {
 			fresh, soonest = append(fresh, id), min(soonest, written.Bodies[i].Expiry())
 		}
 	}
-	if in.outbox.Enqueue(written.Log, soonest); written.from.blind {
-		for _, id := range fresh {
+	in.outbox.Enqueue(written.Log, soonest)
+	for _, id := range fresh {
+		if written.from.blind {
 			in.status.Doubt(id)
+		} else if written.from.copies[id] {
+			in.status.Copied(id)
 		}
 	}
 }
