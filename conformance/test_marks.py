@@ -12,6 +12,7 @@ from scenarios import SCENARIOS
 
 GRAVE = [
     Miss(9, "no builder ever had it", ""), Miss(11, "never included", ""), Miss(14, "never covered, after a cut", ""), Miss(25, "finally expired, and included", ""),
+    Miss(31, "undecided of an included item", ""), Miss(31, "undecided of an included item that it had told as final", ""), Miss(31, "a pending story of an included item", ""),
     Miss(31, "404 of an included item", ""), Miss(32, "another item, or expired early", ""), Miss(65, "a false `never`, after a cut", ""),
 ]  # fmt: skip
 LATE = Miss(14, "late, after a cut", "")

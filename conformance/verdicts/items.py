@@ -99,6 +99,8 @@ def stories(j):
             if state != "included" and since + SIX < a.sent:
                 if not old and state == "expired":
                     yield Miss(29, "`expired` of an item in a lost batch" if key[0] <= j.lost_height else f"`expired` {j.state_of(relay, a.sent)}", f"{what}; batch {key[0]} was final at {j.t(since)}")
+                elif old and doubt and not a.said["final"] and since + SIX < old.start:
+                    yield Miss(31, "not yet sure of an included item that it was sent again", f"{what}, on an {old.disk} disk; batch {key[0]} was final at {j.t(since)}")
                 elif old and (state in ("expired", "lost", "404") or since + SIX < old.start):
                     yield Miss(30 if state == "expired" else 31, f"{'a pending story' if state in ('accepted', 'covered') else state} of an included item"
                                + " that it had told as final" * bool(final),

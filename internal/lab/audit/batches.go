@@ -123,9 +123,7 @@ func (a *audit) checkStories() {
 		}
 		a.result.StoriesChecked++
 		if story.State == record.Withheld {
-			if a.couldAsk(s, story.Asked, record.At(record.StoryPatience)) {
-				a.found.add(Inclusion, "a relay that could ask the builders told no story for 10 s", "item %d at relay %d, by %v", s.item, s.relay, story.Asked)
-			}
+			a.checkWithheld(story, s)
 			continue
 		}
 		if story.State == record.Pending {
@@ -145,6 +143,22 @@ func (a *audit) checkStories() {
 		if story.Final {
 			final[s] = story
 		}
+	}
+}
+
+const (
+	withheld        = "a relay that could ask the builders told no story for 10 s"
+	retiredWithheld = "a relay that could ask the builders took over 10 s to say that it no longer keeps a story"
+)
+
+// checkWithheld names apart the stories whose retention was over when the client began to ask. So a mark for those covers none that is owed.
+func (a *audit) checkWithheld(story record.Story, s *send) {
+	patience, what := record.At(record.StoryPatience), withheld
+	if story.Asked-patience >= a.ledger.items[s.item].expiry+record.At(core.StoryRetention) {
+		what = retiredWithheld
+	}
+	if a.couldAsk(s, story.Asked, patience) {
+		a.found.add(Inclusion, what, "item %d at relay %d, by %v", s.item, s.relay, story.Asked)
 	}
 }
 

@@ -390,6 +390,8 @@ func TestAWipedRelayMayWithholdAStoryOnlyWhileItCannotAskTheBuilders(t *testing.
 	}
 	withheld(40*second).breaks(Inclusion, "told no story")
 	withheld(30 * second).passes()
+	withheld(600*second).breaks(Inclusion, "told no story")
+	withheld(900*second).breaks(Inclusion, "no longer keeps")
 	withheld(40*second, fault("pause", "33s", "1s", `builders = "0"`)).passes()
 }
 

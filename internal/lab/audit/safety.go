@@ -23,7 +23,8 @@ var (
 		"a batch's timestamp was more than 2 ticks from true time",
 		"an item was gone after its relay restarted", // not covered before its expiry; the relay's story says if the disk lost it
 		slowToFindOut,
-		"a relay that could ask the builders told no story for 10 s",
+		withheld,
+		retiredWithheld,
 		missedTwoBlocks,
 		overtookBeforeTrouble,
 		replicasLost,
