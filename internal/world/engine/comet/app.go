@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/tmhash"
@@ -72,10 +73,7 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 	timeout := 2 * a.config.Propose(round)
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
-	defer a.watch(timeout+a.overdue(), func() { // the App stores the batch, and no context ends a write
-		a.hindered(errVetHung)
-		a.Log.Warn("not voting", "reason", errVetHung)
-	})()
+	defer a.watchVet(timeout)()
 	p := chain.Proposal{
 		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
 		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,
@@ -88,6 +86,14 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 		a.bound(fmt.Errorf("it can't check the one that a quorum prevoted for: %w", err))
 	}
 	return err
+}
+
+// watchVet complains of a check that outlasts its timeout. The App stores the batch, and no context ends a write.
+func (e *Engine) watchVet(timeout time.Duration) (done func()) {
+	return e.watch(timeout+e.overdue(), func() {
+		e.hindered(errVetHung)
+		e.Log.Warn("not voting", "reason", errVetHung)
+	})
 }
 
 // seatOf returns the builder that votes on this block with an address, or -1.

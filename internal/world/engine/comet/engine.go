@@ -94,6 +94,7 @@ type Config struct {
 // Engine is one builder's part in consensus.
 type Engine struct {
 	Config
+	storing  *storingApp // is App
 	interval time.Duration
 	key      crypto.PrivKey
 	public   crypto.PubKey
@@ -146,6 +147,8 @@ func New(cfg Config) (*Engine, error) {
 	if n, founder := cfg.Genesis.Find(cfg.Key.Signer().Public().Hash()); founder && !bytes.Equal(e.public.Bytes(), cfg.Genesis.Member(n).ValidatorKey) {
 		return nil, fmt.Errorf("the validator_key of builder %d is not this key's", cfg.Backbone.Self())
 	}
+	e.storing = newStoringApp(cfg.App)
+	e.App = e.storing
 	e.arrivals.last = make([]arrival, len(cfg.Genesis.Builders))
 	e.answered, e.awaiting = cfg.Backbone.Budgets(), make([]sync.Mutex, len(cfg.Genesis.Builders))
 	e.signed = e.load()

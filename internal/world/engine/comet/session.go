@@ -91,6 +91,7 @@ func (e *Engine) startSession(ctx context.Context, signing bool) (*session, erro
 	e.latest.Store(s)
 	s.spawn(s.recorder.keepSyncing)
 	s.spawn(s.passOnEndorsements)
+	s.spawn(s.fetchEndorsed)
 	for _, builder := range e.others() {
 		if builder > e.Backbone.Self() {
 			s.spawn(func() { s.keepDialling(builder) })

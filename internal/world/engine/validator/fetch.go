@@ -87,7 +87,9 @@ func (v *Validator) gather(ctx context.Context, p chain.Proposal) (set.Set, erro
 			bytes += int(v.proposals.unavailable.Load()) * underestimate
 		}
 		if err := v.askAround(ctx, builders, query{segmentsService, g.request, bytes, v.Limits.BatchBytes, g.accept, false, nil}); err != nil {
-			v.proposals.unavailable.Add(1)
+			if !p.Endorsed { // a quorum had that one in time, and the engine may ask for it again and again
+				v.proposals.unavailable.Add(1)
+			}
 			return set.Set{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
