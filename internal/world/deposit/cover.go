@@ -2,18 +2,16 @@ package deposit
 
 import (
 	"context"
-	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
-// Over half of a group can be away while most of the network's relays are up. Those that are left then cover for them: each takes one absent relay's piece beside its own.
+// An earlier release let a quarter of a group make up a deal: each took an absent relay's piece, as a cover, beside its own.
 //
-// Invariant: a deal still ends only when half of its pieces are synced. A cover is of the same cut, and has a name and room of its own, so it replaces and pushes out no relay's own piece.
+// Invariant: no relay takes a cover, so a deal takes half of a group's disks. Those that relays still have help to rebuild their batches.
 
 const (
 	// firstCover is the part under which a relay keeps piece 0 for another. The others follow.
@@ -26,54 +24,6 @@ const (
 
 // quarter of a group can hold half of the pieces.
 func quarter(pieces int) int { return half(half(pieces)) }
-
-// mayCover reports whether so many of a group may cover for the rest. If it has every relay, nothing is final without half of them anyway.
-func (d *Dealer) mayCover(present, group int) bool {
-	if present < quarter(group) {
-		return false
-	}
-	seated := 0
-	for relay := range d.relays {
-		if d.seated(relay) {
-			seated++
-		}
-	}
-	return group < seated
-}
-
-// cover makes up half of a height's pieces, given the places in the group of the relays that have their own.
-func (d *Dealer) cover(ctx context.Context, holders []*holder, present []int, like frame, cut recut) error {
-	kept, want := len(present), half(len(holders))
-	short := fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
-	if !d.mayCover(kept, len(holders)) {
-		return short
-	}
-	pieces, err := cut.pieces()
-	if err != nil || len(pieces[0]) > maxPiece {
-		return short
-	}
-	slices.Sort(present)
-	var helpers []*holder
-	var absent []int
-	for i, h := range holders {
-		if _, here := slices.BinarySearch(present, i); here {
-			helpers = append(helpers, h)
-		} else {
-			absent = append(absent, i)
-		}
-	}
-	for answer := range d.askAll(ctx, helpers, func(i int) frame { // they are the fewer
-		return frame{height: like.height, wanted: like.wanted, part: uint16(firstCover + absent[i]), piece: pieces[absent[i]]}
-	}) {
-		if answer.height != like.height {
-			continue
-		}
-		if kept++; kept == want {
-			return nil
-		}
-	}
-	return short
-}
 
 // recall yields the pieces of a height as they come: each relay's own, and then those that it keeps for others.
 func (d *Dealer) recall(ctx context.Context, height uint64) iter.Seq[[]byte] {
@@ -129,14 +79,13 @@ func (d *Dealer) covered(ctx context.Context, rising []uint64, floor uint64) uin
 	return floor
 }
 
-// answerCover keeps another relay's piece, or gives the height's highest up to the part that is asked for.
-// It takes none unless the disk has as much room for them as its own pieces need, since each could push out the last.
+// answerCover gives the height's highest cover up to the part that is asked for.
 func (s *shelf) answerCover(request frame) frame {
-	if len(request.piece) > 0 && s.parts.left() < s.room {
+	if len(request.piece) > 0 {
 		return frame{}
 	}
 	first := request.height<<16 | firstCover
-	if name := s.parts.answer(frame{height: request.height<<16 | uint64(request.part)}).height; len(request.piece) == 0 && name >= first {
+	if name := s.parts.answer(frame{height: request.height<<16 | uint64(request.part)}).height; name >= first {
 		request.part = uint16(name)
 	}
 	return s.answerFromParts(request)

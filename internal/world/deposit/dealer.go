@@ -39,8 +39,6 @@ type Dealer struct {
 	// one takes pieces again that had refused some, as it does on the same stream while its disk is full; and when a height is passed over.
 	unchecked atomic.Bool
 	lookedAt  time.Time // when the last round of mending began
-	// coversWork says that the last deal which needed covers got them. Until then every relay is waited for.
-	coversWork atomic.Bool
 
 	mu     sync.Mutex
 	newest uint64            // that it has dealt
@@ -87,14 +85,13 @@ func (d *Dealer) holders() (holders []*holder) {
 	return holders
 }
 
-// Deal sends all the pieces, evenly spread. It returns once half of them are synced, which is enough to rebuild the batch. The others are still on their way.
+// Deal sends all the pieces, evenly spread. It returns once half of the group have synced theirs, which is enough to rebuild the batch. The others' are still on their way.
 func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) error {
 	holders := d.holders()
 	if len(holders) == 0 {
 		return ErrNoGroup
 	}
-	cut := d.recut(height, notice, file, len(holders))
-	pieces, err := cut.pieces()
+	pieces, err := d.recut(height, notice, file, len(holders)).pieces()
 	if err != nil {
 		return err
 	}
@@ -109,26 +106,16 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 		wait.For(ctx, time.Until(began.Add(time.Duration(i)*gap)))
 		return frame{height: height, piece: pieces[i]}
 	}
-	awaited := map[int]bool{} // one that missed the last piece may be silent, and would cost each deal its whole time
-	for i, h := range holders {
-		if !h.missed.Load() {
-			awaited[i] = true
-		}
-	}
-	var present []int
+	kept := 0
 	for answer := range d.askAll(ctx, holders, inTurn) {
-		if delete(awaited, answer.from); answer.height == height {
-			present = append(present, answer.from)
+		if answer.height != height {
+			continue
 		}
-		if len(present) == half(len(holders)) {
+		if kept++; kept == half(len(holders)) {
 			return nil
-		} else if len(awaited) == 0 && len(pieces[0]) <= maxPiece && d.coversWork.Load() && d.mayCover(len(present), len(holders)) {
-			break
 		}
 	}
-	err = d.cover(ctx, holders, present, frame{height: height}, cut)
-	d.coversWork.Store(err == nil)
-	return err
+	return fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
 }
 
 func (d *Dealer) note(h *holder, kept bool) {
@@ -143,14 +130,10 @@ func (d *Dealer) note(h *holder, kept bool) {
 // Withdraw returns what was dealt at a height, by any life or key of this builder's seat, or nils. It may have been replaced
 // since, and a relay can make one up. So fits must check each against the chain, and only one that it takes is returned.
 func (d *Dealer) Withdraw(ctx context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte) {
-	select {
-	case d.withdrawing <- struct{}{}:
-		defer func() { <-d.withdrawing }()
-	case <-ctx.Done():
-	}
-	if ctx.Err() != nil {
+	if !d.awaitTurn(ctx) {
 		return nil, nil
 	}
+	defer func() { <-d.withdrawing }()
 	pieces := puzzle{}
 	for piece := range d.recall(ctx, height) {
 		if notice, file = pieces.add(height, piece); notice != nil && fits(notice, file) {
@@ -158,6 +141,19 @@ func (d *Dealer) Withdraw(ctx context.Context, height uint64, fits func(notice, 
 		}
 	}
 	return nil, nil
+}
+
+// awaitTurn reports whether the caller has filled withdrawing.
+func (d *Dealer) awaitTurn(ctx context.Context) bool {
+	if ctx.Err() != nil {
+		return false
+	}
+	select {
+	case d.withdrawing <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // Below returns a height under one, such that none in between can be withdrawn; or 0.
@@ -209,21 +205,27 @@ func (d *Dealer) leastToRebuild() int {
 	return max(1, fewest(founders, d.overlap))
 }
 
-// InReach reports whether so many relays have a height's pieces, or so many lack them, that those which are away can't matter.
+// InReach reports whether the relays that are away can't make up any deal of a height. Only the pieces say how many their deal needs, since the group may have changed.
 func (d *Dealer) InReach(ctx context.Context, height uint64) bool {
-	holders := d.holders()
-	have, may, enough := 0, len(holders), d.leastToRebuild()
-	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height} }) {
+	if !d.awaitTurn(ctx) {
+		return false
+	}
+	defer func() { <-d.withdrawing }()
+	holders, pieces, least := d.holders(), puzzle{}, d.leastToRebuild()
+	have, away := 0, len(holders)
+	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height, wanted: true} }) {
+		if answer.came {
+			away--
+		}
 		if answer.height == height {
 			have++
-		} else if answer.came {
-			may--
+			pieces.add(height, answer.piece)
 		}
-		if have >= enough || may < enough {
-			break
+		if have+away < least {
+			return true
 		}
 	}
-	return have >= enough || may < enough
+	return away < least && !pieces.shortBy(away)
 }
 
 // askAll yields the relays' answers as they come, and the zero value for each that fails. It ends within exchangeTime.
@@ -236,7 +238,6 @@ func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i i
 			if len(f.piece) > 0 && !f.wanted && f.part == 0 {
 				d.note(h, answer.height == f.height)
 			}
-			answer.from = i
 			answers <- answer
 		})
 	}

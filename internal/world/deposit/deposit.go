@@ -59,7 +59,6 @@ type frame struct {
 	wanted bool
 	piece  []byte
 	came   bool // it was read, and does not stand for a failure
-	from   int  // which of the relays that were asked together gave it
 }
 
 type header struct {

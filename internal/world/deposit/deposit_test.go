@@ -196,15 +196,15 @@ func TestWhereGroupsOverlapAThirdOfOneRebuildABatch(t *testing.T) {
 	})
 }
 
-func TestADealFailsUntilHalfOfThePiecesAreSynced(t *testing.T) {
+func TestADealFailsUntilHalfOfTheGroupHaveSyncedIt(t *testing.T) {
 	inBank(t, func(b *bank) {
 		d := b.dealer(dealerNode)
 		b.deal(d, 1, 10)
-		for _, relay := range []genesis.Node{0, 2, 4, 6, 8, 10} {
+		for _, relay := range []genesis.Node{0, 2, 4, 6} {
 			b.stop(relay)
 		}
 		if d.Deal(b.t.Context(), 2, []byte{1}, []byte{2}) == nil {
-			b.t.Error("it is content with two pieces of seven")
+			b.t.Error("it is content with three of seven")
 		}
 		b.start(0, b.disks[0])
 		time.Sleep(redialPause)
@@ -246,6 +246,41 @@ func TestRelaysThatAreAwayAreNotTakenToLackAPiece(t *testing.T) {
 		b.start(6, vfs.NewMem())
 		want(true)
 	})
+}
+
+func TestRelaysThatAreAwayAreAwaitedForTheCutThatABatchHas(t *testing.T) {
+	const size = 10_001
+	grown := fixture.NewChain(dealerNode, 2, time.Second).Genesis
+	clear(grown.Relays[2:])
+	for name, dealer := range map[string]func(*bank) *Dealer{
+		"the group has grown since genesis": func(b *bank) *Dealer { return NewDealer(grown, dealerNode, plug{b, dealerNode}, seated) },
+		"it has shrunk since the deal": func(b *bank) *Dealer {
+			return NewDealer(network.Genesis, dealerNode, plug{b, dealerNode}, func(r genesis.Node) bool { return 2 < r && seated(r) })
+		},
+		"a relay claims a piece": func(b *bank) *Dealer {
+			b.lie(0, frame{height: 1})
+			return NewDealer(network.Genesis, dealerNode, plug{b, dealerNode}, seated)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBank(t, func(b *bank) {
+				b.deal(b.dealer(dealerNode), 1, size)
+				for _, relay := range []genesis.Node{0, 2, 4} {
+					b.start(relay, vfs.NewMem())
+				}
+				b.stop(6)
+				d := dealer(b)
+				defer d.Close()
+				if d.InReach(b.t.Context(), 1) {
+					b.t.Error("it has three pieces of the four that it needs, and does not wait for the relay that is away")
+				}
+				b.start(6, vfs.NewMem())
+				if time.Sleep(redialPause); !d.InReach(b.t.Context(), 1) {
+					b.t.Error("every relay has answered, and it waits")
+				}
+			})
+		})
+	}
 }
 
 func TestARelayServesOnlyItsOwnDealer(t *testing.T) {
@@ -402,11 +437,11 @@ func TestRestoringAnOldBatchPushesOutNoLaterOne(t *testing.T) {
 		if synctest.Wait(); !b.returns(2, 10) || !b.returns(3, 10) || !b.returns(4, 10) {
 			b.t.Errorf("a relay has %v", b.shelf(0).files.Heights())
 		}
-		for _, relay := range []genesis.Node{0, 2, 4, 6, 8, 10} {
+		for _, relay := range []genesis.Node{0, 2, 4, 6} {
 			b.stop(relay)
 		}
 		if _, err := d.Restore(b.t.Context(), 4, []byte("another"), nil); err == nil {
-			b.t.Error("one relay of seven is up, and it is content")
+			b.t.Error("three relays of seven are up, and it is content")
 		}
 	})
 }
@@ -421,14 +456,13 @@ func BenchmarkCutARatedBatch(b *testing.B) {
 	b.ReportMetric(float64(len(pieces[0])), "piece-B")
 }
 
-func TestASurveyFailsJustWhenADealWouldFailOrNeedCovers(t *testing.T) {
+func TestASurveyFailsJustWhenADealWould(t *testing.T) {
 	inBank(t, func(b *bank) {
 		for _, relay := range b.dealer(dealerNode).group(dealerNode) {
 			b.stop(relay)
 			notice, file := contents(5, 10)
 			_, surveyed := b.dealer(dealerNode).Survey(b.t.Context(), 3)
-			d := b.dealer(dealerNode)
-			if dealt := d.Deal(b.t.Context(), 5, notice, file); (surveyed == nil) != (dealt == nil && !d.coversWork.Load()) {
+			if dealt := b.dealer(dealerNode).Deal(b.t.Context(), 5, notice, file); (surveyed == nil) != (dealt == nil) {
 				b.t.Errorf("with the relays up to %d away, a survey gives %v, and a deal %v", relay, surveyed, dealt)
 			}
 		}

@@ -3,6 +3,7 @@ package deposit
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,7 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 	d.lookedAt = time.Now()
 	round := d.holders()
 	settled := slices.DeleteFunc(slices.Clone(round), func(h *holder) bool { return h.owed.Swap(false) || !look })
-	mayRecut := sync.OnceValue(d.reachesHalf)
+	mayRecut := d.recutting()
 	return func(ctx context.Context, height uint64, notice, file []byte) bool {
 		holders := d.holders()
 		if len(holders) == 0 {
@@ -62,6 +63,16 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 	}
 }
 
+// recutting returns reachesHalf, which it asks at most once. Unlike with a sync.Once, virtual time passes while callers wait.
+func (d *Dealer) recutting() func() bool {
+	turn, reaches := make(chan struct{}, 1), sync.OnceValue(d.reachesHalf)
+	return func() bool {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		return reaches()
+	}
+}
+
 // reachesHalf reports whether so many of the group answer that their pieces would rebuild a batch. With fewer, the old cut is the only one that can.
 func (d *Dealer) reachesHalf() bool {
 	var asking sync.WaitGroup
@@ -86,36 +97,33 @@ func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte
 		return false, ErrNoGroup
 	}
 	old := d.recut(height, notice, file, len(holders))
-	type result struct {
-		from      int
-		has, full bool
-	}
-	results, present, refused := make(chan result, len(holders)), []int(nil), 0
+	type result struct{ has, full bool }
+	results, kept, refused, mayRecut := make(chan result, len(holders)), 0, 0, d.recutting()
 	for i, h := range holders {
 		d.exchanges.Go(func() {
-			has, full := d.mend(h, height, old, i, func() bool { return true }) // those that are up cover for the rest
-			results <- result{i, has, full}
+			has, full := d.mend(h, height, old, i, mayRecut)
+			results <- result{has, full}
 		})
 	}
 	for range holders {
 		select {
 		case r := <-results:
 			if r.has {
-				present = append(present, r.from)
+				kept++
 			} else if r.full {
 				refused++
 			}
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
-		if len(present) == half(len(holders)) {
+		if kept == half(len(holders)) {
 			return false, nil
 		}
 	}
-	if len(present)+refused >= half(len(holders)) {
+	if kept+refused >= half(len(holders)) {
 		return true, nil
 	}
-	return false, d.cover(ctx, holders, present, frame{height: height, wanted: true}, old)
+	return false, fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
 }
 
 // mend reports whether a relay has a piece in the end, or else has no room for it. One of another deal has another seal, and is replaced if it may be.

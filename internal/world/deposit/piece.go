@@ -119,11 +119,7 @@ func (p puzzle) add(height uint64, piece []byte) (notice, file []byte) {
 		return nil, nil
 	}
 	p[l], shares[index] = shares, share
-	have := 0
-	for _, share := range shares {
-		have += min(1, len(share))
-	}
-	if have < l.needed() {
+	if l.lacks(shares) > 0 {
 		return nil, nil
 	}
 	p[l] = nil
@@ -132,4 +128,22 @@ func (p puzzle) add(height uint64, piece []byte) (notice, file []byte) {
 	}
 	whole := bytes.Join(shares[:l.needed()], nil)
 	return bytes.Clone(whole[:l.Notice]), whole[l.Notice:][:l.File]
+}
+
+func (l layout) lacks(shares [][]byte) int {
+	lacking := l.needed()
+	for _, share := range shares {
+		lacking -= min(1, len(share))
+	}
+	return lacking
+}
+
+// shortBy reports whether so many more pieces could complete some deal.
+func (p puzzle) shortBy(pieces int) bool {
+	for l, shares := range p {
+		if shares != nil && l.lacks(shares) <= pieces {
+			return true
+		}
+	}
+	return false
 }
