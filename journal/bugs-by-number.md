@@ -460,3 +460,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [907](bugs/bug-907-no-voucher-once-decided.md) | no builder vouches again for a segment that a batch has taken | closed |
 | [908](bugs/bug-908-a-search-outlasts-the-request.md) | a restarted relay's search can outlast the request | closed |
 | [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | open |
+| [920](bugs/bug-920-a-quarter-of-a-group-made-a-deal.md) | a quarter of a group was enough to make a batch final | closed |
+| [921](bugs/bug-921-lost-while-its-pieces-were-away.md) | a batch was called lost while relays with its pieces were away | closed |

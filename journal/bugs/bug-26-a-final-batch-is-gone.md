@@ -153,16 +153,6 @@ On real machines at a quarter of the target, cutting and dealing took 0.6% of a 
 
 ## Covers
 
-**Fix,** for the stall. If a quarter of a group sync their pieces, but not half, each is also given the piece of one that is away. A deal still ends only when half of its pieces are synced. This avoids what spoilt the earlier trial:
-
-- once covers have worked, a deal doesn't wait for relays that missed the last piece;
-- a height that only a quarter claim is believed if the batch comes back, with its commit, so liars invent none;
-- a cover is of the same cut, and has a name and room of its own, so no later deal overwrites it with less.
-
-**Tests.** `TestBatchesBecomeFinalAndComeBackThoughABuilderAndMostOfTwoGroupsAreDown`, on whole nodes in virtual time, and `TestAQuarterOfAGroupCoverForTheRest` fail without it. It was not run on real processes.
-
-**Cost.** Such a deal takes another round trip and sync, and the first waits 5 s for silent relays. Those that cover take twice the bytes. A hostile dealer can fill twice the room, within its share of the disk.
-A relay of an older release takes no covers, and the deal fails as before.
-
-**What is left.** With one builder of four down, a stall now takes 26 relays of 64, where 18 did. With 40 builders, a well-chosen third of the relays suffices only if ten builders are down too.
-Half of a group are still needed for pieces of over 8 MiB, and by a builder with a hole in its history, whose new pieces could push out what the absent relays would complete. The marked test is of the tally alone, which still waits while one builder has dealt.
+For a while, if a quarter of a group synced their pieces, each was also given the piece of one that was away. With one builder of four down, a stall then took 26 relays of 64, where 18 do.
+That halved the disks on which a final batch rests, which is [bug 920](bug-920-a-quarter-of-a-group-made-a-deal.md), and was withdrawn.
+`TestBatchesBecomeFinalAndComeBackThoughABuilderAndMostOfTwoGroupsAreDown` shows the stall on whole nodes, and is expected to fail. It demands that the stall ends when half of each group is back.

@@ -11,4 +11,4 @@ Eleven final batches, under a minute old, were gone, in two runs of two. With am
 
 **Cost.** With such disks `final` stalls as it did before covers, which is [bug 26](bug-26-a-final-batch-is-gone.md). The first case now does so: its first story did not become final.
 
-**Test.** `TestASmallDiskConfirmsNoCoverThatTheNextWouldPushOut`.
+**Test.** Relays [now take no cover at all](bug-920-a-quarter-of-a-group-made-a-deal.md): `TestNoRelayTakesACoverFromABuilderOfAnEarlierRelease`.

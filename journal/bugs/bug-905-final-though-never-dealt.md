@@ -1,4 +1,4 @@
-# Bug 905: a batch that is lost before it is dealt still becomes final (open)
+# Bug 905: a batch that is lost before it is dealt still becomes final (open in part)
 
 **Found by** the outside check, on real processes, in one run of `fates-in-churn` of four. It printed "batches up to 7 were given up".
 
@@ -15,12 +15,22 @@ No builder's disk had the batch when it was given up, and it had no pieces, sinc
 
 **Cause.** A block's votes outlive their builders' disks, and nothing copies its batch again while it is undecided. `dealBelow` then passes over a lost batch, so that the later ones can become final, and they make it final too.
 
-**Test.** `TestABatchThatIsLostBeforeItIsDealtDoesNotCountAsDealt` is expected to fail. It shows the last step only. The outside check counted no miss for the lost batch, which no builder had ever served.
+CometBFT also precommits whatever a quorum has prevoted for, so builder 3 decided a block that it had refused.
 
-**No fix was built.** These were weighed:
+**Fix,** in `comet/stored.go`. A builder that holds a block with a quorum's prevotes fetches its batch, again and again, even while it may not vote. No later proposal takes that batch's place on the disk.
+And a builder precommits only a block whose batch is on its disk. So every commit shows that a quorum had the batch as they precommitted.
+
+**Cost.** Nothing where a builder has prevoted for the block. Otherwise its precommit waits for the batch, for the round's last timeout at most, and the round can be lost.
+If a third of the builders are locked on a block whose batch is gone, the chain now [waits for operators](bug-56-locked-on-a-lost-block.md), where the others used to decide it and give it up.
+
+**Tests.** `TestAnUndecidedBatchOutlivesDisksThatAreLostOneByOne` plays the table above on real engines in virtual time, and lost the batch before the fix. `TestNoBuilderPrecommitsABlockWhoseBatchItLacks` fails without it too.
+
+**What is left.** A quorum has precommitted, and all who have the batch lose their disks before any deals it or hands it on. If a relay has the notice, the batch still becomes final with the next.
+`TestABatchThatIsLostBeforeItIsDealtDoesNotCountAsDealt` is expected to fail. These were weighed, and none was built:
 
 | idea | what stands against it |
 | --- | --- |
 | Count nothing as dealt above a lost batch. | Nothing would ever be final again. |
-| Precommit only a block whose batch is on the disk. | The others stay locked on a lost block, and [wait for operators](bug-56-locked-on-a-lost-block.md). Nor does it help if a quorum had precommitted. |
-| A builder that sees a quorum's prevotes for a block fetches its batch, even while it may not vote. | This is the one to try: builder 1 had its disk for 27 s after the other two were back. It doesn't help if the disks go at once. |
+| Let later batches include its items again. | Empty builders can't tell it from a batch that was final, and whose pieces are lost too. Those items would be in two final batches. |
+| Show relays no notice until the batch is dealt. | Every notice would come a deal later, and none while the groups are away, so no change to the roster could reach the relays then. A hostile builder could still show it. |
+| Put the batch together from its origins, which keep their segments until it is witnessed. | This is left to try. It needs a new message, and one origin that is hostile or wiped spoils it. |
