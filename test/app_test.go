@@ -204,7 +204,7 @@ func TestAnOutsideProgramOrdersBlocksAndCannotHoldThemUp(t *testing.T) {
 		}
 	}
 	for n := appRelays; n < s.genesis.Nodes(); n++ {
-		s.await(n, "that it votes", func(status client.Status) bool { return status.Ready && status.Chain.NotVoting == "" })
+		s.awaitVoting(n)
 	}
 	sending, stop := context.WithCancel(s.ctx)
 	var sender sync.WaitGroup

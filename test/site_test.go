@@ -119,6 +119,12 @@ func (s *site) awaitReadyAbove(n genesis.Node, height uint64) client.Status {
 	return s.await(n, "a new block", func(status client.Status) bool { return status.Ready && status.Height > height })
 }
 
+// awaitVoting is for a builder, which can be ready before it votes. Until then a new one can't be told from a wiped one, and counts as a fault.
+func (s *site) awaitVoting(n genesis.Node) {
+	s.Helper()
+	s.await(n, "that it votes", func(status client.Status) bool { return status.Ready && status.Chain.NotVoting == "" })
+}
+
 // wantExit runs a command that must fail, with a status and some words.
 func (s *site) wantExit(cmd *exec.Cmd, status int, words string) {
 	s.Helper()

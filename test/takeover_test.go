@@ -60,6 +60,9 @@ func foundAndGrow(t *testing.T) *founder {
 	for n := range s.genesis.Nodes() {
 		s.awaitReadyAbove(n, f.amendment.Height+2)
 	}
+	for n := f.seat; n < s.genesis.Nodes(); n++ {
+		s.awaitVoting(n)
+	}
 	s.kill(f.seat)
 	return f
 }

@@ -1,0 +1,16 @@
+# Tests that failed by chance
+
+The gate passed at 6ed1087 and failed at d87160f, with the same system. This page traces each such failure. All runs are of real processes.
+
+## A founder that dies before its heirs vote
+
+`TestAPastQuorumMisleadsNeitherVerifyNorANodeThatIsUpToDate` saw the chain stand at batch 15 for 100 s. It printed only the relay that it was waiting for, which was healthy. It now prints every node.
+
+| guess | trial | result |
+| --- | --- | --- |
+| The machine was busy. | 80 runs, ten at a time on five cores, and 128 with four to a core | All passed. |
+| A builder with no relay can't start to vote beside a liar. | Restart a builder while the founder lies, four times. | All passed. Each builder had a relay. |
+| A new builder was ready, and not yet voting, when the founder was killed. The relay's log shows two that first dialled it only 2.6 s before. | Start the last builder 2 to 12 s late. | The chain stood in 19 runs of 20. |
+
+The last is [bug 55](bugs/bug-55-a-builder-in-doubt-waits.md): a new builder waits for every other, and its status names the dead one. So the test had two faults among four builders, where it meant to have one.
+Its setup now waits until all four vote. What it asserts is unchanged.
