@@ -49,7 +49,7 @@ type Chain interface {
 	// FirmEpoch has the amendments of Roster that a relay knows to be witnessed. A reorg may yet undo the rest.
 	FirmEpoch() roster.Epoch
 
-	// BearsOutClock reports whether a quorum of the builders have shown a relay's time to be right.
+	// BearsOutClock reports whether a quorum of the builders have shown the node's time to be right.
 	BearsOutClock() bool
 	// AgreedTime is the range in which their answers put the true time, or zeros if no quorum has answered.
 	AgreedTime() (earliest, latest item.Time)

@@ -84,9 +84,12 @@ func (t *Tally) AgreedTime() (earliest, latest item.Time) {
 	return answers[spare].Add(t.clock.Steady()), t.Latest(t.clock.Steady())
 }
 
-// BearsOutClock reports whether a quorum of the builders have shown a relay's time to be right.
+// BearsOutClock reports whether a quorum of the builders have shown the node's time to be right.
 func (t *Tally) BearsOutClock() bool {
 	own, within, count := zero(t.clock), t.g.Tick().Of(borneOutWithin), 0
+	if !t.g.IsRelay(t.self) {
+		return own.Sub(t.agreed.zero).Abs() <= t.g.Tick().Of(agreedWithin)
+	}
 	for b := range t.brackets {
 		if own.Sub(b.least) <= within && b.most.Sub(own) <= within {
 			count++
@@ -109,7 +112,8 @@ func (t *Tally) brackets(yield func(bracket) bool) {
 // noteAgreement takes another builder's Beat, which left after the one that it echoes had come.
 func (t *Tally) noteAgreement(l *link, b *wire.Beat) {
 	now, within := t.clock.Time(), t.g.Tick().Of(agreedWithin)
-	if 0 < b.Echo && b.Echo <= now && now.Add(-within) <= b.Time && b.Time <= min(now, b.Echo.Add(b.Held)).Add(within) {
+	guessed := !b.Sure && b.Lead != 0 // it may have that time from this builder
+	if !guessed && 0 < b.Echo && b.Echo <= now && now.Add(-within) <= b.Time && b.Time <= min(now, b.Echo.Add(b.Held)).Add(within) {
 		l.agreed = agreement{zero(t.clock), t.clock.Steady() - now.Sub(b.Echo)}
 	}
 }

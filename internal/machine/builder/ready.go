@@ -16,9 +16,6 @@ import (
 // one is honest. A starting builder waits to hear most of the others, and if a few deny its time, for as many to confirm it.
 func (b role) ReviewClock(o mesh.Opinions) {
 	c, now, others := b.mesh.Clock(), b.mesh.Now(), len(b.cfg.Genesis.Builders)-1
-	oneIsHonest := func(of []clock.Opinion, says func(clock.Opinion) bool) bool {
-		return 3*(len(of)-len(without(of, says))) >= b.mesh.Roster().Builders()
-	}
 	if b.followsWallClock(o) {
 		b.mesh.FollowWallClock()
 		return
@@ -26,26 +23,16 @@ func (b role) ReviewClock(o mesh.Opinions) {
 	if !c.Confirmed() && !b.mesh.AwaitsDenials() {
 		c.Bound(o.All)
 	}
-	holds := b.holdsToWallClock(o)
-	switch {
-	case !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.AwaitsBuilders():
+	if !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.AwaitsBuilders() {
 		return
-	case holds:
-	case others == 0:
-		c.Learn(now.Steady, o.SureRelays)
-	case len(o.SureBuilders) > 1 && oneIsHonest(o.SureBuilders, c.DeniedBy):
-		if 3*clock.Agreeing(o.SureBuilders) < b.mesh.Roster().Builders() {
-			break
-		}
-		c.Learn(now.Steady, o.SureBuilders)
-	default:
-		c.Learn(now.Steady, o.SureBuilders, o.SureRelays)
 	}
-	if !c.Confirmed() && !b.mesh.AwaitsDenials() && !holds {
-		b.guessTime(o)
+	c.Provisional = b.mesh.Chain().Exists() && !b.mesh.Chain().BearsOutClock()
+	// Peers that are too far to confirm a time may set any: such a guess only lets it pass on its replicas.
+	if taught := b.taught(o); taught != *c && !b.holdsToWallClock(o) && (b.fromAQuorum(&taught, o) || !slices.ContainsFunc(o.All, taught.ConfirmedBy)) {
+		*c = taught
 	}
-	if slices.ContainsFunc(o.SureBuilders, c.DeniedBy) && !oneIsHonest(o.SureBuilders, c.DeniedBy) {
-		if !c.Confirmed() && !oneIsHonest(o.Builders, c.ConfirmedBy) && b.mesh.AwaitsDenials() {
+	if slices.ContainsFunc(o.SureBuilders, c.DeniedBy) && !b.oneIsHonest(o.SureBuilders, c.DeniedBy) {
+		if !c.Confirmed() && !b.oneIsHonest(o.Builders, c.ConfirmedBy) && b.mesh.AwaitsDenials() {
 			return
 		}
 		o.All, o.SureBuilders = slices.Concat(o.Relays, without(o.Builders, c.DeniedBy)), without(o.SureBuilders, c.DeniedBy)
@@ -53,10 +40,46 @@ func (b role) ReviewClock(o mesh.Opinions) {
 	if c.DecidedBy(o.SureBuilders) {
 		o.All = o.SureBuilders
 	}
+	if !c.Confirmed() && c.Learnt() && c.Lead(now) != 0 && !b.fromAQuorum(c, o) {
+		o.All = without(o.All, c.ConfirmedBy)
+	}
 	c.Review(now, o.All)
 }
 
-// holdsToWallClock reports whether those who would teach it a time have only started first. A time that was learnt adds no evidence, so it counts wall clocks.
+func (b role) oneIsHonest(of []clock.Opinion, says func(clock.Opinion) bool) bool {
+	return 3*count(of, says) >= b.mesh.Roster().Builders()
+}
+
+// taught returns the builder's clock as its peers would set it.
+func (b role) taught(o mesh.Opinions) clock.Clock {
+	c, steady := *b.mesh.Clock(), b.mesh.Steady()
+	switch {
+	case len(b.cfg.Genesis.Builders) == 1:
+		c.Learn(steady, o.SureRelays)
+	case len(o.SureBuilders) < 2 || !b.oneIsHonest(o.SureBuilders, c.DeniedBy):
+		c.Learn(steady, o.SureBuilders, o.SureRelays)
+	case 3*clock.Agreeing(o.SureBuilders) >= b.mesh.Roster().Builders():
+		c.Learn(steady, o.SureBuilders)
+	}
+	if !c.Confirmed() && !b.mesh.AwaitsDenials() {
+		b.guessTime(&c, o)
+	}
+	return c
+}
+
+// fromAQuorum reports whether a quorum of the builders has had a time. With a chain any fewer may be wrong alike, with all the relays,
+// and a builder that took their time could make a quorum of them. Either the quorum has that time now, or a steady clock has carried it
+// since: the machine's own, or those of so many builders or relays that one is honest.
+func (b role) fromAQuorum(taught *clock.Clock, o mesh.Opinions) bool {
+	return !b.mesh.Chain().Exists() ||
+		count(o.EveryBuilder, taught.ConfirmedBy) >= chain.Quorum(b.mesh.Roster().Builders()) ||
+		b.cfg.Anchor != 0 && taught.Near(b.cfg.Anchor) ||
+		b.oneIsHonest(o.CarryingBuilders, taught.ConfirmedBy) ||
+		10*count(o.CarryingRelays, taught.ConfirmedBy) > len(b.cfg.Genesis.Relays)
+}
+
+// holdsToWallClock reports whether those who would teach it a time have only started first, or their steady clocks have stood still.
+// A time that was learnt adds no evidence, so it counts wall clocks.
 // Short of a quorum, the builders' that deny its own must be no fewer than those that agree, and most of its feeds' must not agree.
 func (b role) holdsToWallClock(o mesh.Opinions) bool {
 	c := b.mesh.Clock()
@@ -66,8 +89,7 @@ func (b role) holdsToWallClock(o mesh.Opinions) bool {
 }
 
 // guessTime goes by as many peers as could teach the time, if they were not too far away.
-func (b role) guessTime(o mesh.Opinions) {
-	c := b.mesh.Clock()
+func (b role) guessTime(c *clock.Clock, o mesh.Opinions) {
 	overTwoThirds := func(of []clock.Opinion) int { return 2*len(of)/3 + 1 }
 	enough := max(overTwoThirds(o.SureBuilders), (b.mesh.Roster().Builders()+2)/3)
 	switch {
@@ -134,6 +156,10 @@ func (b *Builder) mayNotDate() string {
 
 func without(opinions []clock.Opinion, says func(clock.Opinion) bool) []clock.Opinion {
 	return slices.DeleteFunc(slices.Clone(opinions), says)
+}
+
+func count(opinions []clock.Opinion, says func(clock.Opinion) bool) int {
+	return len(opinions) - len(without(opinions, says))
 }
 
 // backlogPatience bounds the wait for old segments, since a hostile relay could keep them coming, here or at the other builders.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
@@ -51,7 +53,119 @@ func TestAWrongClockDoesNotSpreadForHavingStartedFirst(t *testing.T) {
 	if quorumIsMisled([]genesis.Node{0, 4}, []genesis.Node{1, 2, 3, 5, 6}) {
 		t.Error("one machine has misled two builders")
 	}
-	knownbug.Expect(t, 870, quorumIsMisled([]genesis.Node{0, 1, 2, 3, 4, 5}, []genesis.Node{6}), "two builders and all the relays have misled a third")
+	if quorumIsMisled([]genesis.Node{0, 1, 2, 3, 4, 5}, []genesis.Node{6}) {
+		t.Error("two builders and all the relays have misled a third")
+	}
+}
+
+// running has four relays, and every node has been through batches by the true time.
+func running(builders int) *timed {
+	s := newTimed(4, builders)
+	s.seconds(4)
+	return s
+}
+
+func (s *timed) restart(skew time.Duration, nodes ...genesis.Node) {
+	for _, n := range nodes {
+		s.Kill(n)
+	}
+	for _, n := range nodes {
+		s.Nodes[n].Skew = skew
+		if s.Start(n); !s.Genesis.IsRelay(n) {
+			s.Post(n, s.last)
+		}
+	}
+	s.Ticks(30)
+}
+
+func (s *timed) isRight(n genesis.Node) bool {
+	return s.Nodes[n].Status().Time.Sub(s.Time()).Abs() <= time.Second
+}
+
+// The slow clocks start just before the last batch's date, as on machines that resume from the time that they last saved.
+func TestNoBuilderTakesATimeThatNoQuorumHasHad(t *testing.T) {
+	for _, builders := range []int{1, 2, 3, 4, 7} {
+		for _, skew := range []time.Duration{100 * time.Second, -23 * time.Second} {
+			s := running(builders)
+			for n := range s.Nodes {
+				s.Kill(n)
+			}
+			s.Pass(20 * time.Second)
+			wrong := []genesis.Node{0, 1, 2, 3, 4, 5, 6, 7}[:4+chain.Quorum(builders)-1]
+			s.restart(skew, wrong...)
+			right := len(wrong)
+			if s.restart(0, right); !s.isRight(right) {
+				t.Errorf("of %d builders, one has taken a time that is off by %v", builders, skew)
+			}
+			skewAll(s.Stage, 0)
+			s.Ticks(40)
+			for n := range right + 1 {
+				if status := s.Nodes[n].Status(); !s.isRight(n) || status.Clock != "ok" {
+					t.Errorf("%d builders, %v: once the clocks are mended, node %d's is %q", builders, skew, n, status.Clock)
+				}
+			}
+		}
+	}
+}
+
+func TestAGuessMakesNoQuorumOnceItsBuilderComesNear(t *testing.T) {
+	const far = 6
+	fast := []genesis.Node{0, 1, 2, 3, 4, 5}
+	s := startInTurn(fast, nil, fast)
+	way := time.Second / 2
+	delay(s, func(from, to genesis.Node) time.Duration {
+		if from == far || to == far {
+			return way
+		}
+		return 0
+	})
+	s.Start(far)
+	if s.Ticks(40); s.Nodes[far].Status().Time.Sub(s.Time()) < time.Minute {
+		t.Fatal("it has made no guess")
+	}
+	way = 0
+	if s.Ticks(40); s.Nodes[far].Status().Ready {
+		t.Error("it is ready by a time that only two builders of four have had")
+	}
+	if code := answer(t)(s.Submit(0, lasting(s, time.Minute))); code != core.CodeNotReady {
+		t.Errorf("a relay answers %q for an item with a minute to live", code)
+	}
+}
+
+func TestABuilderLearnsATimeThatWasCarriedFromAQuorum(t *testing.T) {
+	for carriers, c := range map[string]struct {
+		restarted []genesis.Node
+		uptime    bool
+	}{
+		"two builders":    {restarted: []genesis.Node{0, 1, 2, 3}},
+		"the relays":      {restarted: []genesis.Node{4, 5}},
+		"its own machine": {restarted: []genesis.Node{0, 1, 2, 3, 4, 5}, uptime: true},
+	} {
+		s := running(4)
+		s.Kill(6)
+		s.Kill(7)
+		s.restart(0, c.restarted...)
+		s.KeepsUptime = c.uptime
+		if s.restart(100*time.Second, 6); !s.isRight(6) {
+			t.Errorf("it has not learnt the time from %s", carriers)
+		}
+	}
+}
+
+func TestAQuorumOverrulesAClockThatWasConfirmedFirst(t *testing.T) {
+	fast := []genesis.Node{0, 4}
+	s := startInTurn(fast, []genesis.Node{1, 2, 3, 5, 6, 7}, fast)
+	s.Ticks(60)
+	offBy(t, s, 0)
+}
+
+// Both clocks of a suspended machine can stand still. To the nodes, that is the same as if the other machines' wall clocks were fast.
+func TestMachinesThatStoodStillMisleadNoBuilder(t *testing.T) {
+	s := running(4)
+	s.Kill(7)
+	const lost = 100 * time.Second // by all the other machines, so the true time is this far ahead of the stage's
+	s.restart(lost, 6)
+	knownbug.Expect(t, 870, s.Nodes[6].Status().Time.Sub(s.Time()) < lost/2, "two builders and all the relays have misled a third")
 }
 
 func TestAQuorumComesToTheRightTime(t *testing.T) {

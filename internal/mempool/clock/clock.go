@@ -85,6 +85,9 @@ func (c *Clock) Learnable() bool {
 // Overruled reports whether the time was learnt from peers, and the wall clock still says another.
 func (c *Clock) Overruled() bool { return c.learnt && c.jumped }
 
+// Learnt reports whether the time is from peers.
+func (c *Clock) Learnt() bool { return c.learnt }
+
 // Confirmed reports whether the time is good enough to name segments by, with no Margin.
 func (c *Clock) Confirmed() bool { return c.confirmed }
 
