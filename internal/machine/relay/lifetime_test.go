@@ -50,7 +50,7 @@ func TestAShortLifeIsJudgedByWhenTheNextBlockIsDue(t *testing.T) {
 	}
 
 	until(5 * time.Second)
-	want(4*time.Second, core.CodeExpiresSoon)
+	want(4*time.Second, core.CodeNotReady) // the block may be early
 	want(7*time.Second, core.CodeNotReady) // the block may be a little late
 	body := lasting(s.Stage, 9*time.Second)
 	accept(t, s.Stage, 0, body)

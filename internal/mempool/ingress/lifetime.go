@@ -46,6 +46,7 @@ func (in *Ingress) mayBeInRange(expiry item.Time) bool {
 
 // judgeWait is for an item that can't wait out a long block interval. That is taken only for the very next block: it must
 // be delivered before that is due, and live as long as if it had come with the least lifetime at the date of the last.
+// Any other is refused, and never rejected, since a block may come before it is due.
 func (in *Ingress) judgeWait(expiry item.Time) *core.Refusal {
 	g, now, tip := in.cfg.Genesis, in.mesh.Time(), in.mesh.Chain().Tip()
 	if in.mesh.OnTrial() {
@@ -58,10 +59,7 @@ func (in *Ingress) judgeWait(expiry item.Time) *core.Refusal {
 		return core.ErrClockInDoubt
 	}
 	if tip != nil && chain.Interval(g, tip, nil) != 0 {
-		switch due := tip.Head.Date().Add(g.BlockInterval()); {
-		case expiry < due:
-			return core.Reject(core.CodeExpiresSoon, "the item's expiry is %d, and no block is due before %d; give an item at least %v to live. %s", expiry, due, g.MinLifetime(), core.MayBeIncluded)
-		case now.Add(in.delivery()) <= due && due.Add(in.delivery()) <= expiry:
+		if due := tip.Head.Date().Add(g.BlockInterval()); now.Add(in.delivery()) <= due && due.Add(in.delivery()) <= expiry {
 			return nil
 		}
 	}
