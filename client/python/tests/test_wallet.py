@@ -120,6 +120,14 @@ def test_no_error_shows_a_password(down):
     assert down in str(raised.value) and "secret" not in str(raised.value)
 
 
+@pytest.mark.parametrize("password", ["4711/x", "4711?x", "4711#x", "x4711/x", "x@4711/x", "4711://x"])
+@pytest.mark.parametrize("scheme", ["", "https://"])
+def test_nor_a_password_that_is_not_escaped(scheme: str, password: str) -> None:
+    with pytest.raises(httpx.InvalidURL, match="@relay.invalid") as raised:
+        Wallet(f"{scheme}me:{password}@relay.invalid")
+    assert "4711" not in str(raised.value)
+
+
 def test_waiting_outlasts_a_restart_and_sends_again_what_nobody_has(says):
     relay = says(None, problem(503, "not_ready"), None, problem(503, "not_ready"), fate("unseen"), accepts, fate("pending"), fate("included"))
     bundle = bundle_of(1, 2, 3)

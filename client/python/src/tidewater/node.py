@@ -54,7 +54,7 @@ class Node:
     def __init__(self, url: str, *, http: httpx.Client | None = None, timeout: float = 5.0) -> None:
         self._base = (url if "://" in url else f"http://{url}").rstrip("/")
         self._http, self._owns_http = http or httpx.Client(), http is None
-        self.name = httpx.URL(self._base).netloc.decode()
+        self.name = _host_of(self._base)
         """The host and port, without any password."""
         self.timeout = timeout
 
@@ -201,6 +201,13 @@ class Node:
         if quota := re.search(r'"items";q=(\d+)', answer.headers.get("RateLimit-Policy", "")):
             problem.quota = int(quota[1])
         return problem
+
+
+def _host_of(url: str) -> str:
+    """HTTPX ends the host at the first slash, even within a password, and quotes what it then can't parse."""
+    if "@" in url and not re.fullmatch(r"\w+://[^/?#\x00-\x1f\x7f]*@[^@]*", url):
+        raise httpx.InvalidURL(f"<credentials>@{url.rpartition('@')[2]}: percent-encode /, ? and # in a password, and @ after the host")
+    return httpx.URL(url).netloc.decode()
 
 
 def _succeeded(answer: httpx.Response, query: Json | None) -> bool:
