@@ -16,6 +16,9 @@ type dater struct {
 	swept int                  // how many the last sweep left
 }
 
+// expiries is for all of a program's wallets, since several may have one key.
+var expiries = dater{taken: map[dating]item.Time{}}
+
 type dating struct {
 	payment [8]byte // the start of its ID without an expiry. If two share that, one just lives a millisecond longer
 	expiry  item.Time

@@ -271,6 +271,9 @@ func TestWalletsThatShareNothingMakeDifferentItemsOfEqualPayments(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		var ids [2]item.ID
 		for i := range ids {
+			expiries.mu.Lock()
+			clear(expiries.taken) // as in another program
+			expiries.mu.Unlock()
 			w, _ := walletOf(t)
 			s, err := w.Prove(item.Item{Amount: 5})
 			if err != nil {
@@ -279,5 +282,17 @@ func TestWalletsThatShareNothingMakeDifferentItemsOfEqualPayments(t *testing.T) 
 			ids[i] = s.Body.ID()
 		}
 		knownbug.Expect(t, 742, ids[0] == ids[1], "both made item %v", ids[0])
+	})
+}
+
+func TestTheWalletsOfOneProgramMakeDifferentItemsOfEqualPayments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, _ := walletOf(t)
+		second, _ := walletOf(t)
+		a, errA := first.Prove(item.Item{Amount: 5})
+		b, errB := second.Prove(item.Item{Amount: 5})
+		if err := errors.Join(errA, errB); err != nil || a.Body.ID() == b.Body.ID() {
+			t.Errorf("they made one item, or failed: %v", err)
+		}
 	})
 }

@@ -71,7 +71,6 @@ type Wallet struct {
 	prover  proof.System
 	relays  []*Node
 	window  *window
-	dater   *dater
 	first   atomic.Int64 // index of the relay that accepted last
 }
 
@@ -83,12 +82,12 @@ func NewWallet(g *genesis.Genesis, key *item.Key, relays ...*Node) (*Wallet, err
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{key: key, genesis: g, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays, window: newWindow(), dater: &dater{taken: map[dating]item.Time{}}}, nil
+	return &Wallet{key: key, genesis: g, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays, window: newWindow()}, nil
 }
 
 // WithKey returns a wallet like w for another sender.
 func (w *Wallet) WithKey(key *item.Key) *Wallet {
-	return &Wallet{OnFailure: w.OnFailure, UploadTime: w.UploadTime, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays, window: w.window, dater: w.dater}
+	return &Wallet{OnFailure: w.OnFailure, UploadTime: w.UploadTime, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays, window: w.window}
 }
 
 // A Submission is an item with its proof.
@@ -113,7 +112,7 @@ func (w *Wallet) ProveFor(lifetime time.Duration, it item.Item) (Submission, err
 		if err != nil {
 			return Submission{}, err
 		}
-		it.Expiry = w.dater.expiry(undated.ID(), lifetime)
+		it.Expiry = expiries.expiry(undated.ID(), lifetime)
 	}
 	body, err := it.Encode()
 	if err != nil {

@@ -31,6 +31,8 @@ import (
 type senderFlags struct {
 	Genesis string  `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	Sender  *string `placeholder:"FILE" help:"The sender's key file, from keygen sender. Without one, a new key is used and forgotten."`
+
+	given map[item.Time]item.Time // the expiries of the last lifetime
 }
 
 func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
@@ -121,14 +123,14 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 		return errors.New("the output is binary: pipe it to a program, or redirect it to a file")
 	}
 	if c.Bundle {
-		bundle, err := c.bundle(ctx, wallet, text.Reader(os.Stdin))
+		bundle, err := c.bundle(ctx, wallet, c.itemFields, text.Reader(os.Stdin))
 		if err == nil {
 			_, err = bundle.WriteTo(k.Stdout)
 		}
 		return err
 	}
 	if !c.Stdin {
-		s, err := c.proveAlone(wallet, c.itemFields)
+		s, err := c.proveInTurn(wallet, c.itemFields)
 		if err != nil {
 			return err
 		}
@@ -178,7 +180,7 @@ func (c *proveCmd) proveLines(wallet *client.Wallet, in io.Reader, out, complain
 		case len(line) == 0:
 			return nil
 		}
-		s, err := c.proveLine(wallet, line)
+		s, err := c.proveLine(wallet, c.itemFields, line)
 		if err != nil {
 			fmt.Fprintf(complaints, "line %d: %v\n", n, err)
 			s, bad = failure(err, len(sample.Proof)), bad+1
@@ -222,11 +224,11 @@ func checkFields(line []byte) error {
 }
 
 // proveLine makes the item that a line of JSON describes. The fields fill in what it leaves out.
-func (f itemFields) proveLine(wallet *client.Wallet, line []byte) (client.Submission, error) {
+func (f *senderFlags) proveLine(wallet *client.Wallet, fields itemFields, line []byte) (client.Submission, error) {
 	request := struct {
 		itemFields
 		Seed *item.Hash `json:"seed"`
-	}{itemFields: f}
+	}{itemFields: fields}
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&request); err != nil {
@@ -241,5 +243,5 @@ func (f itemFields) proveLine(wallet *client.Wallet, line []byte) (client.Submis
 	if request.Seed != nil {
 		wallet = wallet.WithKey(item.NewKey(*request.Seed))
 	}
-	return request.prove(wallet)
+	return f.proveInTurn(wallet, request.itemFields)
 }

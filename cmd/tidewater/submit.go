@@ -49,7 +49,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	if c.Bundle {
 		return c.submitBundle(ctx, k, wallet)
 	}
-	submission, err := c.proveAlone(wallet, c.itemFields)
+	submission, err := c.proveInTurn(wallet, c.itemFields)
 	if err != nil {
 		return err
 	}

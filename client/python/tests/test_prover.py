@@ -1,4 +1,6 @@
+import fcntl
 from hashlib import sha256
+from pathlib import Path
 
 import pytest
 from tidewater import CommandProver, Payment, Prover, ProverError, ServiceProver
@@ -50,6 +52,21 @@ def test_equal_payments_with_different_lifetimes_are_different_items(monkeypatch
     monkeypatch.setattr("time.time", lambda: 1050.0)
     bundles += [Encoder().prove(Payment(amount=i % 10)) for i in range(20)]
     assert len({i for bundle in bundles for i in bundle.ids}) == 23
+
+
+def test_the_key_file_is_locked_until_the_milliseconds_of_equal_payments_have_passed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    key, held = tmp_path / "sender.key", []
+    key.touch()
+
+    def sleep(seconds: float) -> None:
+        with key.open() as other, pytest.raises(BlockingIOError):
+            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        held.append(seconds)
+
+    monkeypatch.setattr("time.sleep", sleep)
+    with pytest.raises(ProverError, match="no-such-program"):
+        CommandProver("genesis.json", key, program="no-such-program").prove(*[Payment(amount=5)] * 7, Payment())
+    assert held == [0.007]
 
 
 def test_an_empty_sender_is_not_left_out(tmp_path):

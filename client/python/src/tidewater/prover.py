@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Callable, Sequence
 from hashlib import sha256
 
@@ -11,6 +12,7 @@ from .distinct import Dater, check_distinct
 from .errors import ProverError, TidewaterError
 from .items import HEADER, MAX_BUNDLE, Bundle, Kind, Payment
 from .node import Node, nodes_of
+from .turn import turn
 
 Path = str | os.PathLike[str]
 SIGNING_CONTEXT = b"tidewater/item"
@@ -27,7 +29,7 @@ class Prover(ABC):
         """
         if not 1 <= len(payments) <= MAX_BUNDLE:
             raise ValueError(f"a bundle has 1 to {MAX_BUNDLE} items, and not {len(payments)}; prove_all makes several")
-        check_distinct(dated := DATER.date(payments, lifetime))
+        check_distinct(dated := self._date(payments, lifetime))
         return Bundle.from_bytes(self._prove(dated), len(payments))
 
     def prove_all(self, payments: Sequence[Payment], *, per_bundle: int = MAX_BUNDLE, lifetime: float = 110.0) -> list[Bundle]:
@@ -40,6 +42,9 @@ class Prover(ABC):
         check_distinct(payment if payment.expiry_ms else position for position, payment in enumerate(payments))
         return [self.prove(*payments[at : at + per_bundle], lifetime=lifetime) for at in range(0, len(payments), per_bundle)]
 
+    def _date(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
+        return DATER.date(payments, lifetime)
+
     @abstractmethod
     def _prove(self, payments: list[Payment]) -> bytes:
         """Returns the encoded items, and then their proof."""
@@ -50,6 +55,12 @@ class CommandProver(Prover):
 
     def __init__(self, genesis: Path, sender: Path | None = None, *, program: Path = "tidewater") -> None:
         self._command = [program, "prove", "--bundle", "--genesis", genesis, *(["--sender", sender] if sender is not None else [])]
+        self._sender = sender
+
+    def _date(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
+        equal = Counter(payment for payment in payments if not payment.expiry_ms)
+        with turn(self._sender if equal else None, milliseconds=max(equal.values(), default=0)):
+            return super()._date(payments, lifetime)
 
     def _prove(self, payments: list[Payment]) -> bytes:
         lines = (
