@@ -119,7 +119,7 @@ func TestAFileThatFailsAtEveryStartDoesNotKeepARelayFromServing(t *testing.T) {
 }
 
 func TestANodeWhoseSyncsFailAsItStartsResumesByItself(t *testing.T) {
-	for _, fault := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
+	for _, fault := range []syscall.Errno{syscall.EIO, syscall.ENOSPC, syscall.EROFS} {
 		t.Run(fault.Error(), func(t *testing.T) {
 			w := newChainOfTwo(t)
 			bad := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {

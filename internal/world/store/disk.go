@@ -21,6 +21,9 @@ const partial = "partial"
 // pieceBytes is the most in one write: enough for a few items with their proofs, and within a core's cache.
 const pieceBytes = 512 << 10
 
+// LockName is an empty file that is made with its folder, and never replaced.
+const LockName = "LOCK"
+
 // folder is a directory, with the steps that make a change to it durable.
 type folder struct {
 	fs   vfs.FS
@@ -35,8 +38,10 @@ func openFolder(disk vfs.FS, path string) (folder, io.Closer, error) {
 	if err := d.make(); err != nil {
 		return folder{}, nil, err
 	}
-	lock, err := disk.Lock(d.join("LOCK"))
-	if err != nil {
+	lock, err := disk.Lock(d.join(LockName))
+	if IsDiskFault(err) {
+		return folder{}, nil, err
+	} else if err != nil {
 		return folder{}, nil, fmt.Errorf("lock %s (is another node using it?): %w", path, err)
 	}
 	if err := d.sync(); err != nil && !isFull(err) {
@@ -95,7 +100,10 @@ func isFull(err error) bool {
 }
 
 // IsDiskFault reports whether the disk is full or failing, which may pass with no change to the node's settings or files.
-func IsDiskFault(err error) bool { return isFull(err) || errors.Is(err, syscall.EIO) || IsUnread(err) }
+// The kernel makes a failing file system read-only.
+func IsDiskFault(err error) bool {
+	return isFull(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) || IsUnread(err)
+}
 
 // isClosedToUs reports whether a directory can't be read or is read-only, so that no node has made a folder in it.
 func isClosedToUs(err error) bool {
