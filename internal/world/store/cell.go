@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,17 +49,19 @@ func (c *Cell) Load() ([]byte, error) {
 	return value, err
 }
 
-// Restored reports whether the value's file was made after it was last written. That shows a tool such as tar or rsync,
-// which gives a file its old date, and may have put it in the very folder that it came from.
+// Restored reports whether a tool has put the value back into the very folder that it came from. A node writes the value's file once, as it makes it.
+// A tool that keeps dates, such as tar, leaves a file that was written before it was made, and cp one that was written long after.
+// A tool that makes new files with new dates, such as rsync -r, makes the lock again too.
 func (c *Cell) Restored() bool {
 	const coarsestDate = 2 * time.Second
-	path := c.dir.join(cellName)
-	info, err := c.dir.fs.Stat(path)
-	if err != nil {
+	apart := func(a, b time.Time) bool { return a.Sub(b).Abs() > coarsestDate }
+	born := func(name string) time.Time { return time.Unix(0, int64(Birth(c.dir.fs, c.dir.join(name)))) }
+	info, err := c.dir.fs.Stat(c.dir.join(cellName))
+	value, lock := born(cellName), born(LockName)
+	if err != nil || runtime.GOOS != "linux" || value.UnixNano() == 0 { // elsewhere a birth is no date
 		return false
 	}
-	birth := Birth(c.dir.fs, path) // on macOS a small number, so this never shows there
-	return birth != 0 && time.Unix(0, int64(birth)).Sub(info.ModTime()) > coarsestDate
+	return apart(value, info.ModTime()) || !apart(value, lock) && apart(lock, born("."))
 }
 
 // Clear makes it as if nothing was ever saved.
