@@ -8,8 +8,7 @@ import (
 // Beat tells a feed what the builder has of it, and another builder whose pledges and vouchers this one passes on.
 func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 	b.courier.Beat(p, beat)
-	confirmed := b.mesh.Clock().Confirmed()
-	if confirmed && !b.seconded {
+	if b.mesh.Clock().Confirmed() && !b.seconded {
 		beat.Lead = 0
 	}
 	beat.Aligns = b.schedule.aligned
@@ -19,8 +18,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 		if tip := b.mesh.Chain().Tip(); tip != nil {
 			watch := b.Watch()
 			beat.Anchored = watch.Vouches(tip.Head, beat.Time)
-			// Since moves as the clock slews. By a slow clock an old batch seems new, so a quorum must have agreed with the clock too.
-			beat.Fresh = tip.Head.Date().Sub(watch.Since) < b.cfg.Genesis.Tick().Length() || !confirmed || !b.mesh.Chain().BearsOutClock()
+			beat.Fresh = tip.Head.Date().Sub(watch.Since) < b.cfg.Genesis.Tick().Length() // Since moves as the clock slews
 		}
 		return
 	}

@@ -67,18 +67,13 @@ func (b role) taught(o mesh.Opinions) clock.Clock {
 	return c
 }
 
-// fromAQuorum reports whether a quorum of the builders has had a time. With a chain any fewer may be wrong alike, with all the relays,
-// and a builder that took their time could make a quorum of them. Either the quorum has that time now, or a steady clock has carried it
-// since: the machine's own, or those of so many builders or relays that one is honest.
+// fromAQuorum reports whether the builder may go by a time that is not its own. With a chain, any builders short of a quorum may be
+// wrong alike, with all the relays. By taking their time it could make a quorum of them.
 func (b role) fromAQuorum(taught *clock.Clock, o mesh.Opinions) bool {
-	return !b.mesh.Chain().Exists() ||
-		count(o.EveryBuilder, taught.ConfirmedBy) >= chain.Quorum(b.mesh.Roster().Builders()) ||
-		b.cfg.Anchor != 0 && taught.Near(b.cfg.Anchor) ||
-		b.oneIsHonest(o.CarryingBuilders, taught.ConfirmedBy) ||
-		10*count(o.CarryingRelays, taught.ConfirmedBy) > len(b.cfg.Genesis.Relays)
+	return !b.mesh.Chain().Exists() || count(o.SureBuilders, taught.ConfirmedBy) >= chain.Quorum(b.mesh.Roster().Builders())
 }
 
-// holdsToWallClock reports whether those who would teach it a time have only started first, or their steady clocks have stood still.
+// holdsToWallClock reports whether those who would teach it a time have only started first.
 // A time that was learnt adds no evidence, so it counts wall clocks.
 // Short of a quorum, the builders' that deny its own must be no fewer than those that agree, and most of its feeds' must not agree.
 func (b role) holdsToWallClock(o mesh.Opinions) bool {

@@ -132,24 +132,10 @@ func TestAGuessMakesNoQuorumOnceItsBuilderComesNear(t *testing.T) {
 	}
 }
 
-func TestABuilderLearnsATimeThatWasCarriedFromAQuorum(t *testing.T) {
-	for carriers, c := range map[string]struct {
-		restarted []genesis.Node
-		uptime    bool
-	}{
-		"two builders":    {restarted: []genesis.Node{0, 1, 2, 3}},
-		"the relays":      {restarted: []genesis.Node{4, 5}},
-		"its own machine": {restarted: []genesis.Node{0, 1, 2, 3, 4, 5}, uptime: true},
-	} {
-		s := running(4)
-		s.Kill(6)
-		s.Kill(7)
-		s.restart(0, c.restarted...)
-		s.KeepsUptime = c.uptime
-		if s.restart(100*time.Second, 6); !s.isRight(6) {
-			t.Errorf("it has not learnt the time from %s", carriers)
-		}
-	}
+func TestABuilderLearnsTheTimeFromAQuorum(t *testing.T) {
+	s := running(4)
+	s.restart(100*time.Second, 6)
+	offBy(t, s.Stage, 0)
 }
 
 func TestAQuorumOverrulesAClockThatWasConfirmedFirst(t *testing.T) {
@@ -160,12 +146,15 @@ func TestAQuorumOverrulesAClockThatWasConfirmedFirst(t *testing.T) {
 }
 
 // Both clocks of a suspended machine can stand still. To the nodes, that is the same as if the other machines' wall clocks were fast.
+// So one run is both cases, and the builder must fail one of them.
 func TestMachinesThatStoodStillMisleadNoBuilder(t *testing.T) {
 	s := running(4)
 	s.Kill(7)
-	const lost = 100 * time.Second // by all the other machines, so the true time is this far ahead of the stage's
-	s.restart(lost, 6)
-	knownbug.Expect(t, 870, s.Nodes[6].Status().Time.Sub(s.Time()) < lost/2, "two builders and all the relays have misled a third")
+	s.restart(100*time.Second, 6)
+	if s.isRight(6) {
+		t.Error("if the other machines have stood still for 100 s, they have misled it")
+	}
+	knownbug.Expect(t, 898, !s.isRight(6), "if its clock is 100 s fast, it keeps that, and the fourth builder is down")
 }
 
 func TestAQuorumComesToTheRightTime(t *testing.T) {

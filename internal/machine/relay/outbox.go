@@ -65,9 +65,6 @@ func (r role) Unlinked(p *peers.Peer) { r.outbox.Unlinked(p) }
 
 func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
 	r.vouchers.Beat(p, beat)
-	if !p.IsRelay() && !r.mesh.Chain().BearsOutClock() {
-		beat.Anchored = false // a slow clock passes the date of an old batch, and the builder may set its own by this word
-	}
 	if p.IsRelay() && r.cfg.Genesis.ShardCount() > 1 {
 		beat.Hearsay = r.ingress.Hearsay()
 	}

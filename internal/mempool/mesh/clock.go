@@ -52,8 +52,6 @@ type Opinions struct {
 	All, Relays, Builders, SureRelays, SureBuilders []clock.Opinion
 	// These leave out nobody for being unsure, as all are for a moment when the whole network's clocks are set.
 	EveryRelay, EveryBuilder []clock.Opinion
-	// These say that a quorum of the builders has had their time, and that they have gone by their steady clocks since.
-	CarryingRelays, CarryingBuilders []clock.Opinion
 
 	anchoringRelays, anchoringBuilders int // that confirm the time, and say that theirs is anchored
 	adriftBuilders                     int // that are sure of theirs, and don't
@@ -72,12 +70,6 @@ func (m *Mesh) opinions() (o Opinions) {
 			*anchoring++
 		} else if p.Beat.Sure && !p.IsRelay() {
 			o.adriftBuilders++
-		}
-		switch {
-		case p.IsRelay() && p.Beat.Anchored:
-			o.CarryingRelays = append(o.CarryingRelays, *p.Opinion)
-		case !p.IsRelay() && !p.Beat.Fresh:
-			o.CarryingBuilders = append(o.CarryingBuilders, *p.Opinion)
 		}
 		if m.clock.Confirmed() && !p.Beat.Sure && !m.clock.ConfirmedBy(*p.Opinion) {
 			continue // one that has just started with a wrong clock must learn ours, and not unsettle it
