@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"runtime"
@@ -16,6 +17,8 @@ const cellName = "value"
 type Cell struct {
 	*placer
 	lock io.Closer
+	// newLock names an empty file that the next save makes, to show that the value no longer came with the lock.
+	newLock string
 }
 
 // OpenCell opens or creates the cell's folder.
@@ -28,7 +31,9 @@ func OpenCell(disk vfs.FS, path string) (*Cell, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &Cell{p, lock}, nil
+	c := &Cell{placer: p, lock: lock}
+	c.newLock = c.findNewLock()
+	return c, nil
 }
 
 // Save replaces the value durably. A crash leaves the old one or the new.
@@ -37,7 +42,11 @@ func (c *Cell) Save(value []byte) error {
 		return err
 	}
 	// Under its fresh name a damaged value would pass for a torn one, and a vote or a pledge would be forgotten unseen.
-	return c.dir.sync()
+	err := c.dir.sync()
+	if err == nil && c.newLock != "" && c.dir.write(c.newLock) == nil {
+		c.newLock = ""
+	}
+	return err
 }
 
 // Load returns the value, or nil if none was ever saved, or a *CorruptError.
@@ -53,16 +62,34 @@ func (c *Cell) Load() ([]byte, error) {
 // A tool that keeps dates, such as tar, leaves a file that was written before it was made, and cp one that was written long after.
 // A tool that makes new files with new dates, such as rsync -r, makes the lock again too.
 func (c *Cell) Restored() bool {
-	const coarsestDate = 2 * time.Second
-	apart := func(a, b time.Time) bool { return a.Sub(b).Abs() > coarsestDate }
-	born := func(name string) time.Time { return time.Unix(0, int64(Birth(c.dir.fs, c.dir.join(name)))) }
 	info, err := c.dir.fs.Stat(c.dir.join(cellName))
-	value, lock := born(cellName), born(LockName)
-	if err != nil || runtime.GOOS != "linux" || value.UnixNano() == 0 { // elsewhere a birth is no date
-		return false
-	}
-	return apart(value, info.ModTime()) || !apart(value, lock) && apart(lock, born("."))
+	made := c.born(cellName)
+	return err == nil && !made.IsZero() && (apart(made, info.ModTime()) || c.newLock != "" && !apart(made, c.born(LockName)))
 }
+
+// findNewLock returns the name of the mark that a lock still needs, if it was made after its folder.
+func (c *Cell) findNewLock() string {
+	made := c.born(LockName)
+	if !apart(made, c.born(".")) {
+		return ""
+	}
+	mark := fmt.Sprint(LockName, ".", made.UnixNano())
+	if _, err := c.dir.fs.Stat(c.dir.join(mark)); err == nil {
+		return ""
+	}
+	return mark
+}
+
+// born is zero unless the file system tells a date.
+func (c *Cell) born(name string) time.Time {
+	if birth := Birth(c.dir.fs, c.dir.join(name)); birth != 0 && runtime.GOOS == "linux" {
+		return time.Unix(0, int64(birth))
+	}
+	return time.Time{}
+}
+
+// apart allows for the coarsest dates.
+func apart(a, b time.Time) bool { return a.Sub(b).Abs() > 2*time.Second }
 
 // Clear makes it as if nothing was ever saved.
 func (c *Cell) Clear() error {

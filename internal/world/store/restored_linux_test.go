@@ -57,6 +57,9 @@ func TestARestoreThatDropsTheDatesShows(t *testing.T) {
 			if got := live(); got != c.restored {
 				t.Errorf("restored: %v", got)
 			}
+			if live() {
+				t.Error("a value that it has saved since passes for restored")
+			}
 		})
 	}
 }
