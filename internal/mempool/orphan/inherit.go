@@ -139,7 +139,7 @@ func (p *Pool) inherit(e bequest.Received) {
 		from.ahead += bytes
 		defer p.excuse(e)
 	}
-	if len(segments) > bequest.MaxListed {
+	if len(segments) > bequest.MaxListed || p.appeals(e.From) && !p.mayHold(e.From, bytes) {
 		return
 	}
 	segments = slices.DeleteFunc(segments, func(s *set.Segment) bool {

@@ -24,6 +24,8 @@ const (
 	reservedVersions = 2
 	// unmergedBytes bounds one giver's bequests that stay in memory until their reserved orphans are under the builder's own proof.
 	unmergedBytes = 4 << 20
+	// largeAppealBytes bounds those of all the relays that have more than a share. A hostile tenth's shares come to inheritedBytes.
+	largeAppealBytes = 64 << 20
 )
 
 // reservations is what the reserved orphans take. It is counted afresh in each tick.
@@ -114,6 +116,20 @@ func (p *Pool) hasRoom(from bequest.Giver, s *set.Segment, weight int, excess bo
 
 func (p *Pool) mayReserve(from bequest.Giver, s *set.Segment) bool {
 	return p.hasRoom(from, s, bequest.Weight(s), s.Excess()) && !p.isLive(s) && chain.Fits(s, p.mesh.Time())
+}
+
+// mayHold reports whether an appeal of so many bytes may stay in memory until it is merged. No other relay can keep out one that is within its share.
+func (p *Pool) mayHold(from bequest.Giver, bytes int) bool {
+	share, large := 10*inheritedBytes/len(p.cfg.Genesis.Relays), p.reserved.unmerged[from]+bytes
+	if large <= share {
+		return true
+	}
+	for other, held := range p.reserved.unmerged {
+		if other != from && held > share && p.appeals(other) {
+			large += held
+		}
+	}
+	return large <= max(largeAppealBytes, bytes)
 }
 
 // reserve gives an inherited orphan room, if it needs some and its origin has enough.
