@@ -433,7 +433,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [867](bugs/bug-867-embed-cannot-give-up.md) | an embedded network had no way to give up on a dead node | closed |
 | [868](bugs/bug-868-pieces-are-cut-for-absent-relays.md) | admitting relays made builders overwrite the only usable pieces | closed |
 | [869](bugs/bug-869-a-slow-clock-blocks-an-invoice.md) | one run with a slow clock blocked an invoice for good | closed |
-| [870](bugs/bug-870-the-first-clock-wins.md) | a wrong clock became the network's if it started first | open |
+| [870](bugs/bug-870-the-first-clock-wins.md) | a wrong clock became the network's if it started first | closed |
 | [871](bugs/bug-871-pieces-come-too-slowly.md) | with few relays, `final` fell ever further behind within the rating | closed |
 | [872](bugs/bug-872-a-spammer-takes-its-neighbours-shares.md) | a spammer took the shares of the other clients in its network | closed |
 | [873](bugs/bug-873-a-few-bundles-set-the-price.md) | with small bundles, the fee market refused some of the best-paying quarter | closed |
@@ -462,3 +462,8 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | open |
 | [920](bugs/bug-920-a-quarter-of-a-group-made-a-deal.md) | a quarter of a group was enough to make a batch final | closed |
 | [921](bugs/bug-921-lost-while-its-pieces-were-away.md) | a batch was called lost while relays with its pieces were away | closed |
+| [930](bugs/bug-930-python-quotes-a-password.md) | the Python client quoted the start of a password | closed |
+| [931](bugs/bug-931-a-read-only-disk-ends-a-start.md) | a node that started on a read-only disk exited | closed |
+| [932](bugs/bug-932-appeals-stay-in-memory.md) | hostile appeals stayed in a builder's memory with no common bound | closed |
+| [933](bugs/bug-933-made-up-pieces-fill-a-builder.md) | made-up pieces can fill a builder that rebuilds a batch | open |
+| [934](bugs/bug-934-strangers-pass-a-relays-memory.md) | slow strangers take a relay past its budget of memory | open |

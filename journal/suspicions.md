@@ -46,10 +46,10 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 
 Later leads about 404s, the pool, folders' names, false reports of damage and `batches_missing` were all true: see [their tests and fixes](answers-that-say-what-is-known.md).
 
-Those who attacked the later fixes left these, which nobody has run.
+Those who attacked the later fixes left these, and both are true.
 
-- A group of relays that is wholly hostile could make a builder that rebuilds a batch hold 800 MB.
-- Connections within the limits of bug 115 take an idle relay to 165 MB, or 232 with TLS. At the rated load that is probably over 250.
+- A group of relays that is wholly hostile could make a builder that rebuilds a batch hold 800 MB: [bug 933](bugs/bug-933-made-up-pieces-fill-a-builder.md).
+- Connections within the limits of bug 115 take an idle relay to 165 MB, or 232 with TLS. At the rated load that is probably over 250: [bug 934](bugs/bug-934-strangers-pass-a-relays-memory.md).
 
 The testers of the fixes from bug 119 on left these. They are from reading, or from one run that nobody has traced.
 
@@ -67,8 +67,8 @@ The testers of the fixes from bug 168 on left these, likewise.
 
 The testers of the fixes from bug 195 on left these, from reading.
 
-- A liar and a wiped builder may have another fetch the whole history, or say 503, for 13 minutes (bug 200).
-- An honest builder that breaks off twice beside a liar may not be asked for batches for up to 48 minutes (bug 187).
+- A liar and a wiped builder may have another fetch the whole history, or say 503, for 13 minutes (bug 200). That is the recorded cost of its fix, and has not been run.
+- An honest builder that breaks off twice beside a liar may not be asked for batches for up to 48 minutes (bug 187). No longer: that rule is deleted.
 
 The testers of the fixes from bug 218 on left these, likewise.
 
@@ -76,3 +76,5 @@ The testers of the fixes from bug 218 on left these, likewise.
 - After a growth from five relays to nine, with two founders down, `final` stood still and the status gave no reason. By reading it is bug 100.
 - `Follow` doesn't notice missing heartbeats, and silently asks again after a 4xx. The Python wallet ignores `max_proof_bytes`.
 - No Go test would fail if a node stopped reminding its heirs (bug 38), or recalling its witnessed batch (bug 214). A tester saw both on real processes.
+
+A builder's check of a proposal ignores the round's timeout while its prover hangs. By reading that is true, and breaks no promise: such a builder can vote for no block anyway, it reports the hang, and the call ends after the documented 20 ticks.

@@ -58,5 +58,5 @@ On real processes an appeal was seen only on [a thin line](bug-770-a-line-too-th
 After about 1,100 such items its segments are excess, and have only the common room, which liars can fill. With no chain there are no appeals.
 
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The trials with places did fail, for the reason given. The cost of appeals is understated in two ways, beside [bug 885](bug-885-an-opening-takes-quadratic-time.md). Neither was played.
-A bequest stays in memory whole until its reserved orphans are merged, and the 128 MiB don't count that. So a hostile tenth can have a builder hold up to 400 bequests of over 3 MB each, and as few as two are merged in a tick.
+A bequest stays in memory whole until its reserved orphans are merged, and the 128 MiB don't count that. So a hostile tenth can have a builder hold up to 400 bequests of over 3 MB each, and as few as two are merged in a tick. That is now mended, as [bug 932](bug-932-appeals-stay-in-memory.md).
 And a call takes its room as soon as it names a size. Liars that get 400 calls through the door can so end every appeal of over about 300 KB, which is a proof and 18 full rows.

@@ -28,3 +28,5 @@ With that, more threads for Go did no better. Nor could we see a gain from count
 **Left to try.** Have the Go client ask first after a refusal. Check no proofs while uploads pile up: that is a quarter of the one core.
 
 **Tests.** `TestARefusalDoesNotWaitForAnUploadThatCrawls` and `TestAnUploadThatLosesItsPlaceIsNotReset`, in `api`. `TestASubmissionThatLosesItsConnectionToOthersIsRefused` is expected to fail.
+
+**Memory.** On real processes, 3,000 clients sent a one-core relay the same submission 3,400 times a second, each on a new connection. It did not crash, and was ready as soon as they stopped. But it reached 335 MB (one run), which is [bug 934](bug-934-strangers-pass-a-relays-memory.md).

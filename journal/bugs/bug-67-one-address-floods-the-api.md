@@ -38,3 +38,5 @@ it engages a one-core guard with 70,000 dials from 60,000 addresses, sees it shu
 **Attacked** by someone who did not write it. A stranger could still be answered with no turn and no upload: a chunked body that is an item alone, with a `sent` that any relay refuses. A refusal of less than a whole submission now takes a turn. `TestARefusalThatCostNoUploadTakesATurn` fails without that.
 
 **Left to try.** Shunning whole networks, for a flood from a few of those. Giving the roster's addresses a listening queue of their own, by `SO_REUSEPORT`, so that no stranger keeps a member from linking. For a newcomer among a botnet's dials, nothing that we know of.
+
+**Memory.** On real processes, 6,800 dials a second from 50,000 addresses, which was all that two cores made, took a one-core relay from 70 MB to 104. It was ready as soon as they ended (one run).

@@ -6,7 +6,11 @@
 
 **What is fixed.** `submit` and `prove` of a single item read the clock in turn, under a lock on the sender's key file. `TestCommandsThatShareAKeyFileMakeDifferentItemsOfEqualPayments` failed without that. It costs each command a millisecond.
 
-**What is left.** Signers that share no key file, or no locks: separate Go wallets, Python processes, and other machines. Also `--bundle` and `--stdin` in separate processes, which would hold the lock for most of their lives, so that a suspended one would stop every payer.
+So now do `--bundle` and `--stdin`, for each line, and Python's `CommandProver`, for each bundle. And all of a Go program's wallets share one record of expiries, as Python's provers did.
+`TestSoDoCommandsThatReadLines`, `test_the_key_file_is_locked_until_the_milliseconds_of_equal_payments_have_passed` and `TestTheWalletsOfOneProgramMakeDifferentItemsOfEqualPayments` failed before.
+The commands of one key file now date under 1,000 lines a second together. A process that is suspended in its turn makes the others fail after 10 s, with nothing signed.
+
+**What is left.** Processes that share no key file, or no locks: separate Go programs, Python's `ServiceProver`, and other machines. Also processes whose lifetimes differ by just the time between their turns.
 
 **Why.** Signers that share nothing, with the same input and the same time, can differ only by chance. A random part of the expiry has too few values, and would make payments collide that are now apart. The nonce has enough, but its default is documented as 0, applications read it, and the clients' types can't tell a nonce of 0 from none. A relay can't help, since a second signer looks like a retry.
 
@@ -19,4 +23,4 @@ Every other byte of an item is the caller's or the expiry's, so no fix is possib
 
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The argument holds for signers that share nothing, not even a relay. It does not cover the rest of what is left.
 A second signer looks like a retry to the relay, but its wallet knows that it has not retried. If a relay said that it had the item already, a wallet could report that on a first try.
-And processes with one key file could reserve ranges of expiries under a short lock. So these cases have fixes left to try.
+And processes with one key file could reserve ranges of expiries under a short lock. The lock is built. The relay's word is not: a caller may submit the same bytes twice, so a wallet can't take a repeat for another signer, and signers may use different relays.

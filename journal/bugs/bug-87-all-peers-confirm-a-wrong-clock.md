@@ -55,3 +55,6 @@ A relay now rejects an item only if, at every time that the quorum's answers all
 The cost is a short wait, or a 503, for an expiry that is up to three ticks out of range.
 
 One false 422 is left, which bug 280's page argues no relay can avoid: its machine is suspended with both clocks standing still, after the answers came, and then all its links lie.
+
+**Why [bug 870](bug-870-the-first-clock-wins.md)'s rule is not a relay's.** Only a quorum may overrule a builder's clock, since builders' times make quorums. A relay's time makes none, and it has links to two builders.
+It already needs a quorum's answers before it blames an item or dates its start. To need them before it is ready would keep every relay that starts in a halt unready, though its clock is right.

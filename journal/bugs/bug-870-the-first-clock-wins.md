@@ -1,4 +1,4 @@
-# Bug 870: a wrong clock became the network's if it started first (open in part)
+# Bug 870: a wrong clock became the network's if it started first (fixed)
 
 **Found by** an independent test of the core, on real processes.
 
@@ -6,11 +6,16 @@
 
 **Cause.** Two nodes with one error confirm each other, and are then sure. A starting builder learnt from whoever was sure, and then counted as one more who agreed.
 
-**Fix.** A builder counts wall clocks, which beats already tell. Short of a quorum against it, it keeps its own while more builders' clocks agree with that than deny it, or while most of its feeds' do.
+**The first fix** had a builder count wall clocks, and keep its own if most were with it. Wrong clocks that were the most of those up still misled the rest. That rule stays for networks with no chain, and for guesses.
 
-**What is left.** If the wrong clocks are also the most of those that are up, they still mislead the rest: two builders and most relays against one builder, with the fourth down. That is within the fault model.
-The builder sees just what it would if its own clock were the only wrong one. To keep its clock there too would halt the chain for one wrong clock beside one dead builder, and for any wrong clock among three builders or fewer. Items expire in a halt as well. That was not built.
+**Invariant.** With a chain, only a quorum of the other builders overrules a builder's clock (`fromAQuorum`). So the first quorum to share a time is made of builders that each read it from a clock of their own, and the fault model makes that time right.
 
-**Cost.** Where the wrong builders' votes are needed, the chain now stands until their clocks are set, and the status says `disputed`. A builder that shares a wrong clock with most of its feeds learns only from a quorum.
+- A quorum now also overrules a clock that other wrong clocks had confirmed first, unless a quorum has agreed with it. Such a builder used to stay `disputed`.
+- A far builder still guesses a time from fewer, so as to [pass on its replicas](bug-772-a-far-node-with-a-wrong-clock-keeps-its-items.md). But no fewer confirm that guess, and the others don't count it as agreement.
 
-**Test.** `TestAWrongClockDoesNotSpreadForHavingStartedFirst`. Its last case is what is left, and is expected to fail.
+**Tried, and not kept.** A builder also took a time that steady clocks had carried from a quorum: those of a third of the builders, of over a tenth of the relays, or its own machine's uptime.
+That spared most of the halts below. But a suspended machine's steady clock stands still too, and in virtual time two such builders and their relays still misled a third.
+
+**Cost.** A builder that starts with a wrong clock is as good as down until a quorum of the others is up, or its clock is set. Among three builders or fewer the others are never a quorum. That widens [bug 898](bug-898-wrong-clocks-halt-the-chain.md), whose page shows that no rule avoids both bugs.
+
+**Tests,** in virtual time. `TestAWrongClockDoesNotSpreadForHavingStartedFirst`, `TestNoBuilderTakesATimeThatNoQuorumHasHad` (1, 2, 3, 4 and 7 builders, fast and slow, and then mended), `TestAGuessMakesNoQuorumOnceItsBuilderComesNear` and `TestAQuorumOverrulesAClockThatWasConfirmedFirst` each failed before.

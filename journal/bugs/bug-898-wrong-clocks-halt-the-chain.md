@@ -12,7 +12,20 @@
 
 **Cause.** The wrong builders keep their own time, so no quorum shares one. This is the cost of bug 870's fix, and it is within the fault model.
 
-**Why it is open.** No fix was built. Each case has a mirror, in which the nodes see just the same, but the other clocks are the wrong ones. To give way here is to misdate batches there, which is worse.
-In the third case the two other builders are no quorum, so its mirror is within the fault model too.
+Since bug 870 was fixed in full, one wrong clock is enough wherever the other builders that are up are no quorum: beside a dead builder of four, or among three builders or fewer. The chain goes on by itself once the clock is set.
 
-**Test.** `TestAQuorumComesToTheRightTime` is expected to fail.
+**No fix is possible.** Take a quorum of builders that are up, and let the rest be down. Some of them, A, have one time. The others, B, have just started, with clocks that are E ahead of it.
+
+| run | what happened | wrong clocks |
+| --- | --- | --- |
+| 1 | The machines of B have fast clocks. | B's |
+| 2 | Every other machine was suspended for E, with both of its clocks standing still. Or it restarted E slow. | A's, and the relays' |
+
+A and B are each short of a quorum, so the fault model allows both runs. Every node has the same disk, clock readings and messages in both, and so acts alike in both. The true times differ by E.
+So a batch has the same date in both runs, and if E is over four ticks it breaks promise 1 in one of them. No batch may be made. If B is behind, the same holds with A restarted E fast.
+
+Only one case has no such mirror: B is behind a time that an honest steady clock has carried from a quorum. B then knows that it is wrong. But it doesn't know the right time, since that steady clock may have stood still too.
+
+**Tried.** Trusting steady clocks, as bug 870's page tells. It went on in run 1, and so took the wrong time in run 2.
+
+**Tests.** `TestAQuorumComesToTheRightTime` is expected to fail. `TestMachinesThatStoodStillMisleadNoBuilder` plays the one run and judges it as both: it must pass as run 2, and is expected to fail as run 1.
