@@ -102,7 +102,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | | the question |
 | --- | --- |
 | [audit](audit.md), [lab](lab.md), [simulator](simulator.md), [soak](soak.md) | How do we know that the promises hold? |
-| [gate](gate.md), [narrow-marks](narrow-marks.md), [cheaper-tests](cheaper-tests.md), [simulator-prices](simulator-prices.md) | Which tests can't fail by chance, and what should a simulated machine cost? |
+| [gate](gate.md), [failing-by-chance](failing-by-chance.md), [narrow-marks](narrow-marks.md), [cheaper-tests](cheaper-tests.md), [simulator-prices](simulator-prices.md) | Which tests can't fail by chance, and what should a simulated machine cost? |
 | [outside-check](outside-check.md) | How are power cuts, hostile peers and wrong clocks played from outside, and what did they find? |
 | [measured-steps](measured-steps.md) | Can the simulator see a builder's loop fill, as real machines did? |
 | [invariant-tests](invariant-tests.md) | Does each part keep its invariant against a peer that tries to break it? |

@@ -32,8 +32,13 @@ func (j *judge) Verify(head chain.Head, commit []byte) error {
 	}
 	trust := j.of.trust
 	err := trust.Check(head, now())
-	if errors.Is(err, ErrFormerBuilders) && j.of.heads != nil {
-		err = trust.Trace(head, j.of.heads)
+	// A batch that was replaced has a commit too, so whoever can be asked for the hashes is asked.
+	if below := err == nil && head.Height < trust.Height; (below || errors.Is(err, ErrFormerBuilders)) && j.of.heads != nil {
+		if traced := trust.Trace(head, j.of.heads); errors.Is(traced, chain.ErrUntraced) {
+			err = errors.Join(err, traced)
+		} else {
+			err = traced
+		}
 	}
 	// A wallet may lack the heads in between, by whose hashes it would go back to an old one.
 	vouched := errors.Is(err, ErrFormerBuilders) && j.of.commits.Vouched(commit, trust)
@@ -54,7 +59,7 @@ func (j *judge) Verify(head chain.Head, commit []byte) error {
 }
 
 func markUnknown(err error) error {
-	for _, open := range []error{ErrOldRoster, ErrExpired, ErrFormerBuilders, chain.ErrEarly} {
+	for _, open := range []error{ErrOldRoster, ErrExpired, ErrFormerBuilders, chain.ErrEarly, chain.ErrUntraced} {
 		if errors.Is(err, open) {
 			return fmt.Errorf("%w: %w", ErrUnknown, err)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet/comettest"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -102,4 +103,39 @@ func TestAWalletJudgesOldEvidenceByTheHeadsSinceThen(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}
+}
+
+// Builders that forget a batch before it is witnessed sign another at its height.
+func TestAReplacedBatchIsNotFinal(t *testing.T) {
+	g, start := fixture.NewChain(1, 1, time.Second).Genesis, item.TimeOf(time.Now().Add(-time.Minute))
+	g.TimeMs = int64(start)
+	included := chain.IncludedIn(&batch.Batch{Parts: []batch.Part{{Entries: []batch.Entry{{Body: item.Body{0}}}}}})
+	including := func(r *roster.Roster, b *chain.Block) *chain.Notice {
+		b.Head.Items, b.Head.Included = 1, included.Root()
+		return comettest.Signer(fixture.Key(1))(r, b)
+	}
+	truth, replaced := chaintest.NewHistory(g, start, including), chaintest.NewHistory(g, start+1, including)
+	replaced.Add()
+	for range 4 {
+		truth.Add()
+	}
+	offline := fixture.Must(fixture.Must(verify.New(g)).Trusting(truth.Checkpoint, truth.Source))
+	judge := func(v *verify.Verifier, of *chaintest.History) (bool, error) {
+		file, _ := included.Evidence(of.Notices[1].Certificate(), item.ID{})
+		got, err := v.Inclusion(file, item.ID{})
+		return got.Final, err
+	}
+	online := offline.Tracing(func(from uint64, _ int) ([]byte, error) { return truth.Notices[from].Head.Append(nil), nil })
+	if final, err := judge(online, truth); !final || err != nil {
+		t.Errorf("the chain's own batch: %v, %v", final, err)
+	}
+	if final, err := judge(online, replaced); final || err == nil || errors.Is(err, verify.ErrUnknown) {
+		t.Errorf("the replaced one: %v, %v", final, err)
+	}
+	withheld := offline.Tracing(func(uint64, int) ([]byte, error) { return nil, errors.New("withheld") })
+	if final, err := judge(withheld, replaced); final || !errors.Is(err, verify.ErrUnknown) {
+		t.Errorf("with the heads withheld: %v, %v", final, err)
+	}
+	final, _ := judge(offline, replaced)
+	knownbug.Expect(t, 912, final, "offline, a replaced batch is called final")
 }

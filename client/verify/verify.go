@@ -85,8 +85,8 @@ func (v *Verifier) Trusting(c Checkpoint, history func(after uint32) ([][]byte, 
 	return &next, nil
 }
 
-// Tracing returns a verifier that can judge a file from before a change of builders, by the heads from it up to the next change
-// to the roster. They may be any builder's, as client.Node.Heads returns them.
+// Tracing returns a verifier that judges an older file by the heads from it up to the checkpoint, or to the next change to the roster.
+// Only those tell the chain's batch from one that was replaced, or that former builders forged. They may be any builder's, as client.Node.Heads returns them.
 func (v *Verifier) Tracing(heads func(from uint64, most int) ([]byte, error)) *Verifier {
 	next := *v
 	next.heads = heads

@@ -33,7 +33,7 @@ type verifyCmd struct {
 	ProofOnly bool   `help:"Ask only whether a proof covers the items, of coverage or a batch that was sealed for its owner. That shows no inclusion."`
 	Genesis   string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	Roster    string `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`
-	HeadsFrom string `placeholder:"URL" help:"A builder's API address, for a file from before a change of builders. It supplies the heads since then, and need not be trusted."`
+	HeadsFrom string `placeholder:"URL" help:"A builder's API address, for a file from before the checkpoint. It supplies the heads that link the two, and need not be trusted."`
 	List      bool   `help:"Print only a batch's IDs, one to a line, in its order. What it says of them goes to standard error."`
 	checkpointFlag
 }

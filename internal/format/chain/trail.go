@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
@@ -48,8 +49,11 @@ func ParseTrail(encoded []byte) (heads []Head, _ error) {
 // A TrailSource returns a trail that begins at a height, of at least one head and at most so many. It need not be honest.
 type TrailSource func(from uint64, most int) ([]byte, error)
 
-// Trace judges a head that Check has found to be former builders'. It follows hashes down to it from the next amendment, and
-// fails with ErrForged if they lead to another. If the source fails or lies, the error is still ErrFormerBuilders.
+// ErrUntraced is for a TrailSource that fails or lies.
+var ErrUntraced = errors.New("the heads since then were not supplied")
+
+// Trace judges a head that is below the trusted one. It follows hashes down to it from the next amendment, or
+// from the trusted head, and fails if they lead to another.
 func (t Trust) Trace(head Head, source TrailSource) error {
 	_, above := t.around(head.Height)
 	height, hash := above.Height, above.Head
@@ -60,14 +64,17 @@ func (t Trust) Trace(head Head, source TrailSource) error {
 			err = ErrMalformed
 		}
 		if err != nil {
-			return fmt.Errorf("batch %d: %w, and the head of batch %d was not supplied: %v", head.Height, ErrFormerBuilders, height, err)
+			return fmt.Errorf("batch %d: %w: batch %d: %v", head.Height, ErrUntraced, height, err)
 		}
 		for ; len(heads) > 0 && height > head.Height && heads[0].Hash() == hash; heads = heads[1:] {
 			height, hash = height-1, heads[0].Parent
 		}
 	}
-	if hash != head.Hash() {
+	switch {
+	case hash == head.Hash():
+		return nil
+	case t.Former(head.Height):
 		return fmt.Errorf("batch %d: %w", head.Height, ErrForged)
 	}
-	return nil
+	return fmt.Errorf("batch %d was replaced: the chain has another at its height", head.Height)
 }

@@ -3,6 +3,11 @@ package relay_test
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func TestAFastClockHandsNothingOn(t *testing.T) {
@@ -23,4 +28,47 @@ func TestAFastClockHandsNothingOn(t *testing.T) {
 			t.Fatal("no builder has its item, which is alive")
 		}
 	}
+}
+
+// handsOnOnlyAfter fails unless relay 0 says so once an item has expired, and no sooner.
+func handsOnOnlyAfter(t *testing.T, s *stage.Stage, body item.Body) {
+	t.Helper()
+	s.Relay(0).Drain()
+	for limit := s.Time().Add(2 * item.MaxLifetime); !s.Relay(0).HandedOn(); s.Ticks(1) {
+		if s.Time() > limit {
+			t.Fatal("it never hands on")
+		}
+	}
+	if s.Time() < body.Expiry() {
+		t.Errorf("it has handed on, and an item that nobody else has lives for %v more", body.Expiry().Sub(s.Time()))
+	}
+}
+
+func TestARelayWhoseTermIsOverHasNotHandedOnWhatNoHeirHas(t *testing.T) {
+	s, body := removedAndHeard(t, false)
+	handsOnOnlyAfter(t, s, body)
+}
+
+func TestARelayHasNotHandedOnWhatItCouldNotRead(t *testing.T) {
+	s := newSaga(t)
+	s.Kill(0)
+	unread := lasting(s.Stage, item.MaxLifetime)
+	s.Nodes[0].Disk.Damage = 1
+	s.Start(0)
+	handsOnOnlyAfter(t, s.Stage, unread)
+}
+
+// It hears of no more batches, so no story ends, and no builder bears out its clock.
+func TestARelayWhoseTermIsOverHandsOnThoughItsStoriesStayOpen(t *testing.T) {
+	var body item.Body
+	s, amended := unawaresIn(t, fixture.NewChain(3, 1, time.Second), genesis.Member{}, func(s *stage.Stage) {
+		body = lasting(s, time.Minute)
+		accept(t, s, 0, body)
+		s.Ticks(14)
+	})
+	for _, n := range s.Nodes {
+		n.Roster = amended
+	}
+	restartAll(s, func() {})
+	handsOnOnlyAfter(t, s, body)
 }

@@ -224,9 +224,10 @@ func (r *Relay) Delivered() bool {
 }
 
 // HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
-// Nothing less will do: the builders' replicas may be missing, or be the only ones left.
+// Nothing less will do: the builders' replicas may be missing, or be the only ones left. But a relay whose term is over
+// hears no story's end, and can do nothing more for what is replicated.
 func (r *Relay) HandedOn() bool {
-	return r.Drained() && !r.custody.Recovering() && !r.status.MayBeAlive()
+	return r.Drained() && !r.custody.Owes() && (r.mesh.TermIsOver() || !r.status.MayBeAlive())
 }
 
 func (r *Relay) notReady() string {

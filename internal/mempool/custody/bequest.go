@@ -8,6 +8,12 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
+// Owes reports whether the disk may have a live item that no open story stands for: one of the estate, or of a file that the start could not read.
+func (c *Custody) Owes() bool {
+	good, void := c.estate()
+	return c.Recovering() || len(good)+len(void) > 0 || c.damage > 0 && !c.outbox.Outlived()
+}
+
 // estate is what a relay whose term is over hands on: its pending segments for which too few builders have vouched.
 // The builders take those of its term, and all of a retired key's. It submits the items of the void ones to other relays in any case, since it would not hear of being revoked.
 // No peer takes those from it any more. They wait for no checkpoint, since their items are in the log until then.
