@@ -27,7 +27,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [20](bugs/bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
 | [21](bugs/bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
 | [22](bugs/bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |
-| [23](bugs/bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | open, in whole or part |
+| [23](bugs/bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | open |
 | [24](bugs/bug-24-requests-stop-the-chain.md) | valid requests to change the roster stopped the chain | closed |
 | [25](bugs/bug-25-one-disk.md) | an acknowledged item is on one disk | closed |
 | [26](bugs/bug-26-a-final-batch-is-gone.md) | a final batch was gone for good if a quorum's disks were lost | open |
@@ -61,7 +61,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [54](bugs/bug-54-prove-and-submit.md) | `prove --stdin` fell out of step, and `roster submit` waited in vain | closed |
 | [55](bugs/bug-55-a-builder-in-doubt-waits.md) | a builder in doubt waits for every other | open |
 | [56](bugs/bug-56-locked-on-a-lost-block.md) | builders that were locked on a lost block, or differed on a lost batch, needed operators | open |
-| [57](bugs/bug-57-private-blocks.md) | one relay cost every block a round | open, in whole or part |
+| [57](bugs/bug-57-private-blocks.md) | one relay cost every block a round | open |
 | [58](bugs/bug-58-crash-while-moving.md) | one crash while a builder moved halted a small chain | closed |
 | [59](bugs/bug-59-last-relay-leaves.md) | the last relay could leave | closed |
 | [60](bugs/bug-60-genesis-that-cannot-run.md) | `genesis` accepted settings with which no node starts | closed |
@@ -78,22 +78,22 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [71](bugs/bug-71-web-page-takes-profiles.md) | a web page could take a node's profiles | closed |
 | [72](bugs/bug-72-too-many-rows.md) | an honest Have could have too many rows | closed |
 | [73](bugs/bug-73-builders-behind-under-attack.md) | at full size, builders fall behind under attack | open |
-| [74](bugs/bug-74-relays-start-at-once.md) | items are late when a third of the relays start at once | open, in whole or part |
+| [74](bugs/bug-74-relays-start-at-once.md) | items are late when a third of the relays start at once | open |
 | [75](bugs/bug-75-late-on-their-own-side.md) | items were late on their own side of a partition | closed |
 | [76](bugs/bug-76-late-as-a-cut-heals.md) | items are late as a cut heals under a delay | open |
 | [77](bugs/bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | open |
 | [78](bugs/bug-78-replayed-rows.md) | replayed included segments made items late at a restarted builder | closed |
 | [79](bugs/bug-79-large-rivals.md) | large rivals kept builders from opening honest feeds' rows | closed |
 | [80](bugs/bug-80-late-beside-hostile-builders.md) | items are late beside hostile builders | open |
-| [81](bugs/bug-81-censored-all-round.md) | a relay that is censored all round takes up to 10 ticks | open, in whole or part |
+| [81](bugs/bug-81-censored-all-round.md) | a relay that is censored all round is late | open |
 | [82](bugs/bug-82-shortages.md) | in a shortage, items are late and answers take over 2 s | open |
-| [83](bugs/bug-83-overload-with-a-long-tick.md) | with a long tick, too little of an overload was accepted, and too much can be at first | open, in whole or part |
+| [83](bugs/bug-83-overload-with-a-long-tick.md) | an overload with a long tick | open |
 | [84](bugs/bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open |
-| [85](bugs/bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open, in whole or part |
+| [85](bugs/bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open |
 | [86](bugs/bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open |
 | [87](bugs/bug-87-all-peers-confirm-a-wrong-clock.md) | a relay believed a wrong clock that its peers or a hostile builder confirmed | open |
 | [88](bugs/bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | closed |
-| [89](bugs/bug-89-speed.md) | two bounds of speed are missed | open, in whole or part |
+| [89](bugs/bug-89-speed.md) | two bounds of speed are missed | open |
 | [90](bugs/bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | open |
 | [91](bugs/bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |
 | [92](bugs/bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | open |
@@ -105,20 +105,20 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [98](bugs/bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
 | [99](bugs/bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | closed |
 | [100](bugs/bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open |
-| [101](bugs/bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | open, in whole or part |
+| [101](bugs/bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refused items while hostile ones flooded | open |
 | [102](bugs/bug-102-acknowledgements-take-over-a-tick.md) | acknowledgements took over a tick | closed |
-| [103](bugs/bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open, in whole or part |
+| [103](bugs/bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open |
 | [104](bugs/bug-104-a-sync-after-a-failed-one.md) | a restart trusted a sync that came after a failed one | closed |
 | [105](bugs/bug-105-forgotten-with-no-damage.md) | a full disk made a relay forget items, with no report of damage | closed |
 | [106](bugs/bug-106-embedded-nodes-could-not-join.md) | an embedded node could not join, or start once genesis was old | closed |
 | [107](bugs/bug-107-an-inherited-mark.md) | a seat's new holder was taken for an equivocator | closed |
 | [108](bugs/bug-108-a-hung-prover-delays-a-stop.md) | a builder whose prover hung took 10 s to stop | closed |
 | [109](bugs/bug-109-a-lock-across-a-deletion.md) | a disk that hung over a damaged file stopped a builder's loop | closed |
-| [110](bugs/bug-110-tags-and-pieces-cost-bytes.md) | tags and pieces take a relay over its bound on bytes | open, in whole or part |
+| [110](bugs/bug-110-tags-and-pieces-cost-bytes.md) | tags and pieces take a relay over its bound on bytes | open |
 | [111](bugs/bug-111-late-rows-never-announced.md) | with many shards, late rows were never announced | closed |
 | [112](bugs/bug-112-records-of-one-byte.md) | TLS records of one byte were read outside any quota | closed |
 | [113](bugs/bug-113-headers-read-a-batch.md) | a HEAD request read a whole batch | closed |
-| [114](bugs/bug-114-large-items-cost-bytes.md) | the largest items take a relay over its bounds on bytes | open, in whole or part |
+| [114](bugs/bug-114-large-items-cost-bytes.md) | the largest items take a relay over its bounds on bytes | open |
 | [115](bugs/bug-115-small-bytes-parse-large.md) | a stranger's headers or ClientHellos filled a relay | closed |
 | [116](bugs/bug-116-pings-held-open.md) | members filled a relay with calls that they held open | closed |
 | [117](bugs/bug-117-large-requests-to-small-services.md) | every service between builders took requests of 4 MiB | closed |
@@ -244,9 +244,9 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [293](bugs/bug-293-a-name-that-only-builders-have.md) | the outside check owed a relay a segment that no relay had | closed |
 | [294](bugs/bug-294-a-devnet-before-its-launch.md) | a new devnet answered `unconfirmed` | closed |
 | [305](bugs/bug-305-orphans-travel-slowly.md) | hostile rivals kept a twin's item out | closed |
-| [330](bugs/bug-330-bundles-outlast-an-overload.md) | refusals outlast an overload of bundles | open, in whole or part |
+| [330](bugs/bug-330-bundles-outlast-an-overload.md) | refusals outlast an overload of bundles | open |
 | [350](bugs/bug-350-rivals-fill-the-lists.md) | hostile rivals fill a builder's lists | closed |
-| [360](bugs/bug-360-an-overload-of-bundles.md) | too little is accepted in an overload of bundles | open, in whole or part |
+| [360](bugs/bug-360-an-overload-of-bundles.md) | too little is accepted in an overload of bundles | open |
 | [361](bugs/bug-361-not-ready-for-an-expired-item.md) | a restarted relay says `not_ready` to an expired item for longer | closed |
 | [365](bugs/bug-365-each-search-read-a-whole-batch.md) | each search read a whole batch | closed |
 | [366](bugs/bug-366-searches-add-to-a-full-builder.md) | searches add to the memory of a full builder | open |
@@ -260,7 +260,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [420](bugs/bug-420-a-returning-builder-is-swamped.md) | returning relays swamp the slow builders | closed |
 | [430](bugs/bug-430-a-restarted-gateway-lacks-credit.md) | a restarted gateway lacks credit | open, in whole or part |
 | [431](bugs/bug-431-the-busiest-shard-is-full.md) | the busiest gateway says `pool_full` within the rating | open, in whole or part |
-| [432](bugs/bug-432-a-starved-gateway-does-not-answer.md) | a starved gateway leaves requests unanswered | open, in whole or part |
+| [432](bugs/bug-432-a-starved-gateway-does-not-answer.md) | a starved gateway leaves requests unanswered | open |
 | [433](bugs/bug-433-a-huge-first-batch-is-listed-late.md) | a huge first batch was listed 40 s late | open, in whole or part |
 | [460 to 462](order.md) | links stranded items | closed |
 | [463](bugs/bug-463-relays-return-during-a-deal.md) | relays that returned during a deal could lose a batch's only pieces | closed |
@@ -274,8 +274,8 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [475](bugs/bug-475-a-wrong-expiry-hid-an-item.md) | a wrong expiry hid an item at a builder that was catching up | closed |
 | [476](bugs/bug-476-many-old-stories-at-once.md) | a relay that is asked for many old stories at once says 503 to some | closed |
 | [477](bugs/bug-477-only-a-new-builder-in-reach.md) | a relay that could reach only a new builder stayed cut off, and its items expired | closed |
-| [485](bugs/bug-485-replicated-before-the-builder-had-it.md) | the audit saw `replicated` before the builder had the item | closed; the lab was late |
-| [490](bugs/bug-490-a-third-chose-a-fate.md) | builders that said `final` made up the quorum for `unseen` | closed |
+| [485](bugs/bug-485-replicated-before-the-builder-had-it.md) | the audit saw `replicated` before the builder had the item | closed |
+| [490](bugs/bug-490-a-third-chose-a-fate.md) | over a third of the builders could choose a fate | closed |
 | [491](reviews/second-review-of-fates-and-order.md) | a restart with no notices broke order | closed |
 | [492](reviews/second-review-of-fates-and-order.md) | rivals that link to nothing went before vouched items | closed |
 | [493](reviews/second-review-of-fates-and-order.md) | `after=` was taken with no chain | closed |
@@ -286,9 +286,11 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [530](bugs/bug-530-a-proposer-matched-twins-prints.md) | a proposer could match the prints of a twin's two segments | closed |
 | [531](bugs/bug-531-a-wiped-relay-has-no-lease.md) | a wiped relay needs a quorum for `replicated` until it knows of a witnessed batch | open |
 | [535](bugs/bug-535-a-logged-item-is-overtaken.md) | a logged item can be overtaken with no fault | open |
+| [545](bugs/bug-545-a-gateways-load-leaps.md) | items end `unconfirmed` when a gateway's load leaps | open |
 | [546](bugs/bug-546-two-missed-exports.md) | of two missed exports, only one was made up | closed |
 | [560](bugs/bug-560-an-item-waits-for-one-out-of-reach.md) | a delivered item waits for an earlier one that no honest builder has | open |
 | [561](bugs/bug-561-a-busy-relay-returns-late-at-a-long-tick.md) | with a tick of 3 s, a busy relay takes 12 s to return | open |
+| [562](bugs/bug-562-excess-is-unconfirmed-under-attack.md) | more requests end `unconfirmed` when a gateway restarts under attack | open |
 | [575](bugs/bug-575-a-restarted-relay-needs-a-quorum.md) | a restarted relay needs a quorum for `replicated` | closed |
 | [576](bugs/bug-576-a-second-copy-of-a-lost-item.md) | a second copy of a lost batch's item stays undecided | open |
 | [577](bugs/bug-577-a-copy-of-what-is-just-decided.md) | a copy of an item that is just decided can end `unconfirmed` | closed |
@@ -460,6 +462,9 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [907](bugs/bug-907-no-voucher-once-decided.md) | no builder vouches again for a segment that a batch has taken | closed |
 | [908](bugs/bug-908-a-search-outlasts-the-request.md) | a restarted relay's search can outlast the request | closed |
 | [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | open |
+| [910](bugs/bug-910-a-retired-relay-hands-on-too-soon.md) | a retired relay said that it had handed on what no builder had | closed |
+| [911](bugs/bug-911-handed-on-beside-an-unread-file.md) | a relay handed on beside a file that it could not read | closed |
+| [912](bugs/bug-912-verify-calls-a-replaced-batch-final.md) | `verify` calls a replaced batch final | open |
 | [920](bugs/bug-920-a-quarter-of-a-group-made-a-deal.md) | a quarter of a group was enough to make a batch final | closed |
 | [921](bugs/bug-921-lost-while-its-pieces-were-away.md) | a batch was called lost while relays with its pieces were away | closed |
 | [930](bugs/bug-930-python-quotes-a-password.md) | the Python client quoted the start of a password | closed |
