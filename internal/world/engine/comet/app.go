@@ -74,6 +74,7 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
 	defer a.watchVet(timeout)()
+	defer a.unlessReturn(block.Head, cancel)()
 	p := chain.Proposal{
 		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
 		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,

@@ -1,11 +1,17 @@
 package comet
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/libs/bits"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 // CometBFT leaves out rounds only for a quorum's votes of a later one, and sends a peer no such votes. So a builder
@@ -46,9 +52,9 @@ func (s *session) leftBehind(rs *cstypes.RoundState) (round int32, ok bool) {
 	return round, rs.Round < round && round <= lastLeap && rs.Step != cstypes.RoundStepCommit
 }
 
-// wakeIfBehind gives consensus a vote of no height, since only a message brings its goroutine to keepUp.
+// wakeIfBehind gives consensus a vote of no height, since only a message brings its goroutine to keepUp and noteReturn.
 func (s *session) wakeIfBehind(rs *cstypes.RoundState) {
-	if _, behind := s.leftBehind(rs); behind && s.ctx.Err() == nil {
+	if _, behind := s.leftBehind(rs); (behind || showsReturn(rs)) && s.ctx.Err() == nil {
 		_, _ = s.consensus.AddVote(&types.Vote{}, "a later round") // it only queues the vote
 	}
 }
@@ -57,6 +63,7 @@ func (s *session) wakeIfBehind(rs *cstypes.RoundState) {
 func (r *recorder) keepUp() {
 	if round, behind := r.leftBehind(&r.consensus.RoundState); behind {
 		r.keep(&candidate{logged: types.EventDataRoundState{Height: r.consensus.Height, Round: round}})
+		r.growth.at(r.consensus.Height).restart(round)
 		enterRound(r.consensus, r.consensus.Height, round)
 	}
 }
@@ -77,22 +84,78 @@ func (g *growth) at(height int64) *growth {
 
 // restart reports whether it did. Each run must be twice as long as the last, so that builders which come and go can't keep timeouts short.
 func (g *growth) restart(round int32) bool {
-	run := round - g.from
-	if run < 2*max(g.before, 1) {
+	if !g.mayRestart(round) {
 		return false
 	}
-	g.from, g.before = round, run
+	g.from, g.before = round, round-g.from
 	return true
+}
+
+func (g *growth) mayRestart(round int32) bool { return round-g.from >= 2*max(g.before, 1) }
+
+// showsReturn reports whether the round has a voter that missed one of the last two. A builder that returns joins in the round before.
+func showsReturn(rs *cstypes.RoundState) bool {
+	voters := func(ago int32) *bits.BitArray {
+		return rs.Votes.Prevotes(rs.Round - ago).BitArray().Or(rs.Votes.Precommits(rs.Round - ago).BitArray())
+	}
+	return rs.Round >= 2 && !voters(0).Sub(voters(1).And(voters(2))).IsEmpty()
 }
 
 // noteReturn is for the consensus goroutine. The rounds may have failed for want of a builder that now votes again, so their timeouts begin anew.
 func (s *session) noteReturn() {
 	cs := s.consensus
-	if cs.Round == 0 {
+	if showsReturn(&cs.RoundState) && s.growth.at(cs.Height).restart(cs.Round) {
+		s.timeRound()
+		s.shortenWait()
+	}
+}
+
+// shortenWait times the step that is under way afresh. Its first timeout stays set, and consensus ignores whichever comes second.
+func (s *session) shortenWait() {
+	cs := s.consensus
+	height, round, step := cs.Height, cs.Round, cs.Step
+	var timeout time.Duration
+	switch {
+	case cs.TriggeredTimeoutPrecommit:
+		step, timeout = cstypes.RoundStepPrecommitWait, s.config.Precommit(round)
+	case step == cstypes.RoundStepPrevoteWait:
+		timeout = s.config.Prevote(round)
+	case step == cstypes.RoundStepPropose:
+		timeout = s.config.Propose(round)
+	default:
 		return
 	}
-	returned := cs.Votes.Prevotes(cs.Round).BitArray().Sub(cs.Votes.Prevotes(cs.Round - 1).BitArray())
-	if !returned.IsEmpty() && s.growth.at(cs.Height).restart(cs.Round) {
-		s.timeRound()
+	s.spawn(func() {
+		if wait.For(s.ctx, timeout) {
+			timeOut(s.ctx, cs, height, round, step)
+		}
+	})
+}
+
+// unlessReturn is for the consensus goroutine, as it vets a block. Late rounds' blocks are dated far ahead, and it hears no vote while it holds its own.
+// So a new stream stands for a return, and ends the check while a fresh round would be sooner than that date. Call done afterwards.
+func (s *session) unlessReturn(head chain.Head, cancel func()) (done func()) {
+	cs := s.consensus
+	farAhead := func() bool { return head.Date().Sub(s.Now()) > 2*chain.ProposeTimeout(s.Genesis, 0) }
+	if !farAhead() || !s.growth.at(cs.Height).mayRestart(cs.Round) {
+		return func() {}
+	}
+	ctx, stop := context.WithCancel(s.ctx)
+	linked, returned := s.board.linked(), make(chan bool, 1)
+	isNew := func(builder int) bool { return !slices.Contains(linked, builder) }
+	go func() {
+		defer close(returned)
+		for wait.For(ctx, retryPause) && farAhead() {
+			if slices.ContainsFunc(s.board.linked(), isNew) {
+				returned <- true
+				cancel()
+				return
+			}
+		}
+	}()
+	return func() {
+		if stop(); <-returned && s.growth.restart(cs.Round) {
+			s.timeRound()
+		}
 	}
 }

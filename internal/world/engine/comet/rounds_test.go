@@ -19,7 +19,10 @@ import (
 
 // haltInRounds has three of four builders go through rounds with no block, while the fourth is away.
 func haltInRounds(t *testing.T, away func(*council), rounds int32) *council {
-	c := newCouncil(t, 4)
+	return newCouncil(t, 4).failRounds(away, rounds)
+}
+
+func (c *council) failRounds(away func(*council), rounds int32) *council {
 	c.start()
 	c.advance(2, c.seats...)
 	c.seats[0].unproven.Store(true)
@@ -191,12 +194,40 @@ func TestNoClaimsMakeABuilderKeepMoreRoundsThanAHaltCouldHave(t *testing.T) {
 func TestABlockComesWithinTwentyTicksOfTheEndOfALongHalt(t *testing.T) {
 	c := haltInRounds(t, func(c *council) { c.isolate(3) }, 24)
 	c.await("the wait at the end of a round", func() bool { return c.seats[1].round().TriggeredTimeoutPrecommit })
+	if took, most := c.endHalt(); took > most {
+		t.Errorf("the next block took %v, want at most %v", took, most)
+	}
+}
+
+func TestAHaltEndsSoonThoughVotesAreHeldForABlockThatIsDatedAhead(t *testing.T) {
+	c := newCouncil(t, 4)
+	var holding atomic.Bool
+	c.seats[1].wrap = func(app chain.App) chain.App {
+		return refusing{app, func(p chain.Proposal) bool {
+			holding.Store(p.Head.Date().Sub(c.now()) > c.Genesis.Tick().Of(24))
+			return false
+		}}
+	}
+	c.failRounds(func(c *council) { c.isolate(3) }, 24)
+	for round := c.seats[1].round().Round; !holding.Load(); round++ {
+		c.await("a block that is dated far ahead", func() bool {
+			return holding.Load() || c.hasSigned(1, step{int64(c.seats[1].height()) + 1, round, cmtproto.PrecommitType})
+		})
+	}
+	if took, most := c.endHalt(); took > most {
+		t.Errorf("the next block took %v, want at most %v", took, most)
+	}
+}
+
+func (c *council) endHalt() (took, most time.Duration) {
 	c.isolate()
 	returned := time.Now()
 	c.advance(1, c.seats[1:]...)
-	took, most := time.Since(returned), c.Genesis.Tick().Of(20)+2*c.Genesis.BlockInterval()
-	knownbug.Expect(t, 767, took > most, "the next block took %v, want at most %v", took, most)
-	if took > 2*most {
-		t.Errorf("the next block took %v, which is more than one timeout explains", took)
-	}
+	return time.Since(returned), c.Genesis.Tick().Of(20) + 2*c.Genesis.BlockInterval()
+}
+
+func TestTimeoutsBeginAnewAtASecondReturnToo(t *testing.T) {
+	var g growth
+	g.restart(24)
+	knownbug.Expect(t, 767, !g.restart(48), "they stay as they have grown in 24 rounds")
 }

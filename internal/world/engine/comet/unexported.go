@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"context"
 	"reflect"
 	"sync"
 	"unsafe"
@@ -13,8 +14,8 @@ import (
 // CometBFT has no way to be given a log, or to recover in the goroutines that it starts for each peer.
 // This file has all that reaches past its exported names. Read it against each new version.
 
-func fieldOf(state *consensus.State, name string) reflect.Value {
-	field := reflect.ValueOf(state).Elem().FieldByName(name)
+func fieldOf(pointer any, name string) reflect.Value {
+	field := reflect.ValueOf(pointer).Elem().FieldByName(name)
 	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem()
 }
 
@@ -28,6 +29,19 @@ func emptyQueue(state *consensus.State) {
 	for queue, more := fieldOf(state, "peerMsgQueue"), true; more; {
 		_, more = queue.TryRecv()
 	}
+}
+
+// timeOut ends a step as its ticker would, which can't be set twice for one step.
+func timeOut(ctx context.Context, state *consensus.State, height int64, round int32, step cstypes.RoundStepType) {
+	timeouts := fieldOf(fieldOf(state, "timeoutTicker").Interface(), "tockChan")
+	timeout := reflect.New(timeouts.Type().Elem()).Elem()
+	for name, value := range map[string]any{"Height": height, "Round": round, "Step": step} {
+		timeout.FieldByName(name).Set(reflect.ValueOf(value))
+	}
+	reflect.Select([]reflect.SelectCase{
+		{Dir: reflect.SelectSend, Chan: timeouts, Send: timeout},
+		{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(ctx.Done())},
+	})
 }
 
 // messageOf returns the vote, proposal or part in what consensus logs, or nil.
