@@ -203,17 +203,26 @@ func (v *Validator) dealOnce(ctx context.Context, height uint64, old bool) (full
 	return false, v.Deposits.Deal(ctx, height, n.Bytes(), file)
 }
 
-// withdraw is for what a quorum lack. It holds up the chain for gapTime at most: what is left then comes by the backfill.
+// withdraw is for what a quorum lack. Pieces may hold up the chain for as long as a builder may, but only for gapTime once
+// some have failed to come, since silent relays make each failure slow. What is left then comes by the backfill.
 func (v *Validator) withdraw(ctx context.Context, height uint64, fits func(notice, file []byte) bool) (found bool) {
 	if v.Deposits == nil {
 		return false
 	}
-	if since := v.keeper.behindSince.Load(); since != nil {
+	since := v.keeper.behindSince.Load()
+	if since != nil {
+		patience := holdOut
+		if v.keeper.piecesFailed.Load() == since {
+			patience = gapTime
+		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, since.Add(gapTime))
+		ctx, cancel = context.WithDeadline(ctx, since.Add(patience))
 		defer cancel()
 	}
 	notice, _ := v.Deposits.Withdraw(ctx, height, fits)
+	if notice == nil && since != nil && ctx.Err() == nil {
+		v.keeper.piecesFailed.Store(since)
+	}
 	return notice != nil
 }
 
@@ -276,16 +285,23 @@ func (v *Validator) dealtBelow(ctx context.Context, height uint64) uint64 {
 	return dealt
 }
 
-// withdrawNotice returns a whole notice, which is then on the disk, or nil.
+// withdrawNotice returns a whole notice, which is then on the disk, or nil. It stages the batch, so that the same pieces are not fetched again.
 func (v *Validator) withdrawNotice(ctx context.Context, height uint64, open opener) *chain.Notice {
 	var n *chain.Notice
-	whole := func(encoded, _ []byte) bool {
+	var file []byte
+	whole := func(encoded, beside []byte) bool {
 		var err error
 		n, err = open(encoded)
+		file = beside
 		return err == nil && n.Settlement.Whole()
 	}
 	if !v.withdraw(ctx, height, whole) || v.putNotice(n) != nil {
 		return nil
+	}
+	if !v.Batches.Has(height) {
+		if _, err := v.open(n.Head, file); err == nil {
+			_ = v.Batches.Stage(height, n.Head.Hash(), file) // or else they are
+		}
 	}
 	return n
 }

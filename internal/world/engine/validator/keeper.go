@@ -23,9 +23,10 @@ const (
 
 // keeper is how far Run has got.
 type keeper struct {
-	told        uint64                    // the highest batch that the pool has heard of
-	resumed     uint64                    // the tip that it found on its disk
-	behindSince atomic.Pointer[time.Time] // nil unless it is catching up
+	told         uint64                    // the highest batch that the pool has heard of
+	resumed      uint64                    // the tip that it found on its disk
+	behindSince  atomic.Pointer[time.Time] // nil unless it is catching up
+	piecesFailed atomic.Pointer[time.Time] // what behindSince was when relays last failed to rebuild something
 
 	// These are under Validator.mu.
 	base     uint64        // the ledger began with the batch above this

@@ -50,6 +50,23 @@ func TestABatchWhosePiecesAreSlowIsNotSkipped(t *testing.T) {
 		if stop(); !r.v.Batches.Has(slow) {
 			t.Errorf("its relays have the pieces of batch %d, and it ends with %v", slow, r.v.Batches.Heights())
 		}
-		knownbug.Expect(t, 17, r.v.keeper.base == slow, "it went on without batch %d, whose pieces were on their way", slow)
+		if r.v.keeper.base == slow {
+			t.Errorf("it went on without batch %d, whose pieces were on their way", slow)
+		}
+	})
+}
+
+func TestPiecesThatFailToComeHoldTheChainUpOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.v.Deposits = distant{r.group()}
+		began := time.Now()
+		r.v.keeper.behindSince.Store(&began)
+		for height := range uint64(5) {
+			r.v.withdraw(t.Context(), height+1, func(_, _ []byte) bool { return false })
+		}
+		if took := time.Since(began); took > holdOut/2+time.Second {
+			t.Errorf("five batches that no relay has took %v, and one takes %v", took, holdOut/2)
+		}
 	})
 }
