@@ -46,7 +46,7 @@ type Gateway = api.Gateway
 // Limits has the settings max_connections, max_streams, upload_timeout and idle_timeout.
 type Limits = api.Limits
 
-// Config describes one node. The first four fields are required.
+// Config describes one node. The first four fields are required, and a builder needs a KeyFile to launch a chain.
 type Config struct {
 	Genesis *genesis.Genesis
 	// Key finds the node's seat in Genesis, and so whether it is a relay or a builder.
@@ -65,7 +65,7 @@ type Config struct {
 	Engine Engine
 
 	// KeyFile is a path outside Dir, such as that of the key. It is not read: a builder makes an empty file beside it once a batch is final.
-	// Builders that have none take the loss of every node's Dir for a launch, and begin the chain again.
+	// A builder that has none can't tell a launch from the loss of every node's Dir, so it launches only on a renewed Checkpoint.
 	KeyFile string
 	// Listen is the host:port for peers, if not the one in Genesis.
 	Listen string

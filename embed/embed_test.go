@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -73,7 +74,7 @@ func newNetwork(t *testing.T, builders int) *network {
 
 func (n *network) config(node genesis.Node) embed.Config {
 	return embed.Config{
-		Genesis: n.genesis, Key: fixture.Key(node), Dir: n.TempDir(), API: fmt.Sprint("127.0.0.1:", n.port+2*node),
+		Genesis: n.genesis, Key: fixture.Key(node), KeyFile: filepath.Join(n.TempDir(), "node.key"), Dir: n.TempDir(), API: fmt.Sprint("127.0.0.1:", n.port+2*node),
 		Checker: n, Orderer: n, Prover: n.prover, Engine: n, Log: slog.New(slog.NewTextHandler(n.Output(), nil)),
 	}
 }

@@ -81,7 +81,7 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 	if f.shownCopy = f.copied() && f.found.sureIn != unnotedBirth; f.shownCopy {
 		n.log.Warn("this builder's folder may be a copy, so it may have forgotten final batches")
 	}
-	if n.opts.KeyFile != "" {
+	if f.unmarked = !n.opts.Disposable; n.opts.KeyFile != "" {
 		_, err := n.opts.FS.Stat(f.launchMark())
 		f.launched = !errors.Is(err, fs.ErrNotExist)
 		f.unmarked = !f.launched && !f.canMark()

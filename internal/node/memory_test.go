@@ -14,7 +14,6 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -80,9 +79,11 @@ func TestABuilderThatIsGivenNoKeyFileTakesNoLossForALaunch(t *testing.T) {
 	for n := range j.apis {
 		j.wipe(n)
 	}
-	j.up(0, 1, 2, juryBuilder)
-	s := j.awaitStatus("the survey", j.apis[juryBuilder], votesOrAsksForAWord)
-	knownbug.Expect(t, 720, s.Chain.NotVoting == "", "it begins the chain again")
+	j.up(0, 1, 2)
+	builder, _ := j.start(juryBuilder, vfs.Default, func(o *Options) { o.Disposable = false })
+	if s := j.awaitStatus("the survey", builder, votesOrAsksForAWord); !strings.Contains(s.Chain.NotVoting, "KeyFile") {
+		t.Fatalf("it begins the chain again, or doesn't say why not: %+v", s.Chain)
+	}
 }
 
 // No older release wrote chain/origin.

@@ -100,7 +100,7 @@ func (w *network) start(n genesis.Node, disk vfs.FS, changes ...func(*Options)) 
 	running.Go(func() {
 		opts := Options{
 			Genesis: w.Genesis, Key: fixture.Key(n), Dir: dir, ProverSocket: socket, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
-			Seams: Seams{Dial: w.dial, Listen: w.listen, ListenAPI: virtual.ListenAt, APIListener: clients, FS: disk},
+			Seams: Seams{Disposable: true, Dial: w.dial, Listen: w.listen, ListenAPI: virtual.ListenAt, APIListener: clients, FS: disk},
 		}
 		if virtual.Active() {
 			opts.Uptime = func() (string, time.Duration, error) { return "virtual", time.Since(w.booted), nil }

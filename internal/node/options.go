@@ -27,7 +27,7 @@ type Options struct {
 	Genesis *genesis.Genesis
 	// Key finds the node's place in the roster, and so its role.
 	Key genesis.Key
-	// KeyFile, if set, is where Key is kept. A builder notes beside it that the network has launched, so that it takes no wiped folder for a new one.
+	// KeyFile is where Key is kept. A builder notes beside it that the network has launched. With none, it launches only on its operator's word.
 	KeyFile string
 	// Role, if set, is the only one that the key may have: "relay" or "builder".
 	Role string
@@ -100,6 +100,8 @@ type Seams struct {
 	FS     vfs.FS
 	// OpenFiles is how many descriptors the process may have.
 	OpenFiles func() int
+	// Disposable has a builder with no KeyFile take the loss of every folder for a launch.
+	Disposable bool
 	// Prover takes the place of the stand-in.
 	Prover proof.System
 	// Versions are those of the protocol that the node offers, in place of this build's.

@@ -45,7 +45,7 @@ func (t *Tally) unvouched(jurors int) string {
 	if t.memory == Copied {
 		loss = "its folder is a copy"
 	} else if t.memory == Unmarked && tip == 0 {
-		loss = "it can't write beside its key, so it can't tell a launch from the loss of its folder"
+		loss = "it can't write beside its key, or is embedded with no KeyFile, so it can't tell a launch from the loss of its folder"
 	}
 	return fmt.Sprintf("%s, and too few nodes have their own disks to rule out a final batch above %d; start a node that has the later batches, "+
 		"or if there are none, restart the builders with the --checkpoint that `tidewater checkpoint --renew` prints", loss, tip)
