@@ -1,6 +1,7 @@
 #!/bin/sh
 # Runs a command for each builder in turn, such as one that upgrades, restores or wipes it.
-# The next builder may have the last copy of a batch, so it goes on only when all of them pass /syncz.
+# The next builder may have the last copy of a batch, so it goes on only when all of them pass /syncz,
+# and have read every batch since this script began.
 #
 #   deploy/roll.sh ./upgrade-builder http://builder0:7400 http://builder1:7400 ...
 #
@@ -9,11 +10,12 @@ set -eu
 [ $# -ge 2 ] || { echo "usage: $0 COMMAND BUILDER_URL..." >&2; exit 2; }
 command=$1
 shift
+began=$(date +%s)
 
 all_synced() {
 	for url; do
 		# To curl, a redirect or a proxy's own page is a success too.
-		said=$(curl -sS --max-time 10 --write-out '%{http_code}' "${url%/}/syncz" 2>&1 | tr '\n' ' ')
+		said=$(curl -sS --max-time 10 -H "Tidewater-Read-Within: $(($(date +%s) - began))" --write-out '%{http_code}' "${url%/}/syncz" 2>&1 | tr '\n' ' ')
 		[ "$said" = '{"ok":true} 200' ] || { echo "waiting for $url: $said" >&2; return 1; }
 	done
 }

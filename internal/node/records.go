@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -73,15 +75,17 @@ func (r records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place
 const reviewWait = 2 * time.Second
 
 // review is api.Config's Review.
-func (b *builderRole) review(ctx context.Context) error {
+func (b *builderRole) review(ctx context.Context, readSince time.Time) error {
 	if b.draining.Load() {
 		return nil // and the status says so
 	}
 	ctx, cancel := context.WithTimeout(ctx, reviewWait)
 	defer cancel()
-	switch err := b.chain.app.Review(ctx); {
+	switch err := b.chain.app.Review(ctx, readSince); {
 	case ctx.Err() != nil:
 		return core.Refuse(core.CodeNotReady, "it is looking through its batches' files; try again")
+	case errors.Is(err, validator.ErrUnread):
+		return core.Refuse(core.CodeNotReady, "%v", err)
 	case err != nil:
 		return core.Refuse(core.CodeDisk, "it cannot read a final batch: %v", withoutPath(err))
 	}

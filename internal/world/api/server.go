@@ -96,8 +96,8 @@ type Config struct {
 	LocalPaths []string
 	// Measure, if set, adds to a status what a probe has no need of.
 	Measure func(*core.Status)
-	// Review, if set, makes the status count the batches whose files have gone from the disk.
-	Review func(context.Context) error
+	// Review, if set, makes the status count the batches whose files have gone from the disk. It fails unless all have been read since a time, which may be zero.
+	Review func(_ context.Context, readSince time.Time) error
 	// BusyFor, if set, says how long the node's loop has been at one event.
 	BusyFor func() time.Duration
 	// Registry is served at /metrics, and gets the API's own metrics.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -99,10 +100,21 @@ func (s *Server) ready(r *http.Request) error {
 	return nil
 }
 
+// readWithin is a header, and no parameter, since a rollout also asks older releases, which would reject that.
+const readWithin = "Tidewater-Read-Within"
+
 // getSynced is for rollouts. A builder is ready long before it has the older batches, of which the next to be stopped may have the last copies.
 func (s *Server) getSynced(w http.ResponseWriter, r *http.Request) error {
+	var readSince time.Time
+	if text := r.Header.Get(readWithin); text != "" {
+		seconds, err := strconv.ParseUint(text, 10, 31)
+		if err != nil {
+			return core.Reject(codeBadRequest, "%s: want a number of seconds, got %.40q", readWithin, text)
+		}
+		readSince = time.Now().Add(-time.Duration(seconds) * time.Second)
+	}
 	if s.Review != nil {
-		if err := s.Review(r.Context()); err != nil {
+		if err := s.Review(r.Context(), readSince); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,8 @@ type Review struct {
 	seen     map[uint64]Look
 	changes  uint64 // of the files, when the last pass began
 	scrubbed uint64 // the last height that Scrub has read in this round
+
+	roundBegan, readSince time.Time
 }
 
 // A Look is what a folder says of a file. It changes when the file does.
@@ -67,6 +69,9 @@ func (r *Review) Pass(read func(height uint64) error) (failure error) {
 // Scrub has the next files read in turn, since a disk can damage one without changing its Look. It stops at a deadline, or at the end of a round.
 // If a read fails, the next pass suspects that file.
 func (r *Review) Scrub(read func(height uint64) error, deadline time.Time) {
+	if r.scrubbed == 0 {
+		r.roundBegan = time.Now()
+	}
 	heights := r.files.SharedHeights()
 	next, _ := slices.BinarySearch(heights, r.scrubbed+1)
 	for _, height := range heights[next:] {
@@ -77,8 +82,11 @@ func (r *Review) Scrub(read func(height uint64) error, deadline time.Time) {
 			return
 		}
 	}
-	r.scrubbed = 0
+	r.scrubbed, r.readSince = 0, r.roundBegan
 }
+
+// ReadSince is when the last whole round of Scrub began, or zero.
+func (r *Review) ReadSince() time.Time { return r.readSince }
 
 func (b *Batches) asLongAsItSays(height uint64, bytes int64) bool {
 	p, err := b.Peek(height)

@@ -26,7 +26,7 @@ type holes struct {
 	unheard atomic.Bool // the last pass lacked something, and some builder has that, or did not say what it has
 	tried   uint64      // see fill
 
-	reviews chan chan error // see Review
+	reviews chan reviewing // see Review
 
 	discarding sync.Mutex
 	going      atomic.Uint64 // the height whose file is being discarded, or 0

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -15,13 +16,25 @@ const (
 	reviewEvery = 10 * time.Second
 	// However many files there are, and however often anybody asks, reviews take one part in reviewShare of the time. So does reading them all in turn.
 	reviewShare = 50
+	// hurriedShare is that of the reading while somebody waits for it.
+	hurriedShare = 5
 )
 
+// ErrUnread means that some file has not been read since the time that Review was given.
+var ErrUnread = errors.New("it is reading all its batches again; try again")
+
+// A reviewing is one call of Review.
+type reviewing struct {
+	readSince time.Time
+	result    chan error
+}
+
 // Review returns once Missing counts the batches whose files have been deleted, cut or changed. It fails if some file can't be read.
-func (v *Validator) Review(ctx context.Context) error {
+// Some damage shows only to a read, so it also fails until every file has been read since a time, unless that is zero.
+func (v *Validator) Review(ctx context.Context, readSince time.Time) error {
 	result := make(chan error, 1)
 	select {
-	case v.holes.reviews <- result:
+	case v.holes.reviews <- reviewing{readSince, result}:
 	case <-ctx.Done():
 	}
 	select {
@@ -37,13 +50,22 @@ func (v *Validator) review(ctx context.Context) {
 	batches, notices := store.NewReview(v.Batches), store.NewReview(v.Notices)
 	var failure error
 	var rested time.Time
+	share := time.Duration(reviewShare)
 	for due := time.Tick(reviewEvery); ; {
-		result := make(chan error, 1)
+		asked := reviewing{result: make(chan error, 1)}
 		select {
-		case result = <-v.holes.reviews:
+		case asked = <-v.holes.reviews:
 		case now := <-due:
-			notices.Scrub(v.reader(v.Notices), now.Add(reviewEvery/reviewShare/2))
-			batches.Scrub(v.reader(v.Batches), now.Add(reviewEvery/reviewShare))
+			read := func(files *store.Batches) func(uint64) error { // the next pass may not be due
+				return func(height uint64) error {
+					err := v.reader(files)(height)
+					failure = cmp.Or(failure, err)
+					return err
+				}
+			}
+			notices.Scrub(read(v.Notices), now.Add(reviewEvery/share/2))
+			batches.Scrub(read(v.Batches), now.Add(reviewEvery/share))
+			share = reviewShare
 		case <-ctx.Done():
 			return
 		}
@@ -51,7 +73,12 @@ func (v *Validator) review(ctx context.Context) {
 			failure = errors.Join(batches.Pass(v.reader(v.Batches)), notices.Pass(v.reader(v.Notices)))
 			rested = began.Add(reviewShare * time.Since(began))
 		}
-		result <- failure
+		if failure == nil && (batches.ReadSince().Before(asked.readSince) || notices.ReadSince().Before(asked.readSince)) {
+			share = hurriedShare
+			asked.result <- ErrUnread
+		} else {
+			asked.result <- failure
+		}
 	}
 }
 

@@ -116,7 +116,7 @@ type Validator struct {
 func New(cfg Config) *Validator {
 	v := &Validator{Config: cfg, ledger: new(chain.Ledger), dealing: newDealing()}
 	v.requests.tellings, v.keeper.changed, v.holes.gaps = newTellings(cfg.Tick), make(chan struct{}), make(chan struct{}, 1)
-	v.holes.reviews = make(chan chan error)
+	v.holes.reviews = make(chan reviewing)
 	v.ancestry.fetching, v.ancestry.leapt = make(chan struct{}, 1), make(chan struct{}, 1)
 	v.resume()
 	v.serve()
