@@ -354,7 +354,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [715](bugs/bug-715-two-chance-collisions-ban-a-peer.md) | two chance collisions of prints, however far apart, banned an honest peer | closed |
 | [716](bugs/bug-716-rivals-can-share-a-version.md) | a client could make a twin's rival count as a voucher | closed |
 | [717](bugs/bug-717-a-spoilt-farewell-has-no-pause.md) | a peer that spoilt its farewells was asked again in every tick | closed |
-| [720](bugs/bug-720-empty-builders-and-one-witness.md) | builders on empty disks can still replace a final batch, if most relays' disks are lost too | open |
+| [720](bugs/bug-720-empty-builders-and-one-witness.md) | builders on empty disks can still replace a final batch, if most relays' disks are lost too | closed |
 | [721](bugs/bug-721-commands-that-spoil-files.md) | four slips in the operator's commands | closed |
 | [722](bugs/bug-722-unconfirmed-while-every-key-changes.md) | requests end `unconfirmed` while every builder's key changes | open |
 | [723](bugs/bug-723-backups-from-before-the-upgrade.md) | backups from before an upgrade still forked the chain | closed |

@@ -34,6 +34,6 @@ Its heads could then leave the batch unnamed, and call it lost only when nothing
 **Going on from where an answer broke off** has [replaced lingering](bug-187-a-slow-batch-halts-the-chain.md#no-byte-is-asked-for-twice), so the first 45 s are no longer sent twice. It does not mend this bug:
 for those 45 s the honest sender of the marked test sends what a liar would, whom the chain must not wait for.
 
-**Pieces get only 10 s.** An independent test wiped all four builders under blocks of 400,000 items, on real processes. They logged "going on without it", and had rebuilt the batches from pieces after 60 s.
-`withdraw` holds the keeper up for `gapTime` in all, and leaves the rest to the backfill. So a batch can be skipped while its pieces exist. Nothing is deleted, and the batch comes back.
-`TestABatchWhosePiecesAreSlowIsNotSkipped` is expected to fail by the skip, and demands that the batch comes back. A longer wait would move the edge, at the cost of a longer halt, and was not built.
+**Pieces got only 10 s.** An independent test wiped all four builders under blocks of 400,000 items, on real processes. They logged "going on without it", and had rebuilt the batches from pieces after 60 s.
+Pieces now get the 45 s that a builder does, and only 10 s once some have failed to come, so that silent relays lengthen no halt. A batch's pieces were also fetched twice, for its notice and for its file, and are now fetched once.
+`TestABatchWhosePiecesAreSlowIsNotSkipped` was the expected failure, and needs both changes. The cost is up to 35 s more of a halt while pieces are arriving. The run with 400,000 items was not repeated.

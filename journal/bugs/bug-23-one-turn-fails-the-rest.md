@@ -23,6 +23,7 @@ So each hostile turn can still cost two, and it takes fewer in a row than in [bu
 
 **Attacked** by a tester who did not write it. The late lock was only read, and no way was found for it to split the chain or halt it. In two runs of four minutes on real processes, builders were paused and killed in ones and twos, and the chain always went on; whether a lock came late in them is not known.
 
-**Left to try.** After a lost round a proposer could wait for a round trip, so that any lock reaches it first. That would slow every lost round, and was not built.
+**Tried, and not kept.** After a lost round the proposer waited for 400 ms, two round trips, so that any lock would reach it first. In virtual time the marked test still lost the second turn, in five runs of five.
+A hostile builder chooses when to show its prevote, so it shows it after any fixed wait. To let the locked builder vote for the new block instead is unsafe: its precommit may be part of a commit.
 
 **Attacked** by a tester who did not write it. In two runs of 100 s on real processes, with four builders and with seven, all builders were paused, slowed, cut one way and killed at random. The chain made few blocks meanwhile, so that items expired, but went on within about 4 s of the last fault, and no two batches shared a height. No builder was hostile, and whether a lock came late is not known; the code for late locks was read, and nothing was found.

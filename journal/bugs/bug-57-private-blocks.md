@@ -24,4 +24,13 @@ We have not run this at full size.
 
 **Attacked** by a tester who did not write it. The scenario passed on real processes, with 21 batches in about 85 s and no honest relay's item expired. Reading found no way for a proposer to have an honest relay blamed. Many fresh equivocators were not tried.
 
-**Left to try.** After a round that was lost to proven rivals, a proposer could take only `sureItems` of what has come since that proposal. But then a hostile proposer and one hostile relay could shrink the next honest block.
+**Tried, and not kept.** Proposers fell back to `sureItems` sooner. These are the seconds lost by the marked test's calculation, on the real choice of segments:
+
+| fresh relays in each round | 25 | 50 | 80 |
+| --- | --- | --- | --- |
+| as it is | 3.6 | 16.8 | 9.2 |
+| after two unavailable proposals | 3.6 | 9.2 | 9.2 |
+| after one | 3.6 | 3.6 | 3.6 |
+
+Both meet the bound of 10 s. But one or two hostile proposers, with no relay's help, then cut the next honest block to 16,384 items: in `TestABlockHasLittleThatItsVotersMayLack` a busy honest relay got 6,144 items in, of 65,536.
+They can do that at every such turn, while each hostile relay costs a round only once. So it would trade a short halt for confirmed items that miss their blocks.

@@ -1,6 +1,6 @@
-# Bug 720: builders on empty disks can still replace a final batch, if most relays' disks are lost too
+# Bug 720: builders on empty disks can still replace a final batch, if most relays' disks are lost too (closed)
 
-**Found by** reading, while mending [bug 613](bug-613-every-disk-from-a-backup.md). It is open only for embedded builders that are given no `KeyFile`.
+**Found by** reading, while mending [bug 613](bug-613-every-disk-from-a-backup.md).
 
 **How it showed.** Both cases need the loss of every disk that had a final batch's notice.
 
@@ -18,5 +18,6 @@ On real processes, one relay of four was down while a batch became final, and ev
 
 **Cost.** [Bug 820](bug-820-most-disks-wiped-needs-an-operator.md). The cure of a fork needs that word too if it empties most nodes, and so does a launch with keys in read-only folders. Two tests of whole nodes now give it.
 
-**What is left.** An embedded builder with no `KeyFile` has nothing that outlives its folder, so a launch and a loss are the same to it, until genesis is a trusting period old. To refuse there would stop the launch of every program that embeds a node today.
-`TestABuilderThatIsGivenNoKeyFileTakesNoLossForALaunch` is expected to fail.
+**Embedded builders with no `KeyFile`** have nothing that outlives their folders, and were at first let launch all the same. They now count as builders that can't make the mark.
+So a program that gives none must add it, or the operator's word, before its next launch. A running network is not affected. Only the lab and the tests, whose networks are disposable, still launch without.
+`TestABuilderThatIsGivenNoKeyFileTakesNoLossForALaunch` was the expected failure. A mark beside the folder would have needed no change, but would go with the same disk.

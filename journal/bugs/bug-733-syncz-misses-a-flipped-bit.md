@@ -19,3 +19,7 @@ It has 2 s to answer, and may have 60 GB to read. To fail until a round has ende
 
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. No probe can be exact within 2 s. But the last objection proves too much, since a file can also be damaged just after an exact answer.
 An operator needs only that every batch was read after the decision to wipe. A builder could read them all at full speed when its owner asks, and fail the probe meanwhile: two minutes for those 60 GB. That is left to try.
+
+**That is now built.** A probe with the header `Tidewater-Read-Within` fails until a whole round has begun within so many seconds, and `deploy/roll.sh` asks for one since its own start.
+Meanwhile reading takes a fifth of the time: ten minutes for those 60 GB, by arithmetic. Anybody may ask, so a stranger can cost a builder that fifth, but fails nobody else's probe. A rollout begins up to 10 s later even with few batches.
+`TestAProbeThatAsksForAFreshReadPassesNoFlippedBit` fails without it. A plain probe is as before, since a readiness check can't wait for a round. Nor does a read bypass the kernel's cache.

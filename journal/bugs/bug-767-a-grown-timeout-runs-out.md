@@ -1,4 +1,4 @@
-# Bug 767: after a long halt, a grown timeout still runs out (open)
+# Bug 767: after a long halt, a grown timeout still runs out (open in part)
 
 **Found by** an independent test of the fix of [bug 630](bug-630-a-halt-outlasts-its-cause.md), whose page admits it. It had no mark, and no line among the known issues.
 
@@ -8,6 +8,14 @@ On real processes on busy cores, after builders had come and gone four times, it
 **Cause.** Timeouts begin anew when a builder returns, but the one that is under way has been set already. It grows with the square root of the halt's length.
 And a second return begins nothing anew until twice as many rounds have passed.
 
-**Left to try.** Set that timeout again. CometBFT's ticker ignores a second timeout for one step, so this needs a ticker of our own. Nothing was built.
+Traces showed two more causes. A late round's block is dated far ahead, and voters hear nothing while they hold their votes for it. And a return went unnoticed if the builder had voted in the round before, had cast only a precommit, or had sent the round's last message.
 
-**Test.** `TestABlockComesWithinTwentyTicksOfTheEndOfALongHalt` is expected to fail, by at most twice the bound.
+**Fix.** On a return, the step that is under way is timed afresh. A new stream from a builder ends a vote's hold, if a fresh round would be sooner. A builder that leaps to the others' round begins its own timeouts anew.
+In virtual time, after 24 to 27 failed rounds, the next block took at most 1.9 s in 32 runs. With only the first of these changes it took up to 30 s.
+
+**Cost.** One more private field of CometBFT is used. A hostile builder that dials again can fail a late round, as often as timeouts may begin anew.
+
+**Tests.** `TestABlockComesWithinTwentyTicksOfTheEndOfALongHalt` was the expected failure. `TestAHaltEndsSoonThoughVotesAreHeldForABlockThatIsDatedAhead` fails without the fix too.
+
+**What is left.** A second return at one height still begins nothing anew until twice as many rounds have passed: `TestTimeoutsBeginAnewAtASecondReturnToo` is expected to fail.
+Without that rule, one hostile builder could keep timeouts too short for a slow network for ever, which `TestBuildersThatComeAndGoKeepNoTimeoutsShort` forbids.

@@ -93,3 +93,6 @@ Both arguments above were checked again, and stand. These ways round them were w
 | No change of builders takes effect until it is witnessed. | Where every key changes, only the new builders can witness it. |
 
 The status now names each wait, and its remedy: `TestABuilderNamesTheRelaysThatArePledgedToAnotherBranch`, `TestARelaySaysHowToLeaveABranchThatChangedItsBuilders`. The remedies were not played on real processes.
+
+**Tried, and not kept,** for the first wait. A relay went over to the rival once the builders had made three more batches on it. That ended the marked test's wait.
+But three tests of the tally then showed a builder taking a rival as witnessed, with relays that had pledged to the other branch: `TestHeadsShowARelayWhetherItsTipIsARival` is one. That replaces final batches, as the argument says. Nothing was built for the second wait.
