@@ -14,6 +14,7 @@ import (
 // These searches have a line of their own on each link, so that no client can hold up what a relay must find out for itself.
 //
 // Invariant: a fate is the very word of as many builders as it takes to deny an item. Any fewer may be hostile, or have left.
+// A relay that can't tell what is final takes nobody's, since its builders may be former ones, or those of another branch.
 
 // HedgeTicks is when a search for fates is late, and should go by another way too.
 const HedgeTicks = 2
@@ -48,7 +49,9 @@ func (a *Asker) AskFates(questions []chain.Question) {
 }
 
 func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
-	denials = a.heard(q, denials)
+	if denials = a.heard(q, denials); a.follower.NotReady() != "" {
+		denials = nil
+	}
 	told := &Told{q.search.Questions, make([]chain.Fate, len(q.search.Questions)), q.askedAt}
 	owedFrom := a.follower.firm().Cleared().Add(-core.StoryRetention)
 	for i, question := range told.Questions {
