@@ -69,7 +69,9 @@ func (in *Ingress) submitted(e core.Submitted) {
 		q.bytes += len(body)
 	}
 	q.waitEnds = q.deadline - in.stalls.unreadFor(q.Sent)
-	q.came = q.waitEnds - AnswerWithin
+	if q.came = q.waitEnds - AnswerWithin; q.Ack != core.AckLogged {
+		q.waitEnds = min(q.waitEnds, q.came+in.spareTime())
+	}
 	if refusal := in.screen(q); refusal != nil {
 		in.answer(q, refusal)
 		return

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	replyTime, slowReplyTime = 100 * time.Millisecond, 250 * time.Millisecond
 	// lookEvery is how soon a waiting client is answered once a search or a notice has settled its item, however long the tick is.
 	lookEvery = 125 * time.Millisecond
+	// replicateWithin is what a logged item needs in a healthy network: up to a tick until its segment closes, and the rest for the builders and their vouchers.
+	replicateWithin set.Ticks = 2.5
 	// maxRepeats bounds the submissions that wait for vouchers and took no room.
 	maxRepeats = 256
 )
@@ -61,6 +64,12 @@ func (in *Ingress) holdTime() time.Duration {
 		return core.ReplicatedWithin(in.cfg.Genesis.Tick()) - slowReplyTime
 	}
 	return core.ReplicatedWithin(in.cfg.Genesis.Tick()) - replyTime
+}
+
+// spareTime is how long a request for replicated may wait for room. If it were taken later it would probably end unconfirmed, and have the room of one that could succeed.
+func (in *Ingress) spareTime() time.Duration {
+	tick := in.cfg.Genesis.Tick()
+	return core.ReplicatedWithin(tick) - replyTime - tick.Of(replicateWithin)
 }
 
 // Confirm answers the clients whose items are replicated, or whose time is up. A story that is
