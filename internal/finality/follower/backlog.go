@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -23,16 +24,24 @@ const MaxFurther = 8 * chain.MaxInquiry
 func (a *Asker) AskFurther(unsearched func() []Doubt) {
 	doubts := a.further
 	if a.further = nil; a.follower.ticks < a.findingsUntil {
-		a.spread(unsearched(), true)
+		a.spread(unsearched(), wire.Inquiry{Search: true})
 	}
 	if a.follower.ticks < a.verdictsUntil {
-		a.spread(doubts, false)
+		a.spread(doubts, wire.Inquiry{})
 	}
 }
 
-// spread gives each idle peer, builders first, the next few items that no peer has been given.
-func (a *Asker) spread(doubts []Doubt, search bool) {
-	out := make(map[item.ID]bool)
+// SearchFurther is AskFurther for undated items. It returns those that no peer has been given.
+func (a *Asker) SearchFurther(undated []Doubt) []Doubt {
+	if a.follower.ticks >= a.findingsUntil {
+		return undated
+	}
+	return a.spread(undated, wire.Inquiry{Search: true, Undated: true})
+}
+
+// spread gives each idle peer, builders first, an inquiry of some kind about the next few items that no peer has been given. It returns the rest.
+func (a *Asker) spread(doubts []Doubt, kind wire.Inquiry) []Doubt {
+	out, search := make(map[item.ID]bool), kind.Search
 	for _, p := range a.follower.peers {
 		if q := p.inquiry; q != nil && (q.search != nil) == search {
 			for _, d := range q.doubts {
@@ -55,7 +64,7 @@ func (a *Asker) spread(doubts []Doubt, search bool) {
 			n = a.likelyInOneCensus(doubts[:n])
 		}
 		m := a.inquiryAbout(doubts[:n])
-		if m.Extra = true; search {
+		if m.Extra, m.Undated = true, kind.Undated; search {
 			a.sendSearch(p, m)
 		} else {
 			p.inquiry = &inquiry{doubts: slices.Clone(doubts[:n]), by: p}
@@ -63,6 +72,7 @@ func (a *Asker) spread(doubts []Doubt, search bool) {
 		}
 		p.inquiry.extra, doubts = true, doubts[n:]
 	}
+	return doubts
 }
 
 // likelyInOneCensus counts the first doubts that expire within a block's interval.

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -41,6 +43,9 @@ func (t byChain) tick() {
 func (t byChain) ask() {
 	t.search()
 	t.follower.Asker().AskFurther(t.unsearched)
+	if len(t.sought) > chain.MaxInquiry {
+		t.searchFurther()
+	}
 	t.lookForCopies()
 	t.pursue()
 }
@@ -65,7 +70,7 @@ func (t byChain) confirm(id item.ID) *core.Refusal {
 		s.asked = true
 	case t.denied(id):
 		return nil
-	case len(t.sought) < maxSought && !slices.Contains(t.sought, id): // the relay holds no copy, so no notice would tell it
+	case len(t.sought) < maxSought+follower.MaxFurther && !slices.Contains(t.sought, id): // the relay holds no copy, so no notice would tell it
 		t.sought = append(t.sought, id)
 	}
 	t.pursuit.await(id)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxSought items that have no story may wait for a search: two seconds' worth.
+	// maxSought items that have no story may wait for a search: two seconds' worth. Within a tick, so may as many more as extra searches take.
 	maxSought = 4 * chain.MaxInquiry
 	// After maxFound stories, at 10 MB, a search begins one only for an item that it was for.
 	maxFound = 1 << 16
@@ -124,6 +124,23 @@ func (t *Tracker) search() {
 		t.traced = nil
 	}
 	t.clientsNext = !t.clientsNext
+}
+
+// searchFurther gives extra searches the items with no story that this tick's search had no room for.
+// Those that are still too many lose their places, since their clients would be gone before their turns.
+func (t *Tracker) searchFurther() {
+	var undated []follower.Doubt
+	t.sought = slices.DeleteFunc(t.sought, func(id item.ID) bool {
+		unknown := t.stories.byID[id] == nil && t.evidence[id] == nil && t.remembers && !t.recovering
+		if unknown {
+			undated = append(undated, follower.Doubt{ID: id, Expiry: t.mempool.Time().Add(-core.StoryRetention)})
+		}
+		return unknown
+	})
+	for _, d := range t.follower.Asker().SearchFurther(undated) {
+		t.sought = append(t.sought, d.ID)
+	}
+	t.sought = t.sought[:min(len(t.sought), maxSought)]
 }
 
 // unsearched is for extra searches. It is empty unless the inherited stories are more than one search takes.

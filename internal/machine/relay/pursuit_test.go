@@ -3,6 +3,7 @@ package relay_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -130,4 +131,28 @@ func TestAGatewayWithOneLinkEndsTheStoriesOfAHaltInTime(t *testing.T) {
 	const stories = 160_000
 	ended := newSaga(t).endsAfterAHalt(stories)
 	knownbug.Expect(t, 147, ended < stories, "%d have ended", ended)
+}
+
+func TestARelayDeniesThousandsOfUnknownItemsWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	s := withFourBuilders(t)
+	included := s.includedElsewhere().ID()
+	ids := make([]item.ID, 3000)
+	for i := range ids {
+		ids[i] = sha256.Sum256(fmt.Append(nil, i))
+	}
+	ids[len(ids)/2] = included
+	for range 20 {
+		ids = slices.DeleteFunc(ids, func(id item.ID) bool {
+			story, known, refusal := s.Relay(0).Tell(id)
+			if refusal == nil && (known != (id == included) || story.Height != s.included[id]) {
+				t.Fatalf("of an item in batch %d it says %+v", s.included[id], story)
+			}
+			return refusal == nil
+		})
+		s.Ticks(1)
+	}
+	if len(ids) > 0 {
+		t.Errorf("it still says 503 of %d", len(ids))
+	}
 }
