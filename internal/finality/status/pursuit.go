@@ -19,6 +19,7 @@ type pursuit struct {
 	awaited []item.ID // by clients, since the last tick
 	overdue []*story  // what is left of those that were counted together
 	stalled []*story  // those of them that have yet to be asked about
+	chased  bool     // some were stalled at the last count, so what has ended since says nothing of the verdicts' pace
 	chasing *call     // the last call for some of those, or nil
 }
 
@@ -58,10 +59,10 @@ func (t *Tracker) closed(expiry item.Time) bool {
 func (t *Tracker) countOverdue() {
 	p := &t.pursuit
 	counted, done := len(p.overdue), func(s *story) bool { return !t.isOverdue(s) }
-	if p.overdue = slices.DeleteFunc(p.overdue, done); leastEnded*(counted-len(p.overdue)) < counted {
+	if p.overdue = slices.DeleteFunc(p.overdue, done); p.chased || leastEnded*(counted-len(p.overdue)) < counted {
 		p.stalled, p.overdue = p.overdue, nil
 	}
-	if len(p.overdue) == 0 {
+	if p.chased = len(p.stalled) > 0; len(p.overdue) == 0 {
 		p.overdue = slices.DeleteFunc(slices.Clone(t.stories.open), done)
 	}
 }

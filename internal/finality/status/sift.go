@@ -35,7 +35,10 @@ func (t *Tracker) sift(needed bool) {
 	if s.out != nil && t.follower.Ticks()-s.askedAt >= follower.HedgeTicks {
 		s.unsifted, s.out = append(s.out, s.unsifted...), nil
 	}
-	s.unsifted = slices.DeleteFunc(s.unsifted, func(story *story) bool { return !story.inherited || story.Final || story.State == core.StateLost })
+	s.unsifted = slices.DeleteFunc(s.unsifted, func(story *story) bool {
+		// Once its expiry is closed, its fate ends a story for the same lookup. A sift would only keep that from the line.
+		return !story.inherited || story.Final || story.State == core.StateLost || t.closed(story.Expiry)
+	})
 	if !needed || s.out != nil || len(s.unsifted) == 0 || !t.follower.Asker().CanAskFates() {
 		return
 	}

@@ -130,6 +130,9 @@ func TestAGatewayWithOneLinkEndsTheStoriesOfAHaltInTime(t *testing.T) {
 	t.Parallel()
 	const stories = 160_000
 	ended := newSaga(t).endsAfterAHalt(stories)
+	if budget := 25 * 6000; ended < budget*3/4 {
+		t.Errorf("%d have ended, though builders would tell %d fates", ended, budget)
+	}
 	knownbug.Expect(t, 147, ended < stories, "%d have ended", ended)
 }
 
