@@ -148,14 +148,19 @@ func (a *audit) checkStories() {
 
 const (
 	withheld        = "a relay that could ask the builders told no story for 10 s"
-	retiredWithheld = "a relay that could ask the builders took over 10 s to say that it no longer keeps a story"
+	goneWithheld    = "a relay that could ask the builders took over 10 s for a story that it no longer had"
+	unsavedWithheld = "a relay whose disk was full told no story for 10 s"
 )
 
-// checkWithheld names apart the stories whose retention was over when the client began to ask. So a mark for those covers none that is owed.
+// checkWithheld names apart the stories that have gone with their retention or their disk, and those whose
+// endings can't be saved. So no mark for those covers a story that a sound relay has.
 func (a *audit) checkWithheld(story record.Story, s *send) {
 	patience, what := record.At(record.StoryPatience), withheld
-	if story.Asked-patience >= a.ledger.items[s.item].expiry+record.At(core.StoryRetention) {
-		what = retiredWithheld
+	switch relay, first := &a.world.nodes[s.relay], story.Asked-patience; {
+	case first >= a.ledger.items[s.item].expiry+record.At(core.StoryRetention), relay.diskLoss(s, first) != nil:
+		what = goneWithheld
+	case relay.under(first, story.Asked, scenario.DiskFull):
+		what = unsavedWithheld
 	}
 	if a.couldAsk(s, story.Asked, patience) {
 		a.found.add(Inclusion, what, "item %d at relay %d, by %v", s.item, s.relay, story.Asked)

@@ -388,11 +388,20 @@ func TestAWipedRelayMayWithholdAStoryOnlyWhileItCannotAskTheBuilders(t *testing.
 		r.Stories = []record.Story{{Seq: r.accepted(0, second).Seq, Asked: at, State: record.Withheld}}
 		return r
 	}
-	withheld(40*second).breaks(Inclusion, "told no story")
+	withheld(40*second).breaks(Inclusion, "no longer had")
 	withheld(30 * second).passes()
-	withheld(600*second).breaks(Inclusion, "told no story")
-	withheld(900*second).breaks(Inclusion, "no longer keeps")
 	withheld(40*second, fault("pause", "33s", "1s", `builders = "0"`)).passes()
+}
+
+func TestAWithheldStoryIsNamedByWhetherItsRelayHasIt(t *testing.T) {
+	asked := func(at record.Time, faults ...string) *run {
+		r := flawless(t, "2s", faults...)
+		r.Stories = []record.Story{{Seq: r.accepted(0, second).Seq, Asked: at, State: record.Withheld}}
+		return r
+	}
+	asked(600*second).breaks(Inclusion, withheld)
+	asked(900*second).breaks(Inclusion, goneWithheld)
+	asked(40*second, fault("disk-full", "30s", "10s", `relays = "0"`)).breaks(Inclusion, unsavedWithheld)
 }
 
 func TestARelayThatTookAnItemAsUndecidedHasTwelveTicksToFindOut(t *testing.T) {

@@ -24,7 +24,8 @@ var (
 		"an item was gone after its relay restarted", // not covered before its expiry; the relay's story says if the disk lost it
 		slowToFindOut,
 		withheld,
-		retiredWithheld,
+		goneWithheld,
+		unsavedWithheld,
 		missedTwoBlocks,
 		overtookBeforeTrouble,
 		replicasLost,
