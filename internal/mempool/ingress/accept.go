@@ -42,7 +42,8 @@ type request struct {
 	undeclared bool             // it has been admitted, and has yet to count as demand
 	awaited    item.ID          // an item that keeps it from its answer: one that is not logged yet, and then one that is not replicated
 	took       bool             // room, and a place in the log
-	answered   bool             // or logged, and so out of the intake
+	tookAt     time.Duration
+	answered   bool // or logged, and so out of the intake
 }
 
 func (q *request) isBundle() bool { return len(q.ids) > 1 }
@@ -69,9 +70,7 @@ func (in *Ingress) submitted(e core.Submitted) {
 		q.bytes += len(body)
 	}
 	q.waitEnds = q.deadline - in.stalls.unreadFor(q.Sent)
-	if q.came = q.waitEnds - AnswerWithin; q.Ack != core.AckLogged {
-		q.waitEnds = min(q.waitEnds, q.came+in.spareTime())
-	}
+	q.came = q.waitEnds - AnswerWithin
 	if refusal := in.screen(q); refusal != nil {
 		in.answer(q, refusal)
 		return
@@ -216,7 +215,7 @@ func (in *Ingress) take(q *request) {
 	if in.leaveLobby(q); in.joins(q) {
 		return
 	}
-	q.took, q.deadline = true, max(q.deadline, in.mesh.Steady()+syncWithin)
+	q.took, q.tookAt, q.deadline = true, in.mesh.Steady(), max(q.deadline, in.mesh.Steady()+syncWithin)
 	if !q.lent {
 		in.gate.Take(len(q.ids))
 	}

@@ -20,7 +20,7 @@ const (
 // lobby is the checked items that the relay has no room for yet.
 //
 // Invariant: an item is refused for want of room only if it has waited for all of its time, or waiting is
-// known to be in vain: an overload leaves it no hope, the lobby is full, or the shortage has
+// known to be in vain: it is too late for its vouchers, an overload leaves it no hope, the lobby is full, or the shortage has
 // outlasted any stall. So a stall or a leap costs a wait, and a lasting shortage leaves no standing queue.
 type lobby struct {
 	held       []*request    // oldest first
@@ -115,6 +115,10 @@ func (in *Ingress) release() {
 	ahead := 0
 	for _, q := range in.inTurn() {
 		if q.answered {
+			continue
+		}
+		if in.tooLate(q) {
+			in.answer(q, in.refuse(in.need(q), q.obstacle))
 			continue
 		}
 		if q.obstacle = blocked[q.Source]; q.obstacle == "" || q.isBundle() {

@@ -15,7 +15,7 @@ const (
 	replyTime, slowReplyTime = 100 * time.Millisecond, 250 * time.Millisecond
 	// lookEvery is how soon a waiting client is answered once a search or a notice has settled its item, however long the tick is.
 	lookEvery = 125 * time.Millisecond
-	// replicateWithin is what a logged item needs in a healthy network: up to a tick until its segment closes, and the rest for the builders and their vouchers.
+	// replicateWithin is the most that a logged item needs in a healthy network: up to a tick until its segment closes, and the rest for the builders and their vouchers.
 	replicateWithin set.Ticks = 2.5
 	// maxRepeats bounds the submissions that wait for vouchers and took no room.
 	maxRepeats = 256
@@ -28,7 +28,17 @@ const (
 type confirmation struct {
 	confirming []*request
 	repeats    int // among those
+	slowest    peak
 }
+
+// A peak is the longest of some recent times. It falls by one part in peakFading of the time that passes.
+type peak struct{ length, at time.Duration }
+
+const peakFading = 20
+
+func (p peak) read(now time.Duration) time.Duration { return max(0, p.length-(now-p.at)/peakFading) }
+
+func (p *peak) note(length, now time.Duration) { *p = peak{max(length, p.read(now)), now} }
 
 // taken is for a submission whose items the relay has on its disk, or knows to be included.
 func (in *Ingress) taken(q *request) {
@@ -66,10 +76,11 @@ func (in *Ingress) holdTime() time.Duration {
 	return core.ReplicatedWithin(in.cfg.Genesis.Tick()) - replyTime
 }
 
-// spareTime is how long a request for replicated may wait for room. If it were taken later it would probably end unconfirmed, and have the room of one that could succeed.
-func (in *Ingress) spareTime() time.Duration {
-	tick := in.cfg.Genesis.Tick()
-	return core.ReplicatedWithin(tick) - replyTime - tick.Of(replicateWithin)
+// tooLate reports whether a request for replicated has less time left than vouchers have lately taken.
+// It would probably end unconfirmed, and have the room of one that could succeed.
+func (in *Ingress) tooLate(q *request) bool {
+	now := in.mesh.Steady()
+	return q.Ack != core.AckLogged && now+in.slowest.read(now) > q.came+in.holdTime()
 }
 
 // Confirm answers the clients whose items are replicated, or whose time is up. A story that is
@@ -87,6 +98,8 @@ func (in *Ingress) Confirm() {
 		}
 		if !q.took {
 			in.repeats--
+		} else {
+			in.slowest.note(min(in.mesh.Steady()-q.tookAt, in.cfg.Genesis.Tick().Of(replicateWithin)), in.mesh.Steady())
 		}
 		return true
 	})
