@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -97,10 +98,14 @@ func TestARelayThatCannotSaveAnEndingDoesNotCallTheItemPending(t *testing.T) {
 	confirm(t, s.Stage, 0, body)
 	s.Intercept = withoutCheckpoints
 	s.blocks(10)
-	if story, _, refusal := s.Relay(0).Tell(body.ID()); refusal == nil {
+	story, _, refusal := s.Relay(0).Tell(body.ID())
+	if refusal == nil {
 		t.Errorf("of an item in batch %d it says %+v", s.included[body.ID()], story)
 	}
 	s.wantReplicatedButUndecided(body)
+	s.blocks(10)
+	_, _, refusal = s.Relay(0).Tell(body.ID())
+	knownbug.Expect(t, 950, refusal != nil, "10 s later it still says %v", refusal)
 }
 
 func TestARelayCallsNoItemPendingWhoseBatchBuildersServedJustBeforeAHalt(t *testing.T) {
