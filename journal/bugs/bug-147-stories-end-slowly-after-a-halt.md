@@ -38,5 +38,9 @@ The first case was played again on real processes: 5 s after the chain went on, 
 
 **Cost.** Those questions share the builders' budget with clients'. A relay whose verdicts keep pace asks none. A halt at full size was not played.
 
-**Still open.** That budget is 6,000 items a second for the whole network. Sifts share it. With one link and no verdicts, a restarted relay on the stage ended 42,488 of 160,000 stories in 25 s. `TestAGatewayWithOneLinkEndsTheStoriesOfAHaltInTime` is expected to fail. More would be speed work at every builder.
+**The budget went unused.** With one link and no verdicts, a restarted relay on the stage ended 42,488 of 160,000 stories in 25 s. A trace showed two causes.
+Sifts of stories whose expiries had closed held the line, and ended none. And the relay took the endings that fates had brought as a sign that verdicts kept pace, so it stopped asking.
+With both mended it ends 129,488, and the test below demands three quarters of the budget.
+
+**Still open.** That budget is 6,000 items a second for the whole network, which is 150,000 in 25 s. `TestAGatewayWithOneLinkEndsTheStoriesOfAHaltInTime` is expected to fail. More would be speed work at every builder.
 Or denials by a third of the builders could stand in for openings, at a bit for each item. But `expired` would then rest on their word, where it has a proof.

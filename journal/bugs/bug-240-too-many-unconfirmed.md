@@ -64,3 +64,5 @@ A starting relay waits for a third's denials, and builders made none until they 
 `TestAtALaunchReplicatedWaitsForNoBatch` fails without that. The simulated `4-halt-then-restart` was excused 52%, and now has 0.23% and no mark. No full-size launch was played again.
 
 **Still open** are the shortages, delays and censors, in which the item itself reaches a third of the builders after the request has ended. `unconfirmed` is then the true answer, and only refusing sooner could avoid it.
+
+**Refusing what has no time left** ([bug 545](bug-545-a-gateways-load-leaps.md)) does not cure those. Simulated, once each, `starved` went from 1.9% to 1.0%, `refusals-outlast-an-overload` from 5.2% to 4.1%, and `seed-9010151-refusals-outlast-an-overload` from 6.5% to 4.7%. The delays and censors hardly changed, since their items wait for no room.

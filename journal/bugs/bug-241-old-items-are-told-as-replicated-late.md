@@ -23,3 +23,6 @@ Having a builder pass over a run that it had just asked about did not cure that.
 
 **Tried, and not kept.** A builder remembered the questions that it could not answer, and vouched for each segment when its sync came. In the simulator that changed nothing.
 `a-backlog-on-few-long-links` now has no late story with it or without, and has lost its mark. `TestClocksThatAreAllAnHourAheadLoseNoItem` still had two with it. Those are asked for at 15 s, while builders are still catching up and items are [late themselves](bug-13-all-clocks-ahead.md), and no voucher can come before its item.
+
+**Traced again.** In the one test that still shows it, the two stories are asked for at 15 s, and the builders are catching up until 16.2 s. That lateness is bug 13's, and `replicated` would be false until it ends.
+`short-lives-amid-a-backlog` has no late story now, and has lost its excuse. Builders also [vouch for segments that a batch has taken](bug-907-no-voucher-once-decided.md).

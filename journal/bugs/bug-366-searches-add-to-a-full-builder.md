@@ -20,3 +20,6 @@ The cost is up to 512 lookups in the index, and a pass over the IDs, for each ba
 **Still open.** The batch that is being read, and the orphans. The first needs a decoder of batches that streams, which was not built. The test expects the first.
 
 **The smaller cache does not close the first case either.** With no batch being read, the builder stands at about 2,000 MB, and one run measured 2,001. The test had come to demand that this case fit. It is under this bug's mark again.
+
+**Neither a streaming decoder nor a smaller pool would be enough.** The model's worst case is 1,079 MB of ledger and census, 385 of pool, 205 for a proposal's file, 300 of unproven answers and 25 of cache. [Vouchers for decided segments](bug-907-no-voucher-once-decided.md) may add 13.
+Hostile nodes' 450 MB of orphans are more than the whole pool, and those with room reserved can't be dropped, since some may be `replicated`. So the ledger would have to shrink. That is arithmetic, and nothing was built.

@@ -13,3 +13,9 @@ A short simulation now has a lease throughout, so it can't show this bug. Nor do
 
 **Cheaper cures, refuted on paper.** The relay could take the witnessed batch from the same third that vouches, or from its peers, or date the queue by any batch that has a commit.
 But the third may be the very builders that have left, all its peers may be hostile, and a commit may be of a replaced batch that lacks the announcement. Each makes `replicated` less sure. [Tentative denials](bug-575-a-restarted-relay-needs-a-quorum.md) don't help, since it is the vouchers that don't count.
+
+**No rule at a relay can do it.** Take two worlds in which a wiped relay hears the same half of the builders, and the same batches. In one, the other half are down. In the other, the newest batch was replaced, and the half that it hears have since left.
+The relay gets the same bytes in both, and `replicated` is false in the second.
+
+**The fix above would have to be turned on by the whole network.** It is sound only if every honest voter keeps the new rule, and the relay that needs it hears no quorum, so it can't find out whether they do.
+Builders of protocols 7 and 8 don't. So it takes a new field in genesis or a new kind of amendment, and it makes each change of builders wait for the witnesses. We left that unbuilt: `unconfirmed` is true, and a recent checkpoint avoids it.

@@ -1,4 +1,4 @@
-# Bug 545: items end `unconfirmed` when a gateway's load leaps (open)
+# Bug 545: items end `unconfirmed` when a gateway's load leaps (open in part)
 
 **Found** when [bug 430](bug-430-a-restarted-gateway-lacks-credit.md) was fixed, and its scenario still failed by what happens in its first 3 s.
 
@@ -6,6 +6,17 @@ A relay's savings pay for about 2,000 items, and its credit rises about four tic
 waits in the lobby. In the simulator 3,000 items were refused, and 1,559 were taken too late to be replicated within 2 s. All of those were carried and included.
 A gateway that restarts with an empty log is in the same position, since only a segment can declare demand.
 
-**Left to try.** Have builders lend for a leap, and tell each other so. [Several seats](../gateways.md#one-seat-or-four) avoid it, since each has savings of its own.
+**Fix of the `unconfirmed` answers.** We printed each: all had waited 750 to 1,250 ms in the lobby. The missing rule was that a relay takes no request which it has no time left to answer.
+A request for `replicated` now leaves the lobby, refused, once it has less time left than vouchers have lately taken, or than 2.5 ticks if they took longer. Its room goes to a younger one.
 
-**Test.** `scenarios/open/a-gateway-restarts.toml` is expected to fail.
+| simulated, seeds 1 to 4 | before | after |
+| --- | --- | --- |
+| `unconfirmed`, in percent | 6.4, 1.6, 3.3, 1.1 | 0, 0, 0, 0 |
+| thousands of items logged | 53.9, 49.9, 55.1, 53.1 | 52.6, 50.1, 54.0, 52.9 |
+
+**Cost.** Such an item is refused, where it was carried. A fixed wait of 650 ms did as well here, but two scenarios with overloads of bundles then failed, since bundles need the wait to save up credit.
+
+**Tests.** `scenarios/regressions/a-gateway-restarts.toml` fails without the fix.
+
+**Still open** are the refusals, which that scenario doesn't count, since they come in its first 10 s. `scenarios/open/a-gateways-load-leaps.toml` has the leap later, and is expected to fail:
+18% of the items in its first 6 s get no success, with the fix or without. Builders could lend for a leap, and tell each other so. That was not built. [Several seats](../gateways.md#one-seat-or-four) avoid it, since each has savings of its own.

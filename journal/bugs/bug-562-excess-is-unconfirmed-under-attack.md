@@ -1,4 +1,4 @@
-# Bug 562: more requests end `unconfirmed` when a gateway restarts under attack (open)
+# Bug 562: more requests end `unconfirmed` when a gateway restarts under attack
 
 **Found by** [the review of allowances and order](../reviews/review-of-allowances-and-order.md). It is a cost of [vouching at once only within an allowance](../allowances.md), which came with a77c3d92.
 
@@ -11,9 +11,12 @@
 
 No item was late or lost.
 
-**Cause,** by reading only. A relay that has restarted has forgotten its load, so it signs most of its segments as excess. Builders vouch for those only after asking each other, and hostile builders need not help.
+**Cause.** A relay that has restarted has forgotten its load, so it signs its segments as excess. Builders vouch for those only after asking each other, which beside hostile ones takes a tick more.
+That alone fits in a request. We printed each `unconfirmed` answer of the first row, and all had also waited 500 to 1,250 ms for credit.
 
-**Test.** `scenarios/open/a-gateway-returns-among-hostile-builders.toml` is the first row, on another seed. Its first seed, 56016, passes at 8a60a6c6 with no fix aimed at it, and is now a regression test.
-Of seeds 1 to 6 there, two show the bug: 1.1% with seed 1, and 1.4% with seed 3, which the file has.
+**Fix.** That of [bug 545](bug-545-a-gateways-load-leaps.md): the wait for credit now leaves as much time as vouchers have lately taken.
+On seeds 1 to 4, simulated, the first row went from 1.1, 0.3, 1.4 and 0% to 0.06, 0, 0.08 and 0%. The second row had none on three seeds, before or after.
 
-**Left to try.** Counting the load of the segments in the relay's checkpoint, as its warm-up of credit does.
+**Not built.** The relay could count the segments of its checkpoint as load. But builders may never have had those, and would then keep less room than it claims.
+
+**Test.** `scenarios/regressions/a-gateway-returns-among-hostile-builders.toml` fails without the fix.

@@ -7,6 +7,14 @@
 **Cause.** A relay looks for 64 unknown items in a tick, and lets 256 wait. In half an hour each relay accepts thousands of items whose stories it then drops, and the simulated clients ask for them at once.
 That is inferred: a real relay that was asked for 512 unknown items at a time answered 115 a second, and refused the rest. The simulated run was not traced.
 
-**Why it stays.** No fix was tried. The limit keeps strangers' questions from loading the builders.
+**Mended in part.** What a tick's search has no room for now goes out in extra searches, through every idle peer. Those take only what nobody else is using.
+On the stage, a relay with two peers denies 3,000 unknown items within 10 s, where it denied 1,216: `TestARelayDeniesThousandsOfUnknownItemsWithinTenSeconds`. The cost is that strangers can load the builders as much through fewer relays.
+
+**That failed to cure the soak,** in which every relay is asked at once, so no peer is idle: 78,077 questions got only 503, simulated.
+
+**Why it stays.** An ID has no date, so a relay can't tell a retired item from one that another relay got included a minute ago. Each 404 therefore takes a lookup at a quorum of the builders.
+The unanswered questions alone come to 7,800 a second at each, and the budget for fates, which is the cheapest way to ask, is 6,000.
+
+**Its mark** once covered any story that a relay withheld for 10 s. It now covers only those that have gone with their retention or their disk. That brought [bug 950](bug-950-a-full-disk-withholds-an-ending.md) to light.
 
 **Test.** `scenarios/soak-shards.toml`, simulated, in the long tier.
