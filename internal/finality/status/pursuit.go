@@ -19,7 +19,7 @@ type pursuit struct {
 	awaited []item.ID // by clients, since the last tick
 	overdue []*story  // what is left of those that were counted together
 	stalled []*story  // those of them that have yet to be asked about
-	chased  bool     // some were stalled at the last count, so what has ended since says nothing of the verdicts' pace
+	chased  bool      // some were stalled at the last count, so what has ended since says nothing of the verdicts' pace
 	chasing *call     // the last call for some of those, or nil
 }
 
