@@ -28,6 +28,7 @@ type Outbox interface {
 	// Soonest is the first expiry of the items that the relay did not have already.
 	Enqueue(logged core.Log, soonest item.Time)
 	Backlog() Backlog
+	Vouching() Vouching
 }
 
 // Backlog is the work that an outbox has.
@@ -72,6 +73,7 @@ type Ingress struct {
 	shares   fair.Shares // of the gate's room
 	paid     paid
 	window   window
+	lag      lag
 	logPace  logPace
 	stalls   stalls
 	borrower borrower
@@ -135,6 +137,7 @@ func (in *Ingress) Tick(builders int, undelivered bool) {
 	if in.window.tick(in.shortage(undelivered)); in.mesh.Peers().Choked() {
 		in.window.limit = 0 // a proof is as large for one item as for many
 	}
+	in.lag.note(in.outbox.Vouching(), in.mesh.Chain().Tip().Height(), in.mesh.Steady(), in.cfg.Genesis.Tick())
 	in.shares.Tick(in.perTick())
 }
 

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -91,7 +92,7 @@ func (in *Ingress) judge(id item.ID, body item.Body) *core.Refusal {
 	if refusal := in.judgeLifetime(body.Expiry(), standing.Known); refusal != nil {
 		return refusal
 	}
-	return in.status.RulesOut(body.Expiry())
+	return cmp.Or(in.status.RulesOut(body.Expiry()), in.judgeLag(body.Expiry()))
 }
 
 // obstacle says what keeps the relay from taking a submission now, or returns "". It is not ready, it has nowhere

@@ -1,0 +1,38 @@
+package ingress
+
+import (
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A segment leaves at tick 0. A block comes in every fourth tick, but for those of a cut.
+func TestOnlyAWaitWithTheBuildersInReachIsALag(t *testing.T) {
+	const tick = set.Cadence(set.DefaultTick)
+	for name, c := range map[string]struct {
+		cutFrom, healed, vouched int
+		lags                     bool
+	}{
+		"in time":              {vouched: 7},
+		"late":                 {vouched: 14, lags: true},
+		"in time after a cut":  {cutFrom: 1, healed: 60, vouched: 67},
+		"late after a cut too": {cutFrom: 1, healed: 60, vouched: 70, lags: true},
+	} {
+		var l lag
+		var height uint64
+		for at := range 100 {
+			var v Vouching
+			now := tick.Of(set.Ticks(at))
+			if at < c.vouched {
+				v.Waited = now
+			}
+			if at%4 == 0 && (at < c.cutFrom || at >= c.healed) {
+				height++
+			}
+			l.note(v, height, now, tick)
+		}
+		if lagged := l.until > 0; lagged != c.lags || l.until > tick.Of(set.Ticks(c.vouched)+shortageDelivery) {
+			t.Errorf("%s: the segment had its vouchers at tick %d, and short lives are refused until %v", name, c.vouched, l.until)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+# Bug 960: relays took short-lived items while the builders were known to be behind
+
+**Found by** a developer, in the simulator, while looking for a cap that would end the expiries of bugs [15](bug-15-a-backlog-is-no-flood.md), [73](bug-73-builders-behind-under-attack.md) and [76](bug-76-late-as-a-cut-heals.md). Every figure is simulated.
+
+**How it showed.** Seven builders have lines of 6 Mbit/s. From 8 s into that shortage, a seventh of the items live 8 to 12 s. All were accepted, and with seeds 1 to 4, 81, 42, 58 and 20 expired.
+
+**Cause.** A relay's window goes by its own builder's receipts and its peers' word. Neither shows that the other builders are behind.
+
+**Fix.** `ingress/lag.go`. The builders lag if a segment lacks the vouchers of over a third for 7 ticks, counted from a block or a voucher that shows them to be in reach.
+For the next 20 ticks the relay answers `relay_busy` to an item that would not outlive a shortage's 20 ticks and two blocks. Now none expires with those seeds.
+A network that keeps promise 3 shows no lag, a cut shows none, and it takes two thirds of the builders to feign one.
+
+**Tried first, and failed.** Counting from when the segment left refused items that were owed acceptance, in six of the regressions. Counting only while vouchers kept coming hardly ever refused, and 75 and 59 expired.
+
+**Cost.** Nearly all short-lived items are refused during a lag: about 600, to save those 20 to 81. With blocks of 10 s, a short life is one under 30 s.
+
+**What it does not do.** It can't reach what is accepted before a lag shows. And a relay that is offered only short lives has nothing to measure by, so it accepts again after the 20 ticks.
+With only such items for 40 s, 219 and 286 expired where 584 and 289 had, and 54% were refused. Nor does it guard longer lives against a lag of over 20 ticks. Those losses stay with bug 73.
+
+**Tests.** `scenarios/regressions/short-lives-come-while-builders-lag.toml`, which failed before, and `TestOnlyAWaitWithTheBuildersInReachIsALag`.
