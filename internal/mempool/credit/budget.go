@@ -71,6 +71,8 @@ type Budget struct {
 	troughs     float64  // what its lulls have lately left unused, which its crests may keep
 	quiet, calm int      // ticks since the network was overloaded, and since it may have been
 	run
+
+	delayedUntil set.Tick // see levelInDelay
 }
 
 // A run is demand that has been over the rating for some ticks on end.
@@ -119,6 +121,7 @@ func (b *Budget) Tick() {
 		}
 		b.terms.Level = b.level()
 	}
+	b.terms.Level = min(b.terms.Level, b.levelInDelay())
 	b.quiet, b.calm = b.quiet+1, b.calm+1
 	if b.terms.overloaded() {
 		b.quiet, b.calm = 0, 0

@@ -49,6 +49,8 @@ type Situation struct {
 	// Unheard is set while no peer or builder echoes this node's beats in time. The
 	// others' silence may then be this node's own delay, and their credit is not taken over.
 	Unheard bool
+	// Delayed is set while a third of the node's peers are heard, but late. Silence may then be news that is still on its way.
+	Delayed bool
 	// Pending counts the shard's live items, and Bytes their bodies.
 	Pending, Bytes int
 	// Deferred is the origins with deferred segments on offer.

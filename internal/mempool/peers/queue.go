@@ -79,3 +79,14 @@ func (p *Peer) Pause() time.Duration {
 
 // Distance is the round trip to a linked peer, less the queues on the way.
 func (p *Peer) Distance() time.Duration { return max(0, p.RoundTrip-p.In.Wait-p.Out.Wait) }
+
+// ManyLag reports whether a third of the linked peers, and more than one, are heard too late to count on. Those that are dead or cut off are not heard at all.
+func (t *Table) ManyLag() bool {
+	lagging := 0
+	for _, p := range t.linked {
+		if p.Heard() && p.lagging {
+			lagging++
+		}
+	}
+	return lagging > 1 && 3*lagging >= len(t.linked)
+}
