@@ -1,4 +1,4 @@
-# Bug 101: honest relays below the fair level refused items while hostile ones flooded (open in part)
+# Bug 101: honest relays below the fair level refused items while hostile ones flooded
 
 **Found by** developers, while they mended the first 89.
 
@@ -21,6 +21,12 @@ As drawn, that seed still refuses 48%, where it was 68%: its busiest relays are 
 **What failed.** With a wait of one tick, 0.2% were still refused on one seed. With no bound but the 1.25 s, the p99 of acknowledgements in shards went to 1.2 s.
 
 **Attacked.** Someone who did not write it ran that scenario on three new seeds, and at a rating of 60, and nothing that is judged was refused. Then they began the flood after 12 s, so that its onset is judged.
-At 200 items/s three seeds refused one item in all, which is within the bound. At 20 items/s they refused 0.7 to 2.9%: `scenarios/open/a-flood-at-a-small-rating.toml`. That has not been traced.
+At 200 items/s three seeds refused one item in all, which is within the bound. At 20 items/s they refused 0.7 to 2.9%: `scenarios/regressions/a-flood-at-a-small-rating.toml`.
 
-**Left to try.** Trace it. A relay whose lease is under an item in two ticks may have no credit within any wait, and could borrow from its builders under a level.
+**Second cause.** What the flooders spent of their savings became the network's debt, so the level fell to an equal share: a quarter of an item in a tick.
+The first fix knew a bystander by a level of over two shares. So every honest relay gave up its savings whenever a level began, and its next item had no credit within any wait.
+
+**Second fix.** Below a rating of 100 items/s, a relay keeps its savings under a level if it is offered no more than its equal share and chance, and the demand is within the rating but for a busy tenth of the origins (`Gate.quietInAFlood`).
+Seeds 1 to 6 of that scenario refused 0.6 to 4%, and seeds 1 to 8 now refuse nothing, simulated.
+
+**Cost.** Such relays may spend their spare during the flood. It is not topped up while the level lasts.

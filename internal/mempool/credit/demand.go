@@ -2,6 +2,7 @@ package credit
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -88,6 +89,7 @@ func (a *account) rarity(rows int) float64 {
 type survey struct {
 	demands  []float64     // by origin, over a few rows: who gets the room
 	total    float64       // over the latest rows only: whether there is too little
+	heavy    []float64     // in that total, of each busy origin
 	refusals []float64     // in that total, of each other origin; only at a small rating
 	rows     float64       // how many those are, at the mean origin
 	leased   [span]float64 // by age: what origins may have taken in rows that are still on their way
@@ -203,6 +205,9 @@ func (l *Ledger) estimate() {
 			if s.total += scale * latest; l.noisy() && a != l.own {
 				s.refusals = append(s.refusals, scale*(latest-l.claim(a, last, n, 1)))
 			}
+			if latest >= busy {
+				s.heavy = append(s.heavy, scale*latest)
+			}
 			lags, rows, active = lags+float64(min(max(1, a.lag), maxLag)), rows+float64(n), active+1
 		}
 		if s.demands[i] = 0; a.newest == last || !a.busy() {
@@ -222,6 +227,16 @@ func (l *Ledger) estimate() {
 		s.demands[i] *= s.total / sum
 	}
 	l.survey = s
+}
+
+// fewOverload reports whether the shard's demand would be within its part, but for a tenth of the origins that are busy.
+func (l *Ledger) fewOverload() bool {
+	slices.Sort(l.heavy)
+	rest := l.total
+	for _, demand := range l.heavy[max(0, len(l.heavy)-len(l.accounts)/10):] {
+		rest -= demand
+	}
+	return rest <= l.equalPart && l.total > l.equalPart
 }
 
 // lease is the most that an origin is expected to have taken in a row, apart from its spare. As

@@ -123,15 +123,30 @@ func (g *Gate) narrow(first bool) {
 	level := g.terms.Level + g.ledger.own.bonus
 	chance := math.Sqrt(level)
 	g.unspent = 0
-	g.rate, g.depth = min(level, max(g.rate, target*g.ledger.share(), chance/2)), min(g.depth, leastDepth+likely*chance)
+	g.rate = min(level, max(g.rate, target*g.ledger.share(), chance/2))
 	if g.returning > 0 || g.ledger.situation.Unheard { // the level was set for the others, but it must carry something to be heard of
 		g.rate = min(g.rate, max(g.heard, g.ledger.share()/2))
 	}
+	if g.quietInAFlood() {
+		return
+	}
+	g.depth = min(g.depth, leastDepth+likely*chance)
 	bystander := g.belowLevel() && level > 2*g.ledger.share() // the overload is a few others'
 	if first && level < g.heard+leastDepth && !bystander {
 		_, turn := math.Modf(float64(g.origin+int(g.ledger.now%1024)) * math.Phi)
 		g.tokens = min(g.tokens, turn+chance/2)
 	}
+}
+
+// quietInAFlood reports whether a small rating is overloaded by a few others, while this relay is asked for no more than its equal share and chance.
+// The level is then a part of an item in a tick, so the relay needs its savings for any bunch. They are not topped up while the level lasts.
+func (g *Gate) quietInAFlood() bool {
+	var asked float64
+	for _, a := range g.asked {
+		asked += a
+	}
+	due := span * g.ledger.share()
+	return g.ledger.noisy() && asked <= due+likely*math.Sqrt(due)+leastDepth && g.ledger.fewOverload()
 }
 
 // known is this relay's demand, leaving out any rise that the others haven't had time to hear of, and any past crest.
