@@ -1,6 +1,6 @@
-# Bug 561: with a tick of 3 s, a busy relay takes 12 s to return (open)
+# Bug 561: with a tick of 3 s, a busy relay takes 12 s to return
 
-**Found by** [the review of allowances and order](../reviews/review-of-allowances-and-order.md), which suspected the warm-up of credit. That was a wrong guess: e9d4227 has no warm-up, and takes just as long.
+**Found by** [the review of allowances and order](../reviews/review-of-allowances-and-order.md), which suspected the warm-up of credit. That was not the first cause: e9d4227 has no warm-up, and takes just as long.
 
 **How it shows.** In the simulator, once each:
 
@@ -15,12 +15,12 @@
 
 **Test.** `scenarios/regressions/a-busy-relay-returns-late-at-a-long-tick.toml`.
 
-**Left to try.** Reporting ready once the rest of the log fits the next segment.
-
 **Mended up to 500 items a second.** A trace showed 1,853 items in the log, which one core needs three closings for. A checkpoint came every six ticks, which is 18 s at this tick.
 Now a long log gets one every 3 s at any tick. With 100 or 500 items a second the relay is ready after 8.76 s, on four seeds and two.
 
 **Cost.** With a tick of 3 s, a busy relay proves and writes its checkpoint six times as often. That is still at most a twentieth of its prover's time. Nothing changes at 500 ms.
 
-**Still open** at 1,500 items a second, where it takes 11.76 s: `scenarios/open/a-gateway-returns-late-at-a-long-tick.toml`. That was not traced.
-To report ready sooner would put new items in a segment with recovered ones, whose links they must not inherit.
+**At 1,500 items a second** it still took 11.76 s. The log was out by 8.75 s, and the relay waited for its warm-up, which ended at the first tick after its 7 s.
+Now it ends at the last tick within them. `scenarios/regressions/a-gateway-returns-late-at-a-long-tick.toml` failed before, and passes.
+
+**Cost.** A gateway may report ready with a tick's less credit. In that run, simulated, 62,942 items were accepted where 59,206 had been.

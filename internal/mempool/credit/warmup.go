@@ -68,7 +68,7 @@ func (g *Gate) warm(steady time.Duration) {
 		w.lastRow = l.now
 	}
 	earned := l.own.rate >= w.demand && !g.wary || l.now > w.lastRow+current
-	if g.unclosed == 0 && earned || steady >= w.until {
+	if g.unclosed == 0 && earned || steady+l.cadence.Length() > w.until { // the next tick would be too late
 		*w = warmUp{}
 	}
 }
