@@ -1,4 +1,4 @@
-# Bug 906: prompt builders shed work while the others are delayed (open)
+# Bug 906: prompt builders shed work while the others are delayed
 
 **Found by** `tidewater search --family traitors --seed 74`. All figures are simulated.
 
@@ -7,6 +7,9 @@
 **Cause.** A builder takes late Beats on most of its links for a queue of its own (`relief.backlogged`). So the prompt builders shed, and stop exporting.
 The relay's builder covered the segment at 13.05 s, and first named it in a Have at 14.40 s. The late builder's Want came at 15.04 s, and was answered at the next tick.
 
-**Test.** `scenarios/open/half-of-the-builders-are-delayed.toml` has only the delay. Three of its first 80 seeds fail. The file has the worst: 6 pairs of 13,364 are late, at up to 6.3 ticks.
+**Fix.** A queue of a builder's own holds up all of its links. So late Beats don't make it shed while those of a third of the builders are prompt, of which one is honest (`relief.hearsPromptly`).
+The scenarios of [thin lines](bug-82-shortages.md) keep their verdicts.
 
-**No fix was built.** A builder could shed only if no link is prompt, since a full line of its own should hold up all of them. That would have to be tried against the thin lines of [bug 82](bug-82-shortages.md).
+**Cost.** None was seen. If over two thirds of the builders are delayed, the rest still shed, and that case was not played.
+
+**Test.** `scenarios/regressions/half-of-the-builders-are-delayed.toml` had 6 late pairs of 13,364, and has none. Its `unconfirmed` answers fell from 4.1% to 1.1%.

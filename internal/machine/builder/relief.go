@@ -182,7 +182,13 @@ func (r *relief) backlogged() bool {
 			*lead--
 		}
 	}
-	return builders > 1 && feeds >= 0 || feeds > 0 && r.unstarved < calmTicks
+	return builders > 1 && feeds >= 0 && !r.hearsPromptly() || feeds > 0 && r.unstarved < calmTicks
+}
+
+// hearsPromptly reports whether the beats of a third of the builders, and so of an honest one, meet no queue. One of this builder's own would hold those up too.
+func (r *relief) hearsPromptly() bool {
+	prompt := builders(r.mesh, func(p *peers.Peer) bool { return p.Heard() && p.Unread() <= r.cfg.Genesis.Tick().Of(longestWait) })
+	return 3*len(prompt) >= r.mesh.Roster().Builders()
 }
 
 // uplinkFull reports whether this builder's own beats are waiting on their way to most of the others. Exports are nearly
