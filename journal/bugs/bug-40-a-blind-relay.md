@@ -30,7 +30,14 @@ A warning must now last for over two ticks, and one hostile builder can send a b
 | warns, with a level that is far too high | The relay was open in 41 ticks of 50. | It leaves both builders if one's level is over twice the other's. |
 | is a warned relay's only one, and goes on warning | The relay was still shut when the others saw no overload. | A relay keeps two builders while it heeds a warning. |
 
-**Still open.** If both of its builders reassure it, nobody warns it (`scenarios/open/both-builders-reassure-a-blind-relay.toml`). That takes seven builders or more, and all of the relay's ten links.
-By reading, a smaller overload can be hidden with less: one builder can reassure a relay that is offered under 5% of the rating, or the only builder one under 15%, and a warner can double a relay's level.
+**Third fix.** If both of its builders reassured it, nobody warned it, and the network accepted 143%. Every figure below is simulated.
+Among seven builders or more, a relay that could spend the whole leeway alone now tries another builder every 8 ticks, in its secret order (`Table.Sample`). Once a third have warned it, it shuns those that denied the overload.
+`scenarios/regressions/both-builders-reassure-a-blind-relay.toml` failed before, and passes with seeds 1 and 2.
 
-**Left to try.** A busy relay could go round a third of the builders all the time, at the price of new links for ever in a healthy network.
+**Tried on the way.** Each of these kept the 125%, and made the relay's items late: leaving the second builder every two ticks (478 pairs), and the tries without the shunning (15), after which the relay went back to the liars.
+
+**Cost.** Such a relay makes a new link every 4 s in a healthy network. Within the rating there are at most six. An honest builder that denies an overload as it ends can be shunned by a warned relay for 10 minutes.
+
+**Still open.** Relays that are each offered under 15% of the rating ask nobody else, and two of them can be blinded together: 136%, in `scenarios/open/two-blind-relays-share-the-leeway.toml`.
+A lower threshold only takes more blind relays. A relay whose links are all hostile hears the same in an overload as when the load has moved to it, and then it may refuse nothing. So a bound for all needs every relay to keep changing builders, or terms that builders sign.
+Among dozens of builders, the tries and the round of warnings may also outlast an overload's first 5 s. That was not played.

@@ -34,6 +34,9 @@ func (t *terms) heedWarnings() {
 	if t.builders > 3 && (t.ledger.Weighty() || lasting && enough) { // its only builder might hide the overload, or its end
 		t.mesh.Peers().WantPair()
 	}
+	if t.builders > 3*overlay.MaxBuilderLinks && t.ledger.Weighty() && len(t.warners) == 0 { // and among so many, both might
+		t.mesh.Peers().Sample()
+	}
 	switch {
 	case !lasting || !enough:
 		t.ledger.Unwarn()
@@ -44,7 +47,9 @@ func (t *terms) heedWarnings() {
 		return
 	}
 	for _, p := range t.deniers {
-		p.Doubt()
+		if p.Doubt(); enough { // or the relay would go back to those that hid the overload, and be blind in the next
+			t.mesh.Peers().Shun(p.Node)
+		}
 	}
 	for _, p := range t.warners {
 		if !enough || slices.Contains(t.disputants, p) {

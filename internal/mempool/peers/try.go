@@ -36,15 +36,36 @@ func (t *Table) Try(patience set.Ticks) {
 	x := &t.tries
 	anew := x.lateAt == 0 || t.now-x.lateAt > 2*t.cadence.Length()
 	t.claimPlace()
-	if x.lateAt = t.now; t.trying(patience) || t.appealHasLine() || !x.made.Spend(t.cadence, t.now, 0, 1.0/tryEvery, tryBurst-1) {
+	sampled := x.at > x.lateAt // that builder has had its chance already
+	if x.lateAt = t.now; !sampled && t.trying(patience) || t.appealHasLine() || !x.made.Spend(t.cadence, t.now, 0, 1.0/tryEvery, tryBurst-1) {
 		return
 	}
 	if next := t.nextToTry(anew); next != nil {
 		x.made.Spend(t.cadence, t.now, 1, 1.0/tryEvery, tryBurst)
-		x.builder, x.served, x.at = next, false, t.now
-		t.dial(next)
-		t.Plan()
+		t.beginTry(next)
 	}
+}
+
+// Sample is for a relay that must not go by the same two builders for long, though nothing is late. It makes a try in each tryEvery.
+// It leaves the burst to late segments, and the second place to a builder that those have found and still need.
+func (t *Table) Sample() {
+	x := &t.tries
+	if t.within(max(x.at, x.lateAt), tryEvery) || t.thin() || x.lateAt >= x.at && x.builder != nil && x.builder.held() {
+		return
+	}
+	if next := t.nextToTry(false); next != nil {
+		t.beginTry(next)
+	}
+}
+
+// beginTry lifts a doubt, or the builder would get no place and the try would be wasted. One that is shunned stays so.
+func (t *Table) beginTry(builder *Peer) {
+	if builder.doubtedUntil <= t.now+t.cadence.Of(doubtFor) {
+		builder.doubtedUntil = 0
+	}
+	t.tries.builder, t.tries.served, t.tries.at = builder, false, t.now
+	t.dial(builder)
+	t.Plan()
 }
 
 // claimPlace has a relay with no builder dial its home, however long its lane is resting. That is the one builder which
@@ -111,5 +132,5 @@ func (p *Peer) held() bool {
 	if p != t.tries.builder || p.Doubted() || p.Link == nil && !p.dial.active {
 		return false
 	}
-	return t.now-t.tries.lateAt < t.cadence.Of(heldFor) || p.Link != nil && p.Serves() && p.Beat.Wanted
+	return t.now-max(t.tries.at, t.tries.lateAt) < t.cadence.Of(heldFor) || p.Link != nil && p.Serves() && p.Beat.Wanted
 }
