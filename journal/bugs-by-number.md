@@ -105,7 +105,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [98](bugs/bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
 | [99](bugs/bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | closed |
 | [100](bugs/bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open |
-| [101](bugs/bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refused items while hostile ones flooded | open |
+| [101](bugs/bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refused items while hostile ones flooded | closed |
 | [102](bugs/bug-102-acknowledgements-take-over-a-tick.md) | acknowledgements took over a tick | closed |
 | [103](bugs/bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open |
 | [104](bugs/bug-104-a-sync-after-a-failed-one.md) | a restart trusted a sync that came after a failed one | closed |
@@ -289,7 +289,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [545](bugs/bug-545-a-gateways-load-leaps.md) | items end `unconfirmed` when a gateway's load leaps | open |
 | [546](bugs/bug-546-two-missed-exports.md) | of two missed exports, only one was made up | closed |
 | [560](bugs/bug-560-an-item-waits-for-one-out-of-reach.md) | a delivered item waits for an earlier one that no honest builder has | open |
-| [561](bugs/bug-561-a-busy-relay-returns-late-at-a-long-tick.md) | with a tick of 3 s, a busy relay takes 12 s to return | open |
+| [561](bugs/bug-561-a-busy-relay-returns-late-at-a-long-tick.md) | with a tick of 3 s, a busy relay takes 12 s to return | closed |
 | [562](bugs/bug-562-excess-is-unconfirmed-under-attack.md) | more requests end `unconfirmed` when a gateway restarts under attack | closed |
 | [575](bugs/bug-575-a-restarted-relay-needs-a-quorum.md) | a restarted relay needs a quorum for `replicated` | closed |
 | [576](bugs/bug-576-a-second-copy-of-a-lost-item.md) | a second copy of a lost batch's item stays undecided | open |
@@ -456,9 +456,9 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [897](bugs/bug-897-a-killed-browser-loses-a-new-key.md) | the example page lost a key that it had shown | closed |
 | [898](bugs/bug-898-wrong-clocks-halt-the-chain.md) | builders that keep wrong clocks halt the chain | open |
 | [900](bugs/bug-900-short-lives-hold-up-a-backlog.md) | short lives held up a backlog, and expired for it | closed |
-| [901](bugs/bug-901-a-delay-hides-an-overload.md) | a delay hides an overload | open |
+| [901](bugs/bug-901-a-delay-hides-an-overload.md) | a delay hides an overload | closed |
 | [905](bugs/bug-905-final-though-never-dealt.md) | a batch that is lost before it is dealt still becomes final | open |
-| [906](bugs/bug-906-prompt-builders-shed.md) | prompt builders shed work while the others are delayed | open |
+| [906](bugs/bug-906-prompt-builders-shed.md) | prompt builders shed work while the others are delayed | closed |
 | [907](bugs/bug-907-no-voucher-once-decided.md) | no builder vouches again for a segment that a batch has taken | closed |
 | [908](bugs/bug-908-a-search-outlasts-the-request.md) | a restarted relay's search can outlast the request | closed |
 | [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | open |
@@ -473,3 +473,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [933](bugs/bug-933-made-up-pieces-fill-a-builder.md) | made-up pieces can fill a builder that rebuilds a batch | open |
 | [934](bugs/bug-934-strangers-pass-a-relays-memory.md) | slow strangers take a relay past its budget of memory | open |
 | [950](bugs/bug-950-a-full-disk-withholds-an-ending.md) | a relay whose disk is full withholds the stories that end meanwhile | open |
+| [960](bugs/bug-960-short-lives-are-taken-while-builders-lag.md) | relays took short-lived items while the builders were known to be behind | closed |

@@ -106,3 +106,6 @@ But the relays refused 45,000 of 61,000 items, nearly all of which would have be
 
 **Still open.** The fix needs the backlog's relay to be up, and most of its backlog to have time to spare. With a few short lives in every segment, 219 expired where 237 had, counting those that ended during the cut.
 `sharded-long-cut.toml` was not played again. Its relays' backlogs are mostly too small for this fix to act, and its 3 items have still not been traced.
+
+**A cap by an item's life is kept,** as [bug 960](bug-960-short-lives-are-taken-while-builders-lag.md): short lives are refused while new segments are late, whatever holds those up.
+No cap reaches the backlog's own expiries at full size. Those are of its oldest rows, which were accepted before any relay could know of the cut.

@@ -26,4 +26,13 @@ In `scenarios/slow/copies-keep-a-busy-relay-out.toml`, with a hostile tenth and 
 It still fails: 2,744 of 1.9 million pairs are covered late, by 2 ticks at most, where none was before. We did not trace why. Since the changes for bugs 15 and 77 it is 856 pairs, and the worst wait is 6.6 ticks.
 `TestFullBlocksFollowEachOtherAtOnce` runs CometBFT with full blocks of both kinds, and fails for copies without the change. Its rating is so small that 150 items fill one; CometBFT has still not been run with 400,000.
 
-**Left to try.** The smaller pool only where there is a chain, divided among the shards, and counting segments too. It would refuse after a halt of 35 s, where now it takes 62.
+**Tried again: the smaller pool, with a chain and one shard.** This was simulated at a fiftieth of full size, blocks too, with 12 relays and 95% of the rating for 95 s. Nothing expired in any run.
+
+| the pool, in seconds of the rating | missed two blocks after a halt of 70 s | refused, of 35,939 | refused for a halt of 28 s |
+| --- | --- | --- | --- |
+| 62, as it is | 10,946 | 2,502 | 0 |
+| 36: two blocks, less six ticks at 125% | 1,554 | 12,591 | 0 |
+| 29 | 0 | 16,238 | 1,271 |
+
+Two blocks' worth is not enough, since a quiet relay keeps its share of a full pool. The pool that does pass refuses in a halt whose backlog keeps the promise today.
+By the same sums it fills whenever two hostile proposers in a row make empty blocks, so that two builders could throttle the network. That is worse than a third block which follows at once, and it is not kept.

@@ -14,3 +14,5 @@ Each simulated run offers 80% of the rating, then 200% for 25 s, and then 80% ag
 Every refusal is explicit, and nothing is lost. A cure needs ledgers to know the sizes of [bundles](../bundles.md), which segments don't declare.
 
 **Test.** `scenarios/open/bundles-outlast-an-overload.toml`, the third row, is expected to fail.
+
+**Tried, and failed.** A budget took the size of chance from how much each origin's demand varies from row to row. Simulated, seed 1 then has no late refusal, but accepts over 125% in one window, since it also sees a real overload later. It is not kept.

@@ -71,3 +71,23 @@ The count is very sensitive to timing: with other bugs' fixes, at bfb22959, it i
 **Left to try.** A builder that sheds could first ask for the rows of the shortage's onset, which now wait behind all fresh ones.
 
 **The first scenario's mark is narrower** since the fix of [bug 546](bug-546-two-missed-exports.md): its 3 pairs beyond 20 ticks no longer show, probably by chance.
+
+**A cap is kept, and no cap can end these expiries.** Relays now [refuse short lives while the builders lag](bug-960-short-lives-are-taken-while-builders-lag.md). In this scenario that refuses 29%, and 1,205 expire where 1,099 had.
+To bound what any cap could do, we stopped all load at a set time. No voucher is overdue until 1.6 s after the shortage begins.
+
+| all load ends | expired, with seeds 1 to 4 |
+| --- | --- |
+| as the shortage begins | 0, 4, 13, 0 |
+| 1 s later | 621, 215, 419, 285 |
+| 2 s later | 893, 331, 1,113, 468 |
+| 10 s later | 1,102, 399, 1,647, 526 |
+
+**Traced further.** With seed 1 there is no block from 7.3 s to 15.1 s. Before that, a proposal of 18 inputs took 2.7 s and was thrown away. Then two proposers were too far behind to take their turns.
+Meanwhile the builder that we watched had 20 to 30 new links a second, from relays whose vouchers were late, and checked one or two proofs a second.
+
+| tried with 10 s of load in the shortage, and not kept | expired, with seeds 1 to 4 |
+| --- | --- |
+| A proposer that is short of cores folds only three proofs beside its own. | 819, 901, 580, 1,260 |
+| Also, one that is far behind takes its turn. | 399, 560, 589, 519 |
+| Relays make no tries and no appeals, which would leave them no way round a censor. | 0, 234, 779, 44 |
+| That, with the three proofs. | 48, 94, 448, 277 |

@@ -23,4 +23,7 @@ The last row is no cure either. A process without privileges can't raise its pri
 
 An operator who runs many relays on one machine can start them a tick apart.
 
-**Left to try.** A relay's binary without CometBFT, whose packages are most of the initialization that we saw; and a random pause before a start, which would come out of its 10 s.
+**Tried, and failed: a pause before the start.** With real processes, each relay slept for 2 s as the first thing in `main`, which is the best that a random pause could do within the test.
+In three runs the starts took 151 to 178 ms of the core, where they had taken 411 to 419, and may take 45. The rest is spent before `main`. The pause would come out of every node's 10 s, and is not kept.
+
+**Left to try.** A relay's binary without CometBFT, whose packages are most of the initialization that we saw.

@@ -52,3 +52,6 @@ The lab's cuts would first have to look different from pauses, and the simulator
 | Links are kept through 20 s of silence. | 0 with seed 1 | No pair is late, but only since the simulator has no backoff, as above. |
 
 None was kept. The items that expire are the cut's first, which no refusal can reach in time. The two pushes each save a round trip, and leave the scenarios failing.
+
+**The cap of [bug 960](bug-960-short-lives-are-taken-while-builders-lag.md) does not help here.** Made to act in cuts too, it refused 33 to 40 items, and the same 110, 107 and 111 expired.
+The first of those is accepted 55 ms into the cut, when its relay has missed no message. A rule that refused that item would refuse it in a healthy network.
