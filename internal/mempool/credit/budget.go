@@ -157,7 +157,9 @@ func (b *Budget) hearsay(origins float64) (sum float64) {
 	tenth := max(1, int(origins/10))
 	refusals := make([]float64, tenth+1)
 	for _, l := range b.ledgers {
-		refusals = append(refusals, l.refusals...)
+		for _, p := range l.parts {
+			refusals = append(refusals, p.refused)
+		}
 	}
 	slices.Sort(refusals)
 	top := refusals[len(refusals)-tenth-1:]

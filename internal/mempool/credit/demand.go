@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -87,16 +88,18 @@ func (a *account) rarity(rows int) float64 {
 
 // A survey is what the accounts added up to, at the last tick.
 type survey struct {
-	demands  []float64     // by origin, over a few rows: who gets the room
-	total    float64       // over the latest rows only: whether there is too little
-	heavy    []float64     // in that total, of each busy origin
-	refusals []float64     // in that total, of each other origin; only at a small rating
-	rows     float64       // how many those are, at the mean origin
-	leased   [span]float64 // by age: what origins may have taken in rows that are still on their way
-	lag      int           // of the mean origin
-	live     float64       // origins whose latest segment has come, and tells of demand
-	usual    float64       // of all origins together, silent ones too
+	demands []float64     // by origin, over a few rows: who gets the room
+	total   float64       // over the latest rows only: whether there is too little
+	parts   []part        // of that total, by each other origin; only at a small rating
+	rows    float64       // how many those are, at the mean origin
+	leased  [span]float64 // by age: what origins may have taken in rows that are still on their way
+	lag     int           // of the mean origin
+	live    float64       // origins whose latest segment has come, and tells of demand
+	usual   float64       // of all origins together, silent ones too
 }
+
+// A part is one origin's demand, and how much of that it refused.
+type part struct{ demand, refused float64 }
 
 // note records a segment that was carried within its origin's allowance.
 func (l *Ledger) note(a *account, afforded bool, e entry) {
@@ -203,10 +206,7 @@ func (l *Ledger) estimate() {
 		if latest := l.demand(a, last, n); latest > 0 {
 			scale := trend[age] * a.rarity(n)
 			if s.total += scale * latest; l.noisy() && a != l.own {
-				s.refusals = append(s.refusals, scale*(latest-l.claim(a, last, n, 1)))
-			}
-			if latest >= busy {
-				s.heavy = append(s.heavy, scale*latest)
+				s.parts = append(s.parts, part{scale * latest, scale * (latest - l.claim(a, last, n, 1))})
 			}
 			lags, rows, active = lags+float64(min(max(1, a.lag), maxLag)), rows+float64(n), active+1
 		}
@@ -231,10 +231,12 @@ func (l *Ledger) estimate() {
 
 // fewOverload reports whether the shard's demand would be within its part, but for a tenth of the origins that are busy.
 func (l *Ledger) fewOverload() bool {
-	slices.Sort(l.heavy)
+	parts := slices.SortedFunc(slices.Values(l.parts), func(p, q part) int { return cmp.Compare(q.demand, p.demand) })
 	rest := l.total
-	for _, demand := range l.heavy[max(0, len(l.heavy)-len(l.accounts)/10):] {
-		rest -= demand
+	for _, p := range parts[:min(len(parts), len(l.accounts)/10)] {
+		if p.demand >= busy {
+			rest -= p.demand
+		}
 	}
 	return rest <= l.equalPart && l.total > l.equalPart
 }
