@@ -21,6 +21,6 @@ Now a long log gets one every 3 s at any tick. With 100 or 500 items a second th
 **Cost.** With a tick of 3 s, a busy relay proves and writes its checkpoint six times as often. That is still at most a twentieth of its prover's time. Nothing changes at 500 ms.
 
 **At 1,500 items a second** it still took 11.76 s. The log was out by 8.75 s, and the relay waited for its warm-up, which ended at the first tick after its 7 s.
-Now it ends at the last tick within them. `scenarios/regressions/a-gateway-returns-late-at-a-long-tick.toml` failed before, and passes.
+Now it ends within half a second of them at the latest, at any tick. Nothing changes at 500 ms. `scenarios/regressions/a-gateway-returns-late-at-a-long-tick.toml` failed before, and passes.
 
 **Cost.** A gateway may report ready with a tick's less credit. In that run, simulated, 62,942 items were accepted where 59,206 had been.

@@ -59,7 +59,7 @@ func (g *Gate) warm(steady time.Duration) {
 		return
 	}
 	if w.until == 0 {
-		w.until = steady + longestWarmUp
+		w.until = steady + longestWarmUp - max(0, l.cadence.Length()-set.DefaultTick) // it ends only at a tick, and a long one must not make that later
 	}
 	for age := range g.asked { // no client may come to a relay that is not ready
 		g.asked[age] = max(g.asked[age], w.demand)
@@ -68,7 +68,7 @@ func (g *Gate) warm(steady time.Duration) {
 		w.lastRow = l.now
 	}
 	earned := l.own.rate >= w.demand && !g.wary || l.now > w.lastRow+current
-	if g.unclosed == 0 && earned || steady+l.cadence.Length() > w.until { // the next tick would be too late
+	if g.unclosed == 0 && earned || steady >= w.until {
 		*w = warmUp{}
 	}
 }
