@@ -20,15 +20,16 @@ import (
 
 // bequeath makes one call to a builder, and tells the machine how that went.
 func (n *node) bequeath(offer bequest.Offer) {
-	dial := n.host.Bequeath
-	if offer.Appeal {
-		dial = n.host.Appeal
-	}
-	dial(offer.Heir, func(call func([]byte) ([]byte, error)) {
+	give := func(call func([]byte) ([]byte, error)) {
 		outcome := offer.Make(call)
 		n.log.Debug("offered segments to a builder", "heir", n.opts.Genesis.Describe(offer.Heir), "segments", len(offer.Assets), "bytes", outcome.Bytes, "failed", outcome.Failed)
 		n.post(outcome)
-	})
+	}
+	if offer.Appeal > 0 {
+		n.host.Appeal(offer.Heir, offer.Appeal, give)
+	} else {
+		n.host.Bequeath(offer.Heir, give)
+	}
 }
 
 // resubmit makes one call to a relay, likewise.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -24,17 +25,14 @@ func (p *process) bequeath(offer bequest.Offer) {
 	if p.seats.Roster != nil {
 		_, key.Term, _ = p.seats.Roster.Find(p.member.MemberKey)
 	}
+	leaving := new(tenant)
 	end := func(e bequest.Offered) {
-		if !ended {
+		if leaving.moveTo(nil); !ended {
 			ended = true
 			p.step(e)
 		}
 	}
-	patience := bequestPatience
-	if offer.Appeal {
-		patience = 2 * handshakeTimeout // as in package p2p
-	}
-	p.later(patience, func() { end(offer.Failure()) })
+	p.later(cmp.Or(offer.Appeal, bequestPatience), func() { end(offer.Failure()) })
 	if p.plan.Cut(p.node, heir.node, p.now) || p.plan.Cut(heir.node, p.node, p.now) {
 		return
 	}
@@ -49,9 +47,9 @@ func (p *process) bequeath(offer bequest.Offer) {
 	answer := func(to *process) {
 		reply, ok := to.builder.Answer(key, offer.Listed())
 		b, outcome := offer.Draw(reply)
-		if offer.Appeal && outcome.Bytes > 0 {
+		if offer.Appeal > 0 && outcome.Bytes > 0 {
 			to.post(giver.actor, trip/2, func() {
-				giver.uplink.run(float64(listed+outcome.Bytes), func() {
+				leaving = giver.uplink.carry(listed+outcome.Bytes, func() {
 					if ended || giver.process != p || giver.plan.Cut(giver.node, heir.node, giver.now) {
 						return
 					}

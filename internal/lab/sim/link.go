@@ -53,6 +53,9 @@ func (s *socket) peer() genesis.Node { return s.other.host.node }
 
 // close discards what is unsent or unread, and tells the other end once, if the host has the power to.
 func (s *socket) close() {
+	if s.leaving != nil {
+		s.leaving.moveTo(nil)
+	}
 	s.closed, s.queue, s.bulk, s.early, s.inflow = true, fifo[frame]{}, fifo[frame]{}, nil, inflow{}
 	if s.process != nil {
 		s.process.forget(s)

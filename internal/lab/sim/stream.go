@@ -43,6 +43,13 @@ func (p *port) limit(bytesPerS float64) {
 	p.tenant.on.setSpeed(min(p.speed, cmp.Or(bytesPerS, p.speed)) / 1e9)
 }
 
+// carry begins to send some bytes. Freezing the tenant drops the rest, as the reset of their connection does.
+func (p *port) carry(bytes int, done func()) *tenant {
+	sending := &pool{tenant: &tenant{on: p.tenant.on}, free: 1}
+	sending.run(float64(bytes), done)
+	return sending.tenant
+}
+
 // catchUp returns how many of some bytes have still to pass a downlink. They were
 // arriving for as long as the sender took over them, and what the port could have
 // carried meanwhile, if it was idle, is through.
@@ -82,6 +89,7 @@ type outflow struct {
 	queue, bulk fifo[frame] // bulk goes only when the other is empty
 	unsent      int         // bytes of the queue, and of the write in progress
 	writing     bool
+	leaving     *tenant       // the write that is on the uplink, or nil
 	unread      int           // bytes that were written, and that the far end has not said it has read
 	opened      int           // times that the far end has said so
 	early       *frame        // a proof that came too soon after others
@@ -135,8 +143,8 @@ func (s *socket) write() {
 		}
 		began := h.now
 		s.wrote(b)
-		h.uplink.run(float64(b.bytes), func() {
-			if s.writing, s.unsent = false, s.unsent-b.bytes; !s.closed {
+		s.leaving = h.uplink.carry(b.bytes, func() {
+			if s.leaving, s.writing, s.unsent = nil, false, s.unsent-b.bytes; !s.closed {
 				b.took = h.now - began
 				s.transmit(b.bytes, func() { s.other.arrive(b) })
 				s.write()

@@ -13,6 +13,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
@@ -90,8 +91,8 @@ type (
 		Assets []Asset
 		// Paced says that for now the giver may send this heir only what that has room for.
 		Paced bool
-		// Appeal says that the giver is a relay which has its seat, and which no link serves.
-		Appeal bool
+		// Appeal is how long the call may take, if the giver is a relay which has its seat, and which no link serves. Otherwise it is 0.
+		Appeal time.Duration
 
 		turn uint64 // differs between givers, and rises with each bequest to this heir
 	}

@@ -87,7 +87,7 @@ func (o *Outbox) Handle(event core.Event) bool {
 	case core.Logged:
 		o.tookRelogged(e)
 	case bequest.Offered:
-		if !e.Appeal {
+		if e.Appeal == 0 {
 			return false
 		}
 		o.mesh.Peers().Appealed()

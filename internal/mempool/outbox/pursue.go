@@ -140,7 +140,7 @@ func (o *Outbox) appeal() {
 		segments = append(segments, o.mesh.Live(u.name))
 	}
 	slices.SortFunc(segments, func(a, b *set.Segment) int { return a.Name().Compare(b.Name()) })
-	offer := bequest.Offer{Heir: builder, Paced: true, Appeal: true}
+	offer := bequest.Offer{Heir: builder, Paced: true, Appeal: o.mesh.Peers().AppealTime()}
 	for _, e := range o.mesh.Folder().Holding(slices.Compact(segments)) {
 		offer.Assets = bequest.Under(offer.Assets, e.Inputs[0], e.Segments)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // A link needs a place, which liars can take, and a line that carries a proof between two beats. An appeal needs neither:
@@ -11,8 +12,11 @@ import (
 //
 // Invariant: a relay appeals only after a builder has turned it away, or a proof was lost that had a thin line to itself.
 // It makes one appeal at a time, with tryEvery between them, and goes round the builders in its secret order.
+// If one runs out of time on a choked line, the next follows at once and has twice as long.
 type appeals struct {
 	calling      bool
+	timeouts     int // in a row, on a choked line
+	beganAt      time.Duration
 	endedAt      time.Duration
 	turnedAwayAt time.Duration
 	turn         int
@@ -21,21 +25,39 @@ type appeals struct {
 // Appeal is for a relay whose segments are long overdue. It returns a builder to call, if that is due. Appealed must follow.
 func (t *Table) Appeal() (builder genesis.Node, due bool) {
 	x, lane := &t.appeals, t.lanes[len(t.lanes)-1]
-	if x.calling || t.within(x.endedAt, tryEvery) || !t.within(x.turnedAwayAt, doubtFor) && !t.tooThin(x.endedAt) {
+	if !t.Choked() {
+		x.timeouts = 0
+	}
+	needed := t.within(x.turnedAwayAt, doubtFor) || t.tooThin(x.endedAt)
+	if x.calling || x.timeouts == 0 && (!needed || t.within(x.endedAt, tryEvery)) {
 		return 0, false
 	}
 	for range lane.Length {
 		x.turn++
 		if p := t.peer(lane.Candidate((t.Secret + x.turn) % lane.Length)); !p.down() && t.now >= p.bannedUntil {
-			x.calling = true
+			x.calling, x.beganAt = true, t.now
 			return p.Node, true
 		}
 	}
 	return 0, false
 }
 
-// Appealed ends an appeal, however it went.
-func (t *Table) Appealed() { t.appeals.calling, t.appeals.endedAt = false, t.now }
+// AppealTime is how long the appeal may take. The first is short, since a hostile builder can use it all.
+func (t *Table) AppealTime() time.Duration {
+	const first, mostDoublings = 16 * time.Second, 3
+	return min(first<<min(t.appeals.timeouts, mostDoublings), item.MaxLifetime)
+}
 
-// appealHasLine reports whether a choked line is left to an appeal. The relay then makes no try, and takes no proofs: to acknowledge those takes over 100 kbit/s.
+// Appealed ends an appeal, however it went.
+func (t *Table) Appealed() {
+	x := &t.appeals
+	if t.appealHasLine() && t.now-x.beganAt >= t.AppealTime() {
+		x.timeouts++
+	} else {
+		x.timeouts = 0
+	}
+	x.calling, x.endedAt = false, t.now
+}
+
+// appealHasLine reports whether a choked line is left to an appeal. The relay then dials nobody, and takes no proofs: either can fill 100 kbit/s.
 func (t *Table) appealHasLine() bool { return t.appeals.calling && t.Choked() }

@@ -159,7 +159,7 @@ func (p *Peer) holdsPlace(patient, eclipsed bool) bool {
 func (p *Peer) due(near bool) bool {
 	d, now := &p.dial, p.table.now
 	switch {
-	case p.Link != nil || d.active || now < max(p.bannedUntil, d.restUntil):
+	case p.Link != nil || d.active || now < max(p.bannedUntil, d.restUntil) || p.table.appealHasLine():
 		return false
 	case p.Doubted() && p.table.hasBuilder():
 		return false

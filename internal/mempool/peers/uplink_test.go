@@ -173,3 +173,20 @@ func TestALineThatLosesALoneProofIsLeftToAnAppeal(t *testing.T) {
 		s.Appealed()
 	}
 }
+
+func TestAnAppealThatRunsOutOfTimeOnAChokedLineIsFollowedAtOnceByALongerOne(t *testing.T) {
+	s := newSender()
+	s.run(40, everywhere)
+	for _, seconds := range []time.Duration{16, 32, 64, 120, 120} {
+		if _, due := s.Appeal(); !due || s.AppealTime() != seconds*time.Second {
+			t.Fatalf("an appeal is due: %v, for %v; want %d s", due, s.AppealTime(), seconds)
+		}
+		s.run(int(s.AppealTime()/set.DefaultTick), everywhere)
+		s.Appealed()
+	}
+	s.Appeal()
+	s.Appealed()
+	if _, due := s.Appeal(); due {
+		t.Error("an appeal that ended in time is followed at once by another")
+	}
+}

@@ -3,8 +3,10 @@ package p2p
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // appealService is one call of bequestService, from a relay that has its seat to a builder.
@@ -22,13 +24,16 @@ const (
 )
 
 // Appeal is Bequeath for a relay that has its seat.
-func (h *Host) Appeal(heir genesis.Node, give func(call func(request []byte) ([]byte, error))) {
-	h.giveBy(appealService, heir, give)
+func (h *Host) Appeal(heir genesis.Node, patience time.Duration, give func(call func(request []byte) ([]byte, error))) {
+	h.giveBy(appealService, heir, patience, give)
 }
 
+// hearAppeal waits for a thin line for as long as an item lives, but only once it has answered the list, which it seldom does for one relay.
 func (h *Host) hearAppeal(c *conn) {
-	ctx, cancel := context.WithTimeout(h.ctx, 2*handshakeTimeout)
+	ctx, cancel := context.WithTimeout(h.ctx, item.MaxLifetime)
 	defer cancel()
+	unanswered := time.AfterFunc(callTimeout, cancel)
+	defer unanswered.Stop()
 	context.AfterFunc(ctx, c.close)
 	from, answer := sourceOf(0, c.peer), h.cfg.Heir.Hear(ctx, c.key)
 	defer h.appeals.Enter(from, connBytes, cancel).Leave()
@@ -48,5 +53,6 @@ func (h *Host) hearAppeal(c *conn) {
 		if reply, err := answer(request); err != nil || writeSized(c.stream, reply) != nil {
 			return
 		}
+		unanswered.Stop()
 	}
 }

@@ -18,7 +18,7 @@ func TestOnlyABuilderHearsAnAppealAndOnlyTwoRequestsOfIt(t *testing.T) {
 			}}
 		})
 		answered := 0
-		giver.Appeal(heir, func(call func([]byte) ([]byte, error)) {
+		giver.Appeal(heir, callTimeout, func(call func([]byte) ([]byte, error)) {
 			for range appealRequests + 1 {
 				if answer, err := call([]byte("list")); err == nil && string(answer) == "list" {
 					answered++

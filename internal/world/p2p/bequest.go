@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -21,6 +22,8 @@ const (
 	maxBequests = 8
 	// maxBequestAnswer is ample for a bitmap of what was listed.
 	maxBequestAnswer = 4 << 10
+	// callTimeout is for one call, its handshake included.
+	callTimeout = 2 * handshakeTimeout
 )
 
 // An Heir takes what builders and former relays hand on. Hear returns what answers one call's requests, which may wait.
@@ -41,11 +44,11 @@ func (cfg Config) giverSeat(key item.Hash) (genesis.Node, bool) {
 
 // Bequeath calls a node, and has give make its requests. Each fails if the node was not reached.
 func (h *Host) Bequeath(heir genesis.Node, give func(call func(request []byte) ([]byte, error))) {
-	h.giveBy(bequestService, heir, give)
+	h.giveBy(bequestService, heir, callTimeout, give)
 }
 
-func (h *Host) giveBy(service string, heir genesis.Node, give func(call func(request []byte) ([]byte, error))) {
-	ctx, cancel := context.WithTimeout(h.ctx, 2*handshakeTimeout)
+func (h *Host) giveBy(service string, heir genesis.Node, patience time.Duration, give func(call func(request []byte) ([]byte, error))) {
+	ctx, cancel := context.WithTimeout(h.ctx, patience)
 	defer cancel()
 	c, err := h.callHeir(ctx, service, heir)
 	if err != nil {
@@ -111,7 +114,7 @@ func (h *Host) inherit(c *conn) {
 
 // answerCall reports whether the giver has asked something, and then begun another call.
 func (h *Host) answerCall(c *conn) (again bool) {
-	ctx, cancel := context.WithTimeout(h.ctx, 2*handshakeTimeout)
+	ctx, cancel := context.WithTimeout(h.ctx, callTimeout)
 	defer cancel()
 	places := h.bequests
 	if !h.cfg.Genesis.IsRelay(c.peer) { // or hostile builders could push every relay's out

@@ -98,6 +98,16 @@ func (s *socket) send(p []byte) (int, error) {
 	return n, err
 }
 
+// Close has the kernel drop what is unsent, if that ends in a write which is being cut short. On a thin line it would hold up all else for seconds.
+func (s *socket) Close() error {
+	if s.mu.TryLock() {
+		s.mu.Unlock()
+	} else if tcp, ok := s.raw.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // or else it only takes longer
+	}
+	return s.Conn.Close()
+}
+
 // cork holds writes, of about size bytes in all, until uncork.
 func (s *socket) cork(size int) {
 	s.mu.Lock()
