@@ -257,7 +257,7 @@ func (n *node) openHost() error {
 	}
 	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {
 		cfg.Introduced, cfg.Heir = n.introduced, &p2p.Heir{MaxBytes: resubmit.MaxBytes(n.opts.Genesis), Hear: n.hearSender}
-	} else if n.roster != nil {
+	} else if !n.opts.Genesis.IsRelay(n.self) {
 		cfg.Heir = &p2p.Heir{MaxBytes: bequest.MaxBytes(n.opts.Genesis), Hear: n.hearGiver}
 	}
 	if n.host, err = p2p.Start(cfg); err != nil {

@@ -18,13 +18,14 @@ func (b *Builder) Answer(from bequest.Giver, list []bequest.Listed) (bequest.Ans
 // Orphans returns the segments of a name that the builder holds apart from its pool.
 func (b *Builder) Orphans(name set.Name) []*set.Segment { return b.orphans.Named(name) }
 
-// tendOrphans is for each tick. With no chain nothing is settled, and no builder takes bequests.
+// tendOrphans is for each tick.
 func (b *Builder) tendOrphans() {
-	if b.noteExpired(b.orphans.Tick(b.will.Available(), !b.ration.overdrawn)); b.cfg.Genesis.BlockInterval() > 0 {
-		orphans, lapsed := b.orphans.Estate()
-		b.resubmitter.Tick(lapsed, b.mesh.Roster(), b.mesh.Time())
-		b.will.Tick(append(b.estate(orphans), b.probes()...), b.mesh.Roster())
-		b.replicas.Covered(b.will.Released())
+	b.noteExpired(b.orphans.Tick(b.will.Available(), !b.ration.overdrawn))
+	orphans, lapsed := b.orphans.Estate()
+	b.resubmitter.Tick(lapsed, b.mesh.Roster(), b.mesh.Time())
+	b.will.Tick(append(b.estate(orphans), b.probes()...), b.mesh.Roster())
+	b.replicas.Covered(b.will.Released())
+	if b.mesh.Chain().Exists() { // or else no voucher is withheld
 		b.survey.Tick(b.inReach)
 	}
 }
@@ -74,11 +75,34 @@ func (b *Builder) probes() []bequest.Asset {
 			live = append(live, b.mesh.Live(cells.Cell(seat.Origin)))
 		}
 	}
-	probes := b.assets(nil, live)
+	probes := b.assets(nil, append(live, b.sample()...))
 	for i := range probes {
 		probes[i].Probe = true
 	}
 	return probes
+}
+
+// With no chain, no block shows up a rival. So builders compare their live segments, about sampledSegments at a time, for sampleTicks each.
+const sampledSegments, sampleTicks = 1024, 8
+
+// sample returns those whose turn it is. In a large pool each builder is at another part of the origins.
+func (b *Builder) sample() (sampled []*set.Segment) {
+	if b.mesh.Chain().Exists() {
+		return nil
+	}
+	rows, live := b.mesh.Pool().Rows(), 0
+	for _, r := range rows {
+		live += r.Live.Len()
+	}
+	var origins set.Bitmap
+	parts := 1 + live/sampledSegments
+	for origin := (int(b.mesh.Row()/sampleTicks) + b.cfg.Self) % parts; origin < len(b.cfg.Genesis.Relays); origin += parts {
+		origins.Add(origin)
+	}
+	for _, r := range rows {
+		sampled = append(sampled, r.Pick(origins.And(r.Live))...)
+	}
+	return sampled
 }
 
 // assets appends some live segments under their proofs.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/orphan"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -14,11 +15,11 @@ import (
 // All of this is for a seal's task.
 
 // unsealed returns, oldest first and each once, the items in reach that have not been sealed and are alive at some time.
-func unsealed(live snapshot, sealedItems map[item.ID]sealing, reaches func(set.Name) bool, at item.Time) (candidates []candidate, sources []*source) {
+func unsealed(live snapshot, sealedItems map[item.ID]sealing, reaches func(*set.Segment) bool, at item.Time) (candidates []candidate, sources []*source) {
 	seen := map[item.ID]bool{}
 	for _, r := range live {
 		for _, s := range r.segments {
-			if !reaches(s.Name()) {
+			if !reaches(s) {
 				continue
 			}
 			from := &source{Segment: s, ids: s.IDs()}
@@ -37,7 +38,7 @@ func unsealed(live snapshot, sealedItems map[item.ID]sealing, reaches func(set.N
 }
 
 // listed returns exactly the items of a list, oldest first, if a batch of some time can have them all.
-func listed(live snapshot, choice core.Choice, reaches func(set.Name) bool, at item.Time) (candidates []candidate, _ *core.Refusal) {
+func listed(live snapshot, choice core.Choice, reaches func(*set.Segment) bool, at item.Time) (candidates []candidate, _ *core.Refusal) {
 	const absent, outOfReach, found = 0, 1, 2
 	ids := choice.IDs
 	states := make(map[item.ID]int, len(ids))
@@ -50,7 +51,7 @@ func listed(live snapshot, choice core.Choice, reaches func(set.Name) bool, at i
 			for i, body := range s.Items() {
 				switch state, wanted := states[from.ids[i]]; {
 				case !wanted || state == found || body.Expiry() <= at:
-				case reaches(s.Name()):
+				case reaches(s):
 					states[from.ids[i]], candidates = found, append(candidates, candidate{from, i, body})
 				default:
 					states[from.ids[i]] = outOfReach
@@ -87,21 +88,21 @@ func choose(candidates []candidate, choice core.Choice, at item.Time) []candidat
 	return candidates
 }
 
-// spent names those of some segments that have nothing left, once a batch has taken its items.
-func spent(sources []*source, taken []candidate) (names []set.Name) {
+// spent returns those of some segments that have nothing left, once a batch has taken its items.
+func spent(sources []*source, taken []candidate) (segments []*set.Segment) {
 	for _, c := range taken {
 		c.from.left--
 	}
 	for _, s := range sources {
 		if s.left == 0 {
-			names = append(names, s.Name())
+			segments = append(segments, s.Segment)
 		}
 	}
-	return names
+	return segments
 }
 
 // complete gives a batch its parts, and the one proof of exactly those.
-func complete(b *batch.Batch, taken []candidate, inputs []proof.Input, system proof.System) error {
+func complete(b *batch.Batch, taken []candidate, inputs []proof.Input, orphans []orphan.Orphan, system proof.System) error {
 	entries := make(map[*source][]batch.Entry)
 	var segments []*set.Segment
 	for _, c := range taken {
@@ -118,7 +119,7 @@ func complete(b *batch.Batch, taken []candidate, inputs []proof.Input, system pr
 	slices.SortFunc(b.Parts, func(p, q batch.Part) int { return p.Name.Compare(q.Name) })
 	output, err := set.Of(segments...)
 	if err == nil {
-		b.Proof, err = system.Fold(proof.Fold{Inputs: inputs, Output: output, Cutoff: b.Time})
+		b.Proof, err = system.Fold(proof.Fold{Inputs: slices.Concat(inputs, inputsOf(orphans, output)), Output: output, Cutoff: b.Time})
 	}
 	return err
 }

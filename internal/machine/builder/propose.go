@@ -87,7 +87,7 @@ func (b *Builder) propose(e core.Propose) {
 		return chain.Fits(s, now) && !slices.ContainsFunc(deferring, func(n *chain.Notice) bool { return n.Settlement.Defers(s.Name()) })
 	}
 	q := sequence{tick: b.cfg.Genesis.Tick(), now: now, had: e.Had, seats: b.mesh.Roster()}
-	orphans := b.orphans.Proposable(min(orphan.MaxProofs, max(1, b.mesh.InputBudget()-len(gathering.Inputs))), c.available, b.unblocked(q, fits))
+	orphans := b.orphans.Proposable(b.orphanProofs(gathering), c.available, b.unblocked(q, fits))
 	limits.Segments -= min(len(orphans), (limits.Segments+1)/2) // a void segment counts twice
 	perItem := chain.DraftTime(b.cfg.Cores)
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {

@@ -33,10 +33,11 @@ const (
 
 // sealer seals one batch at a time.
 type sealer struct {
-	queue      []core.Seal              // the first is being sealed
-	spent      map[set.RowID]set.Bitmap // cells that have nothing left to seal
-	recalledAt item.Time                // of the newest batch from before a restart
-	lastDate   item.Time                // of its last batch
+	queue        []core.Seal              // the first is being sealed
+	spent        map[set.RowID]set.Bitmap // cells that have nothing left to seal
+	spentOrphans map[item.Hash]item.Time  // the expiries of such orphans, by digest
+	recalledAt   item.Time                // of the newest batch from before a restart
+	lastDate     item.Time                // of its last batch
 
 	// sealedItems has each item that has been sealed, since it may come again in another segment. It belongs to
 	// the seal that is running, which first adds those of the one before, and takes out those that were not stored.
@@ -47,7 +48,7 @@ type sealer struct {
 }
 
 func newSealer() sealer {
-	return sealer{spent: map[set.RowID]set.Bitmap{}, sealedItems: sealings{}}
+	return sealer{spent: map[set.RowID]set.Bitmap{}, spentOrphans: map[item.Hash]item.Time{}, sealedItems: sealings{}}
 }
 
 type sealings map[item.ID]sealing
@@ -84,7 +85,7 @@ type source struct {
 type sealed struct {
 	batch   *batch.Batch
 	taken   []candidate
-	spent   []set.Name
+	spent   []*set.Segment
 	refusal *core.Refusal
 	err     error
 }
@@ -145,6 +146,7 @@ func (b *Builder) seal(choice core.Choice) *core.Refusal {
 	}
 	if len(b.unstored) > 0 {
 		clear(b.spent)
+		clear(b.spentOrphans)
 	}
 	live := b.snapshot(func(r *pool.Row) set.Bitmap {
 		if len(choice.IDs) > 0 {
@@ -153,6 +155,7 @@ func (b *Builder) seal(choice core.Choice) *core.Refusal {
 		return r.Live.Minus(b.spent[r.ID])
 	})
 	gathering, now := b.gather(live), b.mesh.Time()
+	orphans := b.sealable(choice, b.orphanProofs(gathering))
 	draft := batch.Batch{
 		Network: b.cfg.Network,
 		Builder: b.cfg.Self - len(b.cfg.Genesis.Relays),
@@ -174,14 +177,15 @@ func (b *Builder) seal(choice core.Choice) *core.Refusal {
 			maps.DeleteFunc(sealedItems, func(_ item.ID, s sealing) bool { return s.expiry <= now })
 		}
 		result, sources := sealed{batch: &draft}, []*source(nil)
+		held, reaches := withOrphans(live, gathering.Reaches, orphans)
 		if len(choice.IDs) > 0 {
-			result.taken, result.refusal = listed(live, choice, gathering.Reaches, draft.Time)
+			result.taken, result.refusal = listed(held, choice, reaches, draft.Time)
 		} else {
-			result.taken, sources = unsealed(live, sealedItems, gathering.Reaches, draft.Time)
+			result.taken, sources = unsealed(held, sealedItems, reaches, draft.Time)
 		}
 		if result.refusal == nil {
 			result.taken = choose(result.taken, choice, draft.Time)
-			result.spent, result.err = spent(sources, result.taken), complete(&draft, result.taken, gathering.Inputs, system)
+			result.spent, result.err = spent(sources, result.taken), complete(&draft, result.taken, gathering.Inputs, orphans, system)
 		}
 		return result
 	}})
@@ -235,9 +239,15 @@ func (b *Builder) sealed(e sealed) {
 	b.sealNext()
 }
 
-func (b *Builder) markSpent(names []set.Name) {
+func (b *Builder) markSpent(segments []*set.Segment) {
 	maps.DeleteFunc(b.spent, func(id set.RowID, _ set.Bitmap) bool { return b.mesh.Pool().Find(id).Live.Empty() })
-	for _, name := range names {
+	maps.DeleteFunc(b.spentOrphans, func(_ item.Hash, expiry item.Time) bool { return expiry <= b.mesh.Time() })
+	for _, s := range segments {
+		name := s.Name()
+		if !b.isLive(s) {
+			b.spentOrphans[s.Digest()] = s.Expiry()
+			continue
+		}
 		origins := b.spent[name.Row()]
 		origins.Add(name.Origin)
 		b.spent[name.Row()] = origins

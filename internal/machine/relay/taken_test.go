@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/machine/builder"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -120,9 +120,30 @@ func TestForgedVouchersHaveNoItemSentTwice(t *testing.T) {
 
 func TestWithNoChainATwinsReplicatedItemReachesEveryBuilder(t *testing.T) {
 	s := contest{stage.New(fixture.NewChain(3, 4, 0))}
-	s.signRivals(90*time.Second, contestBuilders[2:]...)
+	rivals := s.signRivals(90*time.Second, contestBuilders[2:]...)
 	body := lasting(s.Stage, time.Minute)
 	confirm(t, s.Stage, 0, body)
-	s.Ticks(30)
-	knownbug.Expect(t, 710, s.buildersWithout(body) != nil, "the builders %v lack the item", s.buildersWithout(body))
+	if s.Ticks(30); s.buildersWithout(body) != nil {
+		t.Errorf("the builders %v lack the item", s.buildersWithout(body))
+	}
+	rival := slices.Collect(rivals.Set.Segments())[0].IDs()[0]
+	for _, n := range contestBuilders {
+		times := map[item.ID]int{}
+		for _, e := range stage.Effects[core.Sealed](s.Nodes[n]) {
+			if err := e.Batch.Verify(s.ID, s.Prover); err != nil {
+				t.Error(err)
+			}
+			for id := range e.Batch.Items() {
+				times[id]++
+			}
+		}
+		for _, id := range []item.ID{body.ID(), rival} {
+			s.Nodes[n].Effects = nil
+			s.Post(n, core.Seal{Request: 1, Choice: core.Choice{IDs: []item.ID{id}}})
+			s.Settle()
+			if refusal := stage.Effects[core.Sealed](s.Nodes[n])[0].Refusal; times[id] != 1 || refusal != nil {
+				t.Errorf("builder %d has sealed a twin's item %d times, and answers %v when it is listed", n, times[id], refusal)
+			}
+		}
+	}
 }

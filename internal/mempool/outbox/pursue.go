@@ -119,7 +119,7 @@ func (o *Outbox) Pursue() {
 	}
 }
 
-// appeal is for each tick. It offers one builder all that lacks vouchers, once a try has had its time and no link will do. With no chain, builders keep no orphans.
+// appeal is for each tick. It offers one builder all that lacks vouchers, once a try has had its time and no link will do.
 func (o *Outbox) appeal() {
 	longOverdue := func(u unvouched) bool {
 		wait := 2 * voucherWait
@@ -128,7 +128,7 @@ func (o *Outbox) appeal() {
 		}
 		return o.mesh.Steady()-u.since >= o.cfg.Genesis.Tick().Of(wait)
 	}
-	if !o.mesh.Chain().Exists() || o.mesh.TermIsOver() || !o.overdue() || !slices.ContainsFunc(o.unvouched, longOverdue) {
+	if o.mesh.TermIsOver() || !o.overdue() || !slices.ContainsFunc(o.unvouched, longOverdue) {
 		return
 	}
 	builder, due := o.mesh.Peers().Appeal()
