@@ -12,15 +12,29 @@ import (
 
 // Answer is to a giver's list: see orphan.Pool.Answer.
 func (b *Builder) Answer(from bequest.Giver, list []bequest.Listed) (bequest.Answer, bool) {
-	return b.orphans.Answer(from, list)
+	if b.postponesBequests() {
+		return bequest.Answer{}, false
+	}
+	answer, ok := b.orphans.Answer(from, list)
+	if ok {
+		b.will.Tell(&answer, list, b.orphans.Holds)
+	}
+	return answer, ok
 }
+
+// postponesBequests holds while a builder with no chain is short of time. No voucher then depends on them, and they would put it further behind.
+func (b *Builder) postponesBequests() bool { return !b.mesh.Chain().Exists() && b.relief.shed > 0 }
 
 // Orphans returns the segments of a name that the builder holds apart from its pool.
 func (b *Builder) Orphans(name set.Name) []*set.Segment { return b.orphans.Named(name) }
 
 // tendOrphans is for each tick.
 func (b *Builder) tendOrphans() {
+	b.orphans.Unration(b.will.Secured)
 	b.noteExpired(b.orphans.Tick(b.will.Available(), !b.ration.overdrawn))
+	if b.postponesBequests() {
+		return
+	}
 	orphans, lapsed := b.orphans.Estate()
 	b.resubmitter.Tick(lapsed, b.mesh.Roster(), b.mesh.Time())
 	b.will.Tick(append(b.estate(orphans), b.probes()...), b.mesh.Roster())

@@ -100,7 +100,7 @@ func (b *Builder) propose(e core.Propose) {
 			return named[s.Name()] || left[s.Name()] || !fits(s.Segment)
 		})
 		for _, o := range orphans {
-			candidates = append(candidates, pending{Segment: o.Segment, late: true, inherited: !o.Own(), rationed: o.Rationed(), reserved: o.Secondhand && o.Reserved})
+			candidates = append(candidates, pending{Segment: o.Segment, late: true, inherited: !o.Own(), rationed: o.Rationed(), reserved: o.Secondhand && !o.Rationed()})
 		}
 		waiting := inSequence(q, c.choose(inSequence(q, candidates), limits))
 		result := selected{request: e.Request, lead: e.Lead, inputs: gathering.Inputs}

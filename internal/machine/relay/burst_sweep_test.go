@@ -36,3 +36,14 @@ func TestNothingThatWasVouchedForInACutExpiresAmidHonestBlocks(t *testing.T) {
 		t.Errorf("%d items expired in no block", expired)
 	}
 }
+
+// Only 14 honest builders have the twin's excess segments, and none of them gets a turn. The hostile ones tell one of those, or all, that they keep the segments too.
+func TestWhatABareQuorumKeepsIsIncludedIfItIsVouchedFor(t *testing.T) {
+	t.Parallel()
+	for name, deceived := range map[string]int{"one is deceived": 1, "all are": 14} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			burst{shards: 1, twins: 1, rows: 14, items: 2000, leaps: true, hostile: 25, rivals: 999, repeats: -1, sharers: 13, deceived: deceived}.play(t, 2)
+		})
+	}
+}

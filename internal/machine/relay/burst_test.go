@@ -32,6 +32,9 @@ type burst struct {
 	spoilers           int  // bundles that hostile clients then send the twin. A hostile builder bequeaths those, and nobody vouches for them.
 	unfit              bool // the rivals link to nothing, so no block takes them away
 	cut                bool // during the rows the builder reaches only the hostile ones, which then tell it that they keep everything
+	spent              int  // bundles of a third process, with which hostile builders spend the twin's allowance beyond the cut
+	sharers            int  // further honest builders that have the twins' segments. They propose last.
+	deceived           int  // see burstStage
 
 	life time.Duration // of the twins' items, if not burstLife
 }
@@ -42,10 +45,11 @@ const burstLife = 110 * time.Second
 
 type burstStage struct {
 	*stage.Stage
-	first int // the first builder, which alone has the twins' second segments
-	nonce uint64
-	sent  map[int]int // bytes in this tick, by giver
-	cut   bool
+	first    int // the first builder, which alone has the twins' second segments
+	nonce    uint64
+	sent     map[int]int // bytes in this tick, by giver
+	cut      bool
+	deceived int // builders that the hostile ones tell that they keep everything: the first, and then the last honest ones
 }
 
 func (s *burstStage) name(row set.Tick, relay int) set.Name {
@@ -137,7 +141,7 @@ func (s *burstStage) call(from int, offer bequest.Offer) bequest.Offered {
 		answer, ok = s.builder(offer.Heir).Answer(bequest.Giver{Seat: from}, offer.Listed())
 	} else {
 		for i := range offer.Assets {
-			if !s.cut || from != s.first {
+			if place := (burstHonest - from + s.first) % burstHonest; place >= s.deceived && (!s.cut || place > 0) {
 				answer.Lacking.Add(i)
 			}
 			answer.Room.Add(i)
@@ -181,7 +185,7 @@ func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 	running := 2 * burstBuilders * min(b.shards, 2) // relays, which confirm the builders' clocks
 	network := fixture.NewChain(250*b.shards, burstBuilders, burstBlockTicks*set.DefaultTick)
 	network.Genesis.Shards, network.Genesis.SegmentItems = b.shards, 2500
-	s := &burstStage{first: len(network.Genesis.Relays), sent: map[int]int{}}
+	s := &burstStage{first: len(network.Genesis.Relays), sent: map[int]int{}, deceived: b.deceived}
 	s.Stage = stage.NewWith(network, func(n int) bool { return n < running || s.first <= n && n < s.first+burstHonest })
 	s.Intercept = s.intercept
 	s.Ticks(16)
@@ -195,7 +199,7 @@ func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 		}
 		return segments
 	}
-	for turn := 0; (b.spoilers > 0 || b.leaps) && turn < b.hostile*9/8+40; turn++ { // these use up the hostile allowances, and the common room
+	for turn := 0; (b.spoilers > 0 || b.leaps || b.spent > 0) && turn < b.hostile*9/8+40; turn++ { // these use up the hostile allowances, and the common room
 		row := s.Genesis.Tick().At(s.Time()) - set.Tick(2*turn/b.hostile+16)
 		if s.bequeath(turn, rivals(row, item.MaxBundle, turn%b.hostile, b.hostile)); turn%(burstBuilders-burstHonest) == 0 {
 			s.Ticks(1)
@@ -204,6 +208,11 @@ func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 	if b.cut {
 		s.setCut(true)
 		s.Ticks(8)
+	}
+	for turn := range b.spent { // each half as large as the last, so that they leave no room
+		third := []*set.Segment{s.segment(s.name(s.Genesis.Tick().At(s.Time())-set.Tick(16+turn), running), item.MaxBundle>>turn)}
+		s.call(s.first+burstHonest+turn, bequest.Offer{Heir: s.first + 1, Assets: bequest.Under(nil, s.prove(third).Input(), third)})
+		s.Ticks(4)
 	}
 	clear(s.sent)
 	var ledger chain.Ledger
@@ -238,6 +247,8 @@ func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 			segments, first, step := theirs, i-1, burstHonest-1
 			if i == 0 {
 				segments, first, step = ours, 0, 1
+			} else if i >= burstHonest-b.sharers {
+				segments = ours
 			}
 			if 0 <= tick && tick <= b.repeats {
 				versions := slices.Clone(decoys)

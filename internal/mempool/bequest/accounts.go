@@ -87,7 +87,7 @@ func (w *Will) Vouchable(segments []*set.Segment, equivocates, strained func(gen
 	})
 }
 
-// Released returns, once, each segment that Vouchable has kept back and that a quorum now has room for.
+// Released returns, once, each segment that Vouchable has kept back and that a quorum now know to be secured.
 func (w *Will) Released() (segments []*set.Segment) {
 	for _, e := range w.order {
 		segments = w.release(segments, e)
@@ -104,10 +104,10 @@ func (w *Will) ReleasedBy(o Offered) (segments []*set.Segment) {
 }
 
 func (w *Will) release(segments []*set.Segment, e *entry) []*set.Segment {
-	if e == nil || !e.withheld || !w.secured(e) {
+	if e == nil || !e.withheld || !w.widelyKnown(e) {
 		return segments
 	}
-	e.withheld, e.released = false, w.available(e)
+	e.withheld = false
 	return append(segments, e.Segment)
 }
 

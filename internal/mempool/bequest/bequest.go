@@ -108,7 +108,9 @@ type (
 		Rivalled set.Bitmap // those of the lacking whose names are live there
 		// Room has what the heir will keep and propose whatever else comes, or would if it were sent now.
 		Room set.Bitmap
-		Busy bool // it takes no bequest from this giver now
+		// Of what it holds and has room for, it knows some to be secured, and is still asking the other builders about some.
+		Secured, Asking set.Bitmap
+		Busy            bool // it takes no bequest from this giver now
 		// Debts answer an empty list: see Survey.
 		Debts []Debt
 	}
@@ -269,7 +271,7 @@ type Call func(request []byte) (answer []byte, _ error)
 func (o Offer) Make(call Call) Offered {
 	encoded, err := call(o.List())
 	r := codec.NewReader(encoded)
-	answer := Answer{r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bool(), readDebts(&r)}
+	answer := readAnswer(&r)
 	if cmp.Or(err, r.Finish()) != nil {
 		return o.Failure()
 	}
@@ -312,11 +314,22 @@ func (h *Heir) Answer(request []byte) ([]byte, error) {
 	if h.lacked = !answer.Lacking.Empty() && !answer.Busy; !ok {
 		return nil, errNotWanted
 	}
+	return answer.bytes(), nil
+}
+
+// bytes puts Secured and Asking in places of Rivalled that are not lacking. An older giver ignores those, and waits for room while the heir is asking.
+func (a Answer) bytes() []byte {
 	w := codec.AppendTo(nil)
-	w.Bitmap(answer.Lacking)
-	w.Bitmap(answer.Rivalled)
-	w.Bitmap(answer.Room)
-	w.Bool(answer.Busy)
-	writeDebts(&w, answer.Debts)
-	return w.Buffer(), nil
+	w.Bitmap(a.Lacking)
+	w.Bitmap(a.Rivalled.Or(a.Secured).Or(a.Asking))
+	w.Bitmap(a.Room.Minus(a.Asking))
+	w.Bool(a.Busy)
+	writeDebts(&w, a.Debts)
+	return w.Buffer()
+}
+
+func readAnswer(r *codec.Reader) Answer {
+	lacking, marked, room := r.Bitmap(MaxListed), r.Bitmap(MaxListed), r.Bitmap(MaxListed)
+	held := marked.Minus(lacking)
+	return Answer{Lacking: lacking, Rivalled: marked.And(lacking), Room: room.Or(held), Secured: held.And(room), Asking: held.Minus(room), Busy: r.Bool(), Debts: readDebts(r)}
 }

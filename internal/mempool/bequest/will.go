@@ -29,29 +29,31 @@ func Pace(g *genesis.Genesis) int { return seatedBytes / len(g.Builders) }
 // A Will offers a node's estate to every builder, and knows which of them hold each segment.
 // It has one call to each at a time, so a slow heir holds up no other.
 type Will struct {
-	cfg     core.Config
-	emit    func(core.Effect)
-	ticks   int
-	quorum  int
-	seated  bool
-	entries map[item.Hash]*entry
-	order   []*entry
-	heirs   []heir   // by builder
-	awaited []*entry // see Wake
+	cfg      core.Config
+	emit     func(core.Effect)
+	ticks    int
+	quorum   int
+	builders int
+	seated   bool
+	entries  map[item.Hash]*entry
+	order    []*entry
+	heirs    []heir   // by builder
+	awaited  []*entry // see Wake
 	accounts
 }
 
 type entry struct {
 	Asset
-	holders            set.Bitmap // the builders that have last said so
-	told               set.Bitmap // those of them that need no reminder yet
-	keepers            set.Bitmap // those of them that have room for it
-	lackers            set.Bitmap // the builders that have last said that they lack it, or room for it
-	reached            set.Bitmap // the builders that have ever been holders
-	secured            bool       // a quorum have been keepers
-	heldAt             int        // the last tick at which it was in the estate
-	withheld, released bool       // see Will.Vouchable
-	rank               rank       // as of the last sorting
+	holders      set.Bitmap // the builders that have last said so
+	told         set.Bitmap // those of them that need no reminder yet
+	keepers      set.Bitmap // those of them that have room for it
+	lackers      set.Bitmap // the builders that have last said that they lack it, or room for it
+	sure, asking set.Bitmap // the keepers that know it to be secured, and those that have yet to find out
+	reached      set.Bitmap // the builders that have ever been holders
+	secured      bool       // see secured.go
+	heldAt       int        // the last tick at which it was in the estate
+	withheld     bool       // see Will.Vouchable
+	rank         rank       // as of the last sorting
 }
 
 // A rank is how likely it is that a client was told `replicated` on this builder's word. What a bequest has room for goes by rank first.
@@ -71,7 +73,7 @@ func (w *Will) rankOf(e *entry) rank {
 		return onlyListed
 	case e.Reserved:
 		return reserved
-	case e.Inherited || e.withheld || e.Waits:
+	case e.Inherited || e.withheld && !e.secured || e.Waits:
 		return unvouched
 	case 2*(1+e.holders.Len()) >= w.quorum:
 		return widelyHeld
@@ -104,7 +106,7 @@ func (w *Will) Tick(estate []Asset, seats *roster.Roster) {
 	if len(w.order) == 0 && w.cfg.Genesis.IsRelay(w.cfg.Self) { // a builder may have probes before the next tick
 		return
 	}
-	w.quorum, w.seated = roster.Quorum(seats.Builders()), !seats.Latest(w.cfg.Self).Follows(w.cfg.Term)
+	w.builders, w.quorum, w.seated = seats.Builders(), roster.Quorum(seats.Builders()), !seats.Latest(w.cfg.Self).Follows(w.cfg.Term)
 	if grown || slices.ContainsFunc(w.order, func(e *entry) bool { return e.rank != w.rankOf(e) }) {
 		w.sortFairly()
 	}
@@ -254,8 +256,11 @@ func (w *Will) Offered(o Offered) {
 			mark(&e.reached, index, holds || e.reached.Has(index))
 			mark(&e.keepers, index, keeps)
 			mark(&e.lackers, index, !keeps)
+			mark(&e.sure, index, keeps && o.Secured.Has(i))
+			mark(&e.asking, index, keeps && o.Asking.Has(i))
 			e.secured = w.secured(e)
-			mark(&e.told, index, keeps || holds && (e.Inherited || e.secured))
+			awaited := e.asking.Has(index) && (e.withheld || !e.secured)
+			mark(&e.told, index, !awaited && (keeps || holds && (e.Inherited || e.secured && !e.withheld)))
 		}
 	}
 }
@@ -278,8 +283,5 @@ func (w *Will) Available() map[item.Hash]bool {
 	return available
 }
 
-// available stays true of a segment that the builder has vouched for on a quorum's word, or hostile builders could take theirs back.
-func (w *Will) available(e *entry) bool { return e.released || 1+e.holders.Len() >= w.quorum }
-
-// secured takes a quorum even in a cut. Any fewer may be hostile, but for too few honest ones to get the segment into a block.
-func (w *Will) secured(e *entry) bool { return e.secured || 1+e.keepers.Len() >= w.quorum }
+// available stays true of a segment that is secured, or hostile builders could take their word back.
+func (w *Will) available(e *entry) bool { return e.secured || 1+e.holders.Len() >= w.quorum }

@@ -37,6 +37,7 @@ type Orphan struct {
 	*gift      // nil if it is the builder's own
 
 	senders set.Bitmap // the builders that have sent it while it was reserved
+	secured bool
 }
 
 // A gift is the bequest that an orphan came in. All of it may stay in memory while any of its orphans does.
@@ -49,7 +50,7 @@ type gift struct {
 func (o Orphan) Own() bool { return o.gift == nil }
 
 // Rationed reports whether nothing has paid for the orphan: neither its origin's credit, nor its allowance, nor a former key's.
-func (o Orphan) Rationed() bool { return o.Secondhand && !o.Reserved }
+func (o Orphan) Rationed() bool { return o.Secondhand && !o.Reserved && !o.secured }
 
 // Pool is a builder's orphans.
 type Pool struct {
@@ -113,6 +114,16 @@ func (p *Pool) find(s *set.Segment) *Orphan {
 		}
 	}
 	return nil
+}
+
+// Holds reports whether a segment is one of the orphans.
+func (p *Pool) Holds(s *set.Segment) bool { return p.find(s) != nil }
+
+// Unration frees the orphans that have been paid for at other builders: see bequest.Will.Secured.
+func (p *Pool) Unration(secured func(digest item.Hash) bool) {
+	for _, o := range p.orphans {
+		o.secured = o.secured || secured(o.Digest())
+	}
 }
 
 // Owns reports whether a segment is one of the builder's own orphans.

@@ -1,0 +1,46 @@
+package bequest
+
+import (
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A segment is secured once a quorum keep it. Over half of the honest builders have then charged it to its origin, so no origin can have many such.
+// But hostile builders may say so to one builder alone, which could convince no other. So word of it spreads as in Bracha's reliable broadcast.
+//
+// Invariant: a builder gives a voucher that it has withheld only once a quorum know that the segment is secured, or all keep it.
+// Over a third of the builders, all honest, then say so. Every other believes them, and takes the segment outside its ration.
+
+// secured takes a quorum even in a cut. Any fewer may be hostile, but for too few honest ones to get the segment into a block.
+func (w *Will) secured(e *entry) bool {
+	keepers := e.keepers.Len()
+	if rationed := e.Inherited && e.Under == nil; !rationed {
+		keepers++
+	}
+	return e.secured || keepers >= w.quorum || e.sure.Len() > w.builders-w.quorum
+}
+
+// widelyKnown also counts the keepers that have asked nobody, since they have vouched at once or are of an older release.
+func (w *Will) widelyKnown(e *entry) bool {
+	return 1+e.keepers.Len()-e.asking.Len() >= w.quorum || 1+e.keepers.Len() >= w.builders
+}
+
+// Secured reports whether the builder knows that of a segment.
+func (w *Will) Secured(digest item.Hash) bool {
+	e := w.entries[digest]
+	return e != nil && e.secured
+}
+
+// Tell adds to an heir's answer what it knows of the segments that it holds. It will ask about each of its orphans, if it has yet to.
+func (w *Will) Tell(a *Answer, list []Listed, isOrphan func(*set.Segment) bool) {
+	for i, l := range list {
+		switch digest := l.Stub.Digest(); {
+		case a.Lacking.Has(i):
+		case w.Secured(digest):
+			a.Room.Add(i)
+			a.Secured.Add(i)
+		case a.Room.Has(i) && (w.entries[digest] != nil || isOrphan(l.Stub)):
+			a.Asking.Add(i)
+		}
+	}
+}
