@@ -114,7 +114,9 @@ func (b *Builder) sample() (sampled []*set.Segment) {
 		origins.Add(origin)
 	}
 	for _, r := range rows {
-		sampled = append(sampled, r.Pick(origins.And(r.Live))...)
+		if !b.mesh.Pool().Fresh(r.ID) { // until then exports and the mesh may show the rival
+			sampled = append(sampled, r.Pick(origins.And(r.Live))...)
+		}
 	}
 	return sampled
 }

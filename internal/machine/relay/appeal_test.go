@@ -12,10 +12,8 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// Relay 0's peers pass nothing on, and every builder ends its links at once, as one does whose places liars have taken.
-func TestARelayThatGetsNoPlaceHasItsItemsIncluded(t *testing.T) {
-	s := withFourBuilders(t)
-	s.blocks(4)
+// giveNoPlace has relay 0's peers pass nothing on, and every builder end its links at once, as one does whose places liars have taken.
+func giveNoPlace(s *stage.Stage) {
 	s.Intercept = func(from int, effect core.Effect) core.Effect {
 		send, sends := effect.(core.Send)
 		switch {
@@ -31,6 +29,22 @@ func TestARelayThatGetsNoPlaceHasItsItemsIncluded(t *testing.T) {
 		}
 		return effect
 	}
+}
+
+func TestWithNoChainARelayThatGetsNoPlaceReachesEveryBuilder(t *testing.T) {
+	s := contest{stage.New(fixture.NewChain(3, 4, 0))}
+	giveNoPlace(s.Stage)
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, body)
+	if s.Ticks(40); s.buildersWithout(body) != nil {
+		t.Errorf("the builders %v lack the item", s.buildersWithout(body))
+	}
+}
+
+func TestARelayThatGetsNoPlaceHasItsItemsIncluded(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(4)
+	giveNoPlace(s.Stage)
 	var bodies []item.Body
 	for range 3 {
 		bodies = append(bodies, lasting(s.Stage, 15*time.Second))

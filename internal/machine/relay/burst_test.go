@@ -32,7 +32,6 @@ type burst struct {
 	spoilers           int  // bundles that hostile clients then send the twin. A hostile builder bequeaths those, and nobody vouches for them.
 	unfit              bool // the rivals link to nothing, so no block takes them away
 	cut                bool // during the rows the builder reaches only the hostile ones, which then tell it that they keep everything
-	spent              int  // bundles of a third process, with which hostile builders spend the twin's allowance beyond the cut
 	sharers            int  // further honest builders that have the twins' segments. They propose last.
 	deceived           int  // see burstStage
 
@@ -199,7 +198,7 @@ func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 		}
 		return segments
 	}
-	for turn := 0; (b.spoilers > 0 || b.leaps || b.spent > 0) && turn < b.hostile*9/8+40; turn++ { // these use up the hostile allowances, and the common room
+	for turn := 0; (b.spoilers > 0 || b.leaps) && turn < b.hostile*9/8+40; turn++ { // these use up the hostile allowances, and the common room
 		row := s.Genesis.Tick().At(s.Time()) - set.Tick(2*turn/b.hostile+16)
 		if s.bequeath(turn, rivals(row, item.MaxBundle, turn%b.hostile, b.hostile)); turn%(burstBuilders-burstHonest) == 0 {
 			s.Ticks(1)
@@ -208,11 +207,6 @@ func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 	if b.cut {
 		s.setCut(true)
 		s.Ticks(8)
-	}
-	for turn := range b.spent { // each half as large as the last, so that they leave no room
-		third := []*set.Segment{s.segment(s.name(s.Genesis.Tick().At(s.Time())-set.Tick(16+turn), running), item.MaxBundle>>turn)}
-		s.call(s.first+burstHonest+turn, bequest.Offer{Heir: s.first + 1, Assets: bequest.Under(nil, s.prove(third).Input(), third)})
-		s.Ticks(4)
 	}
 	clear(s.sent)
 	var ledger chain.Ledger

@@ -123,7 +123,7 @@ func (o *Outbox) Pursue() {
 func (o *Outbox) appeal() {
 	longOverdue := func(u unvouched) bool {
 		wait := 2 * voucherWait
-		if u.backlog {
+		if u.backlog || !o.mesh.Chain().Exists() { // no block is missed, and builders that are only slow are spared the call
 			wait += slowTry
 		}
 		return o.mesh.Steady()-u.since >= o.cfg.Genesis.Tick().Of(wait)
