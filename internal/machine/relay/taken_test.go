@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/machine/builder"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -123,7 +124,9 @@ func TestWithNoChainATwinsReplicatedItemReachesEveryBuilder(t *testing.T) {
 	rivals := s.signRivals(90*time.Second, contestBuilders[2:]...)
 	body := lasting(s.Stage, time.Minute)
 	confirm(t, s.Stage, 0, body)
-	if s.Ticks(30); s.buildersWithout(body) != nil {
+	s.Ticks(6)
+	late := s.buildersWithout(body)
+	if s.Ticks(24); s.buildersWithout(body) != nil {
 		t.Errorf("the builders %v lack the item", s.buildersWithout(body))
 	}
 	rival := slices.Collect(rivals.Set.Segments())[0].IDs()[0]
@@ -146,4 +149,5 @@ func TestWithNoChainATwinsReplicatedItemReachesEveryBuilder(t *testing.T) {
 			}
 		}
 	}
+	knownbug.Expect(t, 710, late != nil, "the builders %v lack the item after six ticks", late)
 }
