@@ -82,6 +82,7 @@ func (r *Roster) ExitAt(n genesis.Node) item.Time {
 func (r *Roster) Queued() []genesis.Node { return slices.Sorted(maps.Keys(r.exits)) }
 
 // Stays reports whether no builder's seat but those in the queue can change hands before a time, if this was the roster at an earlier date.
+// If so, one in the queue can do so only from ExitAt: a later block moves that date back no further than it could announce any seat for.
 func (r *Roster) Stays(asOf, until item.Time) bool {
 	return r.g.Engine != "" || r.g.BlockInterval() == 0 || !r.g.NoExitQueue && until <= asOf.Add(ExitDelay)
 }

@@ -63,14 +63,18 @@ func TestAThirdOfTheBuildersMakeReplicatedOnlyWhatExpiresBeforeAnyCanHaveLeft(t 
 	}
 }
 
-func TestABuilderInTheExitQueueCountsOnlyTowardsAQuorum(t *testing.T) {
+func TestABuilderThatMayLeaveBeforeAnItemExpiresCountsOnlyTowardsAQuorum(t *testing.T) {
 	const relays, leaver = 3, 3
 	for _, c := range []struct {
 		synced []int
 		want   core.Code
 	}{{[]int{leaver, 4}, core.CodeUnconfirmed}, {[]int{4, 5}, ""}} {
 		s := stage.New(fixture.NewChain(relays, 4, time.Second).With(fixture.Dated))
-		s.Relay(0).Follower().Adopt(chain.TrustIn(throughTheQueue(s, leaver, genesis.Member{})[0]))
+		r := throughTheQueue(s, leaver, genesis.Member{})[0]
+		s.Pass(r.ExitAt(leaver).Sub(s.Time()) - time.Minute + time.Second)
+		r = r.With(&roster.Amendment{Number: 2, Height: 2, Time: s.Time(), From: s.Genesis.Tick().At(s.Time())}) // which dates the other seats' lease
+		s.Relay(0).Follower().Adopt(chain.TrustIn(r))
+		s.RecallAsWitnessed(0, r)
 		if failDisks(s, c.synced...); told(t, s, 0, lasting(s, time.Minute)) != c.want {
 			t.Errorf("with the vouchers of nodes %v, the answer is not %q", c.synced, c.want)
 		}

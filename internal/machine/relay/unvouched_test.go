@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 func TestLostVouchersComeAgainThoughTheItemsBatchIsDecided(t *testing.T) {
@@ -88,6 +87,7 @@ func TestABuilderInTheExitQueueCountsForAnItemThatExpiresBeforeItLeaves(t *testi
 	s := stage.New(fixture.NewChain(3, 4, time.Second).With(fixture.Dated))
 	s.Relay(0).Follower().Adopt(chain.TrustIn(throughTheQueue(s, leaver, genesis.Member{})[0]))
 	failDisks(s, leaver, leaver+1)
-	code := told(t, s, 0, lasting(s, 10*time.Second))
-	knownbug.Expect(t, 909, code == core.CodeUnconfirmed, "half of the builders have vouched, and neither can leave for minutes")
+	if code := told(t, s, 0, lasting(s, 10*time.Second)); code != "" {
+		t.Errorf("half of the builders have vouched, neither can leave for minutes, and the answer is %q", code)
+	}
 }

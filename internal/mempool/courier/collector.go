@@ -100,7 +100,7 @@ func (c *Collector) Enough(s *set.Segment) bool {
 	for _, n := range r.Queued() {
 		if holder := r.Latest(n); holder.Vacant() {
 			most++
-		} else if vouched.Has(n - len(c.cfg.Genesis.Relays)) {
+		} else if vouched.Has(n-len(c.cfg.Genesis.Relays)) && r.ExitAt(n) < s.Expiry() {
 			staying--
 		}
 	}
