@@ -74,7 +74,7 @@ func TestABuilderThatMayLeaveBeforeAnItemExpiresCountsOnlyTowardsAQuorum(t *test
 		s.Pass(r.ExitAt(leaver).Sub(s.Time()) - time.Minute + time.Second)
 		r = r.With(&roster.Amendment{Number: 2, Height: 2, Time: s.Time(), From: s.Genesis.Tick().At(s.Time())}) // which dates the other seats' lease
 		s.Relay(0).Follower().Adopt(chain.TrustIn(r))
-		s.RecallAsWitnessed(0, r)
+		s.Relay(0).Follower().Rely(chain.TrustIn(r).Checkpoint)
 		if failDisks(s, c.synced...); told(t, s, 0, lasting(s, time.Minute)) != c.want {
 			t.Errorf("with the vouchers of nodes %v, the answer is not %q", c.synced, c.want)
 		}
