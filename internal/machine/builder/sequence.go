@@ -61,15 +61,26 @@ func (b *Builder) lastOwed() set.Tick {
 }
 
 // leftOut names the live segments that a proposal's proofs don't reach. Their origins' next segments have no links to them yet.
-// So that those keep their order, it names them too, unless they are of an overdue row or have an item that expires before the next block.
+// So that those keep their order, it names them too, unless they are of an overdue row. Nor does it name one
+// with an item that expires before the next block, or any earlier one, since that may link to it.
 func leftOut(live snapshot, reaches func(set.Name) bool, overdue set.Tick, next item.Time) map[set.Name]bool {
-	left, behind := map[set.Name]bool{}, map[genesis.Seat]bool{}
+	left, behind, held := map[set.Name]bool{}, map[genesis.Seat]bool{}, map[genesis.Seat][]set.Name{}
 	for _, r := range live {
 		for _, s := range r.segments {
-			name, seat := s.Name(), genesis.SeatOf(s.Name())
-			if !reaches(name) || name.Tick > overdue && behind[seat] && !expiresBy(s, next) {
+			switch name, seat := s.Name(), genesis.SeatOf(s.Name()); {
+			case !reaches(name):
 				left[name], behind[seat] = true, true
+			case !behind[seat] || name.Tick <= overdue:
+			case expiresBy(s, next):
+				held[seat] = nil
+			default:
+				held[seat] = append(held[seat], name)
 			}
+		}
+	}
+	for _, names := range held {
+		for _, name := range names {
+			left[name] = true
 		}
 	}
 	return left
