@@ -33,7 +33,7 @@ func (w *Will) Wake() {
 		case offer.Assets == nil || !h.seated || h.calling || h.failed && w.ticks < h.callAt:
 		case !h.done && w.ticks >= h.callAt: // or these calls would put its turn off for ever
 			w.call(i)
-		case h.questions < QuestionsInTick:
+		case h.questions < QuestionsInTick, h.questions == QuestionsInTick && h.asking: // an heir allows for one more
 			h.calling, h.questions = true, h.questions+1
 			w.emit(offer)
 		}

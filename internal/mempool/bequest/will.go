@@ -32,6 +32,7 @@ type Will struct {
 	cfg      core.Config
 	emit     func(core.Effect)
 	ticks    int
+	hurried  int // the last tick in which heirs that were asking are called again at once
 	quorum   int
 	builders int
 	seated   bool
@@ -87,6 +88,7 @@ type heir struct {
 	calling, done bool // it is done if it has been told of all
 	seated        bool // another node has its seat
 	failed        bool // its last call
+	asking        bool // by its last answer, about a segment whose voucher is withheld
 	questions     int  // in this tick
 	// In ticks: when it may be called, sent a bequest, and reminded.
 	callAt, sendAt, remindAt int
@@ -117,6 +119,9 @@ func (w *Will) Tick(estate []Asset, seats *roster.Roster) {
 		h.questions = 0
 		if h.seated = !holder.Vacant() && (builder != w.cfg.Self || !w.seated); !h.seated || len(w.order) == 0 {
 			continue
+		}
+		if h.asking && w.ticks <= w.hurried {
+			h.asking, h.callAt = false, w.ticks
 		}
 		if w.ticks >= h.remindAt {
 			w.remind(i)
@@ -258,7 +263,10 @@ func (w *Will) Offered(o Offered) {
 			mark(&e.lackers, index, !keeps)
 			mark(&e.sure, index, keeps && o.Secured.Has(i))
 			mark(&e.asking, index, keeps && o.Asking.Has(i))
-			e.secured = w.secured(e)
+			if !e.secured && w.secured(e) && e.withheld {
+				w.hurried = w.ticks + seatedTicks
+			}
+			e.secured, h.asking = w.secured(e), h.asking || e.withheld && e.asking.Has(index)
 			awaited := e.asking.Has(index) && (e.withheld || !e.secured)
 			mark(&e.told, index, !awaited && (keeps || holds && (e.Inherited || e.secured && !e.withheld)))
 		}
