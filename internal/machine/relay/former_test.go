@@ -69,13 +69,21 @@ func TestABuilderThatMayLeaveBeforeAnItemExpiresCountsOnlyTowardsAQuorum(t *test
 		synced []int
 		want   core.Code
 	}{{[]int{leaver, 4}, core.CodeUnconfirmed}, {[]int{4, 5}, ""}} {
-		s := stage.New(fixture.NewChain(relays, 4, time.Second).With(fixture.Dated))
-		r := throughTheQueue(s, leaver, genesis.Member{})[0]
-		s.Pass(r.ExitAt(leaver).Sub(s.Time()) - time.Minute + time.Second)
-		r = r.With(&roster.Amendment{Number: 2, Height: 2, Time: s.Time(), From: s.Genesis.Tick().At(s.Time())}) // which dates the other seats' lease
-		s.Relay(0).Follower().Adopt(chain.TrustIn(r))
-		s.Relay(0).Follower().Rely(chain.TrustIn(r).Checkpoint)
-		if failDisks(s, c.synced...); told(t, s, 0, lasting(s, time.Minute)) != c.want {
+		s := withFourBuilders(t)
+		r, d := roster.New(s.Genesis), fixture.Must(s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
+		if err := d.Grant(r, s.ID, roster.AppendRequests(nil, s.Request(r, leaver, genesis.Member{}, fixture.Key(4), fixture.Key(5), fixture.Key(6)))); err != nil {
+			t.Fatal(err)
+		}
+		announcement := core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block), Census: s.ledger.Apply(d.Head, d.Batch)}
+		s.Records.Add(announcement.Notice, d.Batch)
+		for builder := relays; builder < len(s.Nodes); builder++ {
+			s.Post(builder, announcement)
+		}
+		s.Ticks(1)
+		for exit := announcement.Notice.Amend(r).ExitAt(leaver); s.Time().Add(time.Minute) <= exit; {
+			s.blocks(1)
+		}
+		if failDisks(s.Stage, c.synced...); told(t, s.Stage, 0, lasting(s.Stage, time.Minute)) != c.want {
 			t.Errorf("with the vouchers of nodes %v, the answer is not %q", c.synced, c.want)
 		}
 	}
