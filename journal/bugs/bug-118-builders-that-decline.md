@@ -55,7 +55,7 @@ On real processes an appeal was seen only on [a thin line](bug-770-a-line-too-th
 **Cost.** A hostile relay can now spend its allowance with no builder's help. At full size a hostile tenth can have each builder check 2.5 more proofs a tick, and hold 128 MiB of calls.
 
 **Still open.** Liars still keep the places, so the relay gets no vouchers and answers `unconfirmed`. Each hostile builder that it calls costs it 4 to 20 s.
-After about 1,100 such items its segments are excess, and have only the common room, which liars can fill. With no chain there are no appeals.
+After about 1,100 such items its segments are excess, and have only the common room, which liars can fill. Since [bug 710](bug-710-twins-split-the-builders.md) there are appeals with no chain too. Left to try: such a relay could refuse what would be excess.
 
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The trials with places did fail, for the reason given. The cost of appeals is understated in two ways, beside [bug 885](bug-885-an-opening-takes-quadratic-time.md). Neither was played.
 A bequest stays in memory whole until its reserved orphans are merged, and the 128 MiB don't count that. So a hostile tenth can have a builder hold up to 400 bequests of over 3 MB each, and as few as two are merged in a tick. That is now mended, as [bug 932](bug-932-appeals-stay-in-memory.md).

@@ -60,3 +60,25 @@ The likely cause, which was not traced: a block has only 2,048 items of a known 
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. Nothing here shows that no fix is possible. The attempt on the first row was measured once and not traced, so it says nothing sure about prints.
 A starting builder need not choose between waiting for a quorum and not waiting. It could withhold vouchers only until the builders in its reach have answered or timed out, which would close the second case and spare a halt.
 The survey also learns nothing while hostile and absent builders leave only a third to report.
+
+## A segment at just 14 honest builders (fixed)
+
+That row was a loss, and a developer reproduced it in virtual time. Fourteen honest builders of 40 have a twin's excess segments, and get no turn. The 13 hostile ones tell one of them that they keep those too, and bequeath 25 hostile relays' rivals without end.
+Of 14 segments that were vouched for, 6 missed the second block, and **2 were in none of 11 honest blocks,** which is 40 s.
+
+**Cause.** Only the voucher knew that a quorum kept the segments. To every other builder they looked like the hostile rivals, and shared the ration with those.
+
+**Fix.** The missing invariant: **what a builder vouches for on a quorum's word, every honest builder can come to know.** A voucher now waits until a quorum know that a quorum keep the segment, as in Bracha's reliable broadcast.
+Fourteen honest builders then say so, which convinces any other, and the segment leaves the ration (`bequest/secured.go`). If all builders keep it, there is no second round.
+With one builder deceived, the excess segments now get no voucher. With all 14 deceived they do, and all are in the second block.
+
+**Tests.** `TestWhatABareQuorumKeepsIsIncludedIfItIsVouchedFor`, with the tag `sweeps`, and `TestWordThatASegmentIsSecuredSpreadsBeforeAnyVoucher`. The attack was not played on real processes.
+
+**Cost.** One more round trip for an excess segment while any builder is down or hostile: [bug 941](bug-941-a-second-round-before-a-voucher.md). Simulated `bundles` and `gateway` have the same figures as before.
+Hostile relays' orphans skip the ration too, once over half of the honest builders have charged them to their origins. The answer uses bits that were always clear, so the protocol's number stays. An older builder counts as knowing, so the invariant needs the honest ones upgraded.
+
+## The last resort, tried
+
+What is left is the segments that are vouched for at once. A trial made every voucher wait for a quorum. In simulated `inclusion`, 28.5% of the requests then ended `unconfirmed`, against none, and no halt would have any `replicated`.
+It was not kept, since it saved no item that we could lose. A twin's whole allowance was spent beyond a cut, among 25 hostile relays, and one builder vouched for a further bundle: the ration still got that into the second block. More hostile relays were not tried.
+Nor would it mend the first two rows. Thirteen honest proposers can lack a segment that a quorum keep, and no rule on vouchers makes its bytes travel sooner.

@@ -26,3 +26,11 @@ The runs on real machines were not repeated, and none of their items was traced.
 **Tests.** That scenario fails with one more violation than its mark if the fix is undone. `TestAnOwedSegmentDoesNotPassOneThatIsOutOfReach`, in `builder`, is the first row, and is expected to fail.
 
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The first row is a true conflict between two promises. For the other two, no fix has been ruled out or tried: the hint costs a format, and at most one block.
+
+## An attempt: the hint
+
+It needs no new format, since a link whose time has passed binds no voter. A relay gave each segment such a link to its last live one. A proposer held the segment back for it, unless the segment was overdue, or its origin had an item that could not wait.
+On the stage, a segment whose predecessor was missing then waited until it was overdue.
+
+With the audit made to count every overtaking, faults included, simulated `crashes-chain` had 154 with hints and 154 without. `slowed` and `expiring` had none either way. **It was not kept.**
+The likely cause, which was not traced: a segment that a fault keeps from the proposer is later than the next one may wait. Whenever it is, inclusion within two blocks and order can't both hold.

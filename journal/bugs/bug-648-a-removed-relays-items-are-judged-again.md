@@ -55,3 +55,19 @@ The relay still resubmits, since it would not hear of being revoked, so its item
 
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The two runs stand for a key that is shut out. Retiring ends the loss only for a relay that runs, and reaches a builder itself, within its items' lives. If it reaches only relays, they still judge its items.
 On real processes the fix held, but it caused bugs [886](bug-886-a-retired-key-meets-the-next-keys-links.md), [887](bug-887-a-retired-key-strains-the-next.md) and [888](bug-888-a-revocation-undoes-a-move.md).
+
+## An attempt: refuse while the seat is in doubt
+
+The table's first way was built: a relay refused every item once its newest block was older than an interval and 12 ticks.
+
+| in virtual time, once each | result |
+| --- | --- |
+| `busy-side-of-a-cut` | 14,156 of 25,027 items refused |
+| the relay's own tests | 27 fail, among them those of order, seats and `replicated` in a halt |
+| `TestTheFirstItemStartsTheChainAfterALongOutage` | Fails. After an outage the chain waits for an item to bear its time out, and the relays now wait for a block. |
+
+**It was not kept.** It adds that halt to every long outage, and still leaves the loss open: the unheard block may come early, and end the term up to an interval before the relay stops. To stop at 12 ticks would refuse items between any two blocks that are over 6 s apart.
+
+**Left to try,** by reading. A thief can already [date a segment within its term](../removed-keys.md#what-cant-be-taken-away), unjudged, if the items expire within 121 s of the term's end. So for those items the two runs need not end differently.
+The honest relay could sign them again under such a date, and need refuse only items that expire over 127 s after its newest block. No builder's rule would change.
+It was not built, since the stock program would then do for a thief what now takes a changed one. `TestAFormerKeyGetsNothingCarriedThatIsDeclined` and `retired-and-revoked` forbid that.

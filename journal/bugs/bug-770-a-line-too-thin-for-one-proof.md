@@ -27,6 +27,30 @@ And while it went on taking its peers' proofs and trying builders, the first app
 
 **Still open.** The relay can't know its line before it has tried it, so some line is always too thin for what it took meanwhile. What fills a line of 120 kbit/s, on which a proof should take 9 s, was not traced.
 
-**Expected failure:** `open/a-line-too-thin-for-one-proof`, whose items live for 25 s. The simulator also lets closed links send all that they had begun, so no appeal gets through there.
-
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The argument holds only for a line that can't carry one proof within an item's life, which is under 20 kbit/s for 60 s. Above that the limit is the call's 16 s, which is a choice. So the loss at 120 kbit/s has a fix left to try.
+
+## What filled the line
+
+The sockets of a relay at 120 kbit/s showed three things.
+
+| cause | fix |
+| --- | --- |
+| Links die during an appeal, and the relay dials again, at several KB a handshake. | It dials nobody meanwhile. |
+| A connection that was closed in the middle of a proof went on sending up to 64 KB. | It is reset. |
+| A call that was getting on ended at 16 s. The next waited for another proof to be lost, and had no longer. | The next follows at once, with twice the time, up to 120 s. |
+
+| real processes, one run each | expired before | now |
+| --- | --- | --- |
+| 120 kbit/s, lives of 60 s | 12 of 15 | 0 of 18 |
+| 200 kbit/s, lives of 25 s | 5 of 15 | 0 of 14; but 14 of 29 in a second run, which still accepted items at 16 s |
+| 60 kbit/s, lives of 60 s | 16 of 16 | 16 of 16 |
+
+**Tests.** `regressions/an-appeal-needs-more-time`, `TestAnAppealThatRunsOutOfTimeOnAChokedLineIsFollowedAtOnceByALongerOne` and `TestClosingDropsWhatIsUnsentOnlyIfItCutsAWriteShort` fail without the fix.
+The simulator now drops a closed link's unsent bytes too. That alone makes `a-line-too-thin-for-one-proof` pass. It is kinder than a real line at 60 kbit/s.
+
+**Cost.** A hostile builder can draw a later appeal out for longer. A hostile relay's appeal can hold its room at a builder for 120 s, within the same 128 MiB.
+
+**No refusal can end the rest.** An item that is logged in the instant before the line falls meets a healthy relay, which must accept it. It reaches a builder only under a proof of 128 KB. If the line can't carry that within the item's life, the item expires, as in a cut.
+Between that bound and today's 20 to 30 s there is still room: a relay could appeal without first losing a lone proof, and close its other links.
+
+**Expected failure:** `open/a-thin-line-outlasts-short-lives`.

@@ -42,3 +42,15 @@ They can't so measure a proposer that is short of cores.
 
 - Step 3 assumes a draw with no memory. If a builder that has lost a turn went last for a while, builders that are merely down would be in a row only once. Hostile ones could still behave until they are in a row.
 - Step 1 assumes that voters wait for a named builder. Where each builder draws a secret lot, and voters take the best that arrives, a silent builder costs nothing. CometBFT can't do that, so the limit is the engine's.
+
+**A third trial** took up what was left to try, in the simulator's model. The first third of the rounds grew only if a trip to a quorum took over a quarter of the timeout. The model knew that time exactly, as no real voter would.
+
+| case, of 503 items, one run each | expired today | with trial 3 |
+| --- | --- | --- |
+| The scenario as it is | 149 | 0 |
+| No hostile node, and half of the builders delayed by 1.2 s | 0 | 0 |
+| The scenario, with one honest builder delayed by 400 ms | 149 | **149** |
+| The scenario, with lives of 8 to 14 s | 302 | **47** |
+
+Hostile builders withhold their votes, so the slowest honest builder sets the measure. And k turns still cost k first timeouts. So it would narrow the bug, and not end it.
+It is not built in the real engine, where its cost to proposers that are short of cores has yet to be measured.
