@@ -461,7 +461,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [906](bugs/bug-906-prompt-builders-shed.md) | prompt builders shed work while the others are delayed | closed |
 | [907](bugs/bug-907-no-voucher-once-decided.md) | no builder vouches again for a segment that a batch has taken | closed |
 | [908](bugs/bug-908-a-search-outlasts-the-request.md) | a restarted relay's search can outlast the request | closed |
-| [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | open |
+| [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | closed |
 | [910](bugs/bug-910-a-retired-relay-hands-on-too-soon.md) | a retired relay said that it had handed on what no builder had | closed |
 | [911](bugs/bug-911-handed-on-beside-an-unread-file.md) | a relay handed on beside a file that it could not read | closed |
 | [912](bugs/bug-912-verify-calls-a-replaced-batch-final.md) | `verify` calls a replaced batch final | open |
@@ -472,5 +472,8 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [932](bugs/bug-932-appeals-stay-in-memory.md) | hostile appeals stayed in a builder's memory with no common bound | closed |
 | [933](bugs/bug-933-made-up-pieces-fill-a-builder.md) | made-up pieces can fill a builder that rebuilds a batch | open |
 | [934](bugs/bug-934-strangers-pass-a-relays-memory.md) | slow strangers take a relay past its budget of memory | open |
+| [940](bugs/bug-940-an-urgent-item-waits-for-a-held-segment.md) | an urgent item could wait for a segment that was held back for order | closed |
+| [941](bugs/bug-941-a-second-round-before-a-voucher.md) | a gateway's vouchers take a second round while builders are hostile or down | open |
+| [942](bugs/bug-942-comparing-costs-a-starved-builder.md) | with no chain, starved builders miss a shortage's terms | open |
 | [950](bugs/bug-950-a-full-disk-withholds-an-ending.md) | a relay whose disk is full withholds the stories that end meanwhile | open |
 | [960](bugs/bug-960-short-lives-are-taken-while-builders-lag.md) | relays took short-lived items while the builders were known to be behind | closed |
