@@ -19,4 +19,4 @@ On seeds 1 to 4, simulated, the first row went from 1.1, 0.3, 1.4 and 0% to 0.06
 
 **Not built.** The relay could count the segments of its checkpoint as load. But builders may never have had those, and would then keep less room than it claims.
 
-**Test.** `scenarios/regressions/a-gateway-returns-among-hostile-builders.toml` fails without the fix.
+**Test.** `a-gateway-returns-among-hostile-builders` failed without the fix. It now shows [bug 941](bug-941-a-second-round-before-a-voucher.md).
