@@ -12,3 +12,5 @@ The same mistake was there for an ending that the relay's disk won't take.
 **Cost.** None at a node. The outside checks allowed `undecided` before an item's expiry only just after a start. They now also allow it in the answer to a submission of an item that a batch had by then, with the same 12 ticks to find out.
 
 **Tests.** `TestARelayCallsNoItemPendingWhoseBatchBuildersServedJustBeforeAHalt` and `TestARelayThatCannotSaveAnEndingDoesNotCallTheItemPending` fail without it.
+
+The first case was played again on real processes. Of nine halts, five had the 503, and each resend was `undecided` and `replicated`. Before the fix, eight had it, and each resend was `covered`.

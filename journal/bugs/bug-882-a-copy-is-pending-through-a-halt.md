@@ -16,6 +16,8 @@
 
 **Tests.** `TestACopyOfAnIncludedItemIsNeverPendingInItsShard` and `TestACopyFromAnotherShardIsNotPendingThroughAHalt` fail without it.
 
+On real processes, three relays were each sent a copy as a halt began. Before the fix all said `covered` for the 8 s that we asked. With one shard none now does, and with two shards the last said `included` after 6 s.
+
 **What is left.** A relay that lacks the item's tag calls the copy pending until the next batch, or for a block's interval and about 10 ticks of a halt. The second test expects that of the first answer.
 No answer `logged` can do better. It is owed within a tick, in a cut too, and such a relay holds the same bytes whether the item is new or included. It would have to call every new item `undecided`.
 The answer `replicated` could wait for a search, as it does after a start. But then every builder would look up every item of the network, which is over the 12,000 a second that it allows itself.

@@ -18,3 +18,4 @@ A relay sends one search a tick, so a request has three or four tries. In churn 
 **Cost.** At most one more inquiry in a tick, from a relay whose search has failed or is late. Sifts come out of the builders' fixed budget for fates.
 
 **Test.** `TestAFewEmptyAnswersToSearchesCostARestartedRelayNoReplicated` fails without it.
+One further run of `chained-with-after` broke no promise, but its cores were only a third busy.
