@@ -69,16 +69,21 @@ func (d *desk) deny(c *consultation) bool {
 		c.add(denial)
 	}
 	glance := c.asked.Extra && c.asked.Hasty
-	return d.follower.genesis.IsRelay(c.from.node) && !glance && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Fates != nil || len(c.asked.IDs) == 0)
+	return d.follower.genesis.IsRelay(c.from.node) && !glance && d.follower.deniers() > 1 && (denial.Absent|denial.Never != 0 || denial.Tentative || denial.Fates != nil || len(c.asked.IDs) == 0)
 }
 
-// tentative is nil if the builder knows that it is behind, or if only a quorum's denials would be of use.
+// tentative is nil if only a quorum's denials would be of use. A builder that lacks batches denies nothing, but says how far the chain has got.
 func (d *desk) tentative(c *consultation) *chain.Absence {
 	h, a := d.follower, c.lookup.Tentative
-	if a == nil || c.asked.Undated || len(a.Absent) == 0 && len(c.asked.IDs) > 0 || a.Through < h.tip.Height() || h.Short() != "" || h.Fork() != "" {
+	switch {
+	case c.asked.Undated || h.Short() != "" || h.Fork() != "":
+		return nil
+	case a != nil && a.Through >= h.tip.Height() && (len(a.Absent) > 0 || len(c.asked.IDs) == 0):
+		return a
+	case h.tip == nil || !c.asked.Search || len(c.asked.IDs) == 0 || c.asked.ForFates() || c.lookup.Found():
 		return nil
 	}
-	return a
+	return &chain.Absence{Through: h.tip.Height()}
 }
 
 // definite returns the denials that count towards a quorum.

@@ -105,8 +105,8 @@ func (a *Asker) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *
 	denials = definite(level)
 	if sure := absence(q.search, denials, a.follower.deniers()); sure != nil {
 		f.Absence, f.Current, f.Never = *sure, true, a.follower.never(q.search, denials)
-	} else {
-		f.Likely = absence(q.search, level, a.follower.overAThird())
+	} else if f.Likely = absence(q.search, level, a.follower.overAThird()); f.Likely != nil && len(f.Likely.Absent) == 0 && len(q.search.IDs) > 0 {
+		f.Level, f.Likely = f.Likely.Through, nil
 	}
 	for i, id := range q.search.IDs {
 		if fate := a.follower.agreed(denials, i); f.Current && fate.Outcome == chain.Pending {

@@ -182,6 +182,7 @@ func (t *Tracker) recalled(f *chain.Findings) {
 	t.endTraced(f)
 	t.noteSighted(f.Unplaced)
 	t.noteLikely(f.Likely)
+	t.level = max(t.level, f.Level)
 	untold := t.untold(f)
 	for _, id := range f.Absent {
 		s, known := t.stories.byID[id]

@@ -19,6 +19,7 @@ import (
 type hindsight struct {
 	peak        uint64 // no higher batch was final then
 	peakKnown   bool
+	level       uint64            // over a third of the builders know of no batch above this, and may lack those below
 	likelyLevel bool              // over a third of the builders, but no quorum, know of no batch above its tip
 	released    map[set.Name]bool // its own segments that this life has had, and let go
 }
@@ -36,11 +37,11 @@ func (t *Tracker) looksBack() bool {
 
 // earlierNotices lists those that the relay has of the batches that could include an item, from before its start or up to the last that it missed.
 // It is blind if they are not all of those, or have only its own shard's tags, or it doesn't know the time.
-func (t *Tracker) earlierNotices(expiry item.Time) (notices []*chain.Notice, blind bool) {
+func (t *Tracker) earlierNotices(past hindsight, expiry item.Time) (notices []*chain.Notice, blind bool) {
 	if blind = !t.mempool.ClockTrusted(); !t.looksBack() {
 		return nil, blind
 	}
-	f, past := t.follower, t.hindsight
+	f := t.follower
 	kept := f.AllKept()
 	if i := slices.IndexFunc(kept, t.sealedSinceStart); i >= 0 {
 		past.notePeak(kept[i].Height() - 1)
@@ -61,6 +62,21 @@ func (t *Tracker) earlierNotices(expiry item.Time) (notices []*chain.Notice, bli
 	}
 	above := f.Kept(lacked + 1)
 	return notices, blind || !past.peakKnown || lacked > 0 && (above == nil || expiry <= above.Head.LossBelow().Until)
+}
+
+// likelyNew is for an item that is in none of the relay's notices. Builders that lack batches rule it out only if the relay has every tag up to their height.
+func (t *Tracker) likelyNew(id item.ID) bool {
+	s := t.stories.byID[id]
+	switch {
+	case t.peakKnown:
+		return false
+	case t.likelyLevel:
+		return true
+	case s == nil || t.level == 0 || t.level > t.follower.Tip().Height():
+		return false
+	}
+	_, blind := t.earlierNotices(hindsight{peak: t.follower.Tip().Height(), peakKnown: true}, s.Expiry)
+	return !blind
 }
 
 // mayBeInLostBatch reports whether the builders' last denial of an item left that open.

@@ -42,7 +42,7 @@ func (t *Tracker) LookBack(ids []item.ID, bodies []item.Body) (_ func() map[item
 	if first == nil {
 		return nil, blind
 	}
-	notices, lacking := t.earlierNotices(first.Expiry())
+	notices, lacking := t.earlierNotices(t.hindsight, first.Expiry())
 	if len(notices) == 0 {
 		return nil, blind || lacking
 	}
@@ -58,7 +58,7 @@ func (t *Tracker) Seek(id item.ID) {
 
 func (t *Tracker) LeftOpen(body item.Body) bool { return t.mayBeInLostBatch(body) }
 
-func (t *Tracker) Doubt(id item.ID) { t.doubt(id, t.likelyLevel && !t.peakKnown) }
+func (t *Tracker) Doubt(id item.ID) { t.doubt(id, t.likelyNew(id)) }
 
 func (t *Tracker) doubt(id item.ID, unlikely bool) {
 	t.stories.doubt(id, unlikely)

@@ -50,7 +50,9 @@ type Findings struct {
 	Current  bool    // enough of them had caught up, so Through was the chain's height, or is above that
 	// Likely, unless it is nil, is what over a third of them deny, if only tentatively, while no quorum has answered.
 	// That settles nothing, since some may have left, but no client need wait for more.
-	Likely  *Absence
+	Likely *Absence
+	// Level, unless it is 0, takes its place if they deny nothing. They know of no batch above it.
+	Level   uint64
 	Pending []Question // in no batch, and in their pools
 	// Never, unless it is nil, reports whether enough of them rule an item out for good, by the tags of lost batches.
 	Never func(id item.ID, expiry item.Time) bool
@@ -91,6 +93,9 @@ type Lookup struct {
 	heights  map[item.ID]uint64
 	byHeight map[uint64][]item.ID
 }
+
+// Found reports whether some batch has, or may have, one of the items.
+func (l Lookup) Found() bool { return len(l.heights)+len(l.Tagged) > 0 }
 
 // Traced is what the notices of lost batches tell of some items that no other batch has. It is empty if no loss bears on them.
 type Traced struct {

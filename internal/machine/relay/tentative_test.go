@@ -45,6 +45,29 @@ func TestARestartedRelayNeedsNoQuorumForReplicatedAndCallsNoIncludedItemPending(
 	}
 }
 
+func TestBesideEmptyBuildersARestartedRelayGoesByItsOwnTagsIfItHasThemAll(t *testing.T) {
+	for shards, hasAll := range map[int]bool{1: true, 2: false} {
+		n := fixture.NewChain(3, 4, time.Second).With(fixture.Dated)
+		n.Genesis.Shards = shards
+		s := sagaOf(t, n)
+		s.blocks(4)
+		earlier := lasting(s.Stage, item.MaxLifetime-time.Second)
+		accept(t, s.Stage, 1, earlier)
+		s.blocks(8)
+		s.Records.Batches, s.Records.Stale = nil, true
+		restart(s.Stage, 0)
+		s.Ticks(20)
+		accept(t, s.Stage, 0, lasting(s.Stage, time.Minute)) // whose search brings the builders' height
+		s.Ticks(8)
+		if a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{lasting(s.Stage, time.Minute)}}); (a.Refusal == nil && a.Story().Replicated) != hasAll {
+			t.Errorf("with %d shards the answer is %+v", shards, a)
+		}
+		if a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{earlier}}); a.Refusal == nil && a.Story().State != core.StateIncluded {
+			t.Errorf("with %d shards, to an included item the answer is %+v", shards, a.Story())
+		}
+	}
+}
+
 func TestAtALaunchReplicatedWaitsForNoBatch(t *testing.T) {
 	s := &saga{Stage: stage.New(fixture.NewChain(3, 4, time.Second).With(fixture.Dated)), t: t}
 	s.Records.Stale = true // the builders have yet to hear from every relay
