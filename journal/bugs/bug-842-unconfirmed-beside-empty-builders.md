@@ -1,4 +1,4 @@
-# Bug 842: a restarted relay says `unconfirmed` while every builder is empty (open)
+# Bug 842: a restarted relay says `unconfirmed` while every builder is empty (open in part)
 
 **Found by** the outside check, on real processes. Four scripts had more such answers than bug 240's share explains.
 
@@ -14,6 +14,13 @@
 **Cause.** A relay that has just started must hear from over a third of the builders that no earlier batch has a new item. A builder that lacks its batches can't say so, even [tentatively](bug-575-a-restarted-relay-needs-a-quorum.md).
 That is inferred from the rule and the times. After the fix of bug 575, the first script still had 62.
 
-**Why it stays.** Not to wait would widen bug 19, which is a wrong answer. No fix was tried.
+**Fix.** Such a builder now makes a tentative denial of nothing, which says how high the chain is. If over a third know of no batch above the relay's tip, and the relay has every tag up to there, it goes by its own tags.
+The story stays `undecided` until a quorum has searched. On real processes, in one run each before and after, `only-tags-are-left` went from 78 such answers to 20, and `stale-relay-first` from 47 to within its bound.
+
+**Cost.** A builder that lacks batches now passes searches on to the others. A relay of the last release takes such a denial as it does any tentative one, even if it lacks tags.
+
+**Test.** `TestBesideEmptyBuildersARestartedRelayGoesByItsOwnTagsIfItHasThemAll` fails without the fix.
+
+**What is left.** A relay that has only its shard's tags, or has lost its disk, still waits, and so do the items that come before the first answer. Such a relay can't tell whether [a lost batch will bar](bug-18-a-lost-batch-bars-other-items.md) the item.
 
 **The mark.** The judge names such a miss only while the relay and every builder have restarted since the last final batch, and every builder's disk was empty.
