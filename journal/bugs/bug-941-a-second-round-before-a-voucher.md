@@ -2,12 +2,12 @@
 
 **Found by** the simulated scenarios, as the cost of a fix for [bug 520](bug-520-large-orphans-are-late.md).
 
-**How it shows.** As in [bug 562](bug-562-excess-is-unconfirmed-under-attack.md): a gateway restarts beside two hostile builders of seven, and 3.3% to 3.6% of the requests end `unconfirmed`, where 1% may. No item is late or lost.
+**How it shows.** As in [bug 562](bug-562-excess-is-unconfirmed-under-attack.md): a gateway restarts beside two hostile builders of seven, and 3.3% to 3.6% of the requests end `unconfirmed`, where 1% may. With one round the first scenario had 0.08%. No item is late or lost.
 
 **Cause.** Most of its segments are excess. Unless every builder says that it keeps such a segment, the builders ask each other twice before they vouch.
 
 **Tried.** A builder asks again at once, and has a third question in a tick. That was kept, since it mends the vouchers of a backlog. It does not mend these runs.
 
-**Left to try.** A restarted relay could count the load in its checkpoint, and sign less as excess.
+**Left to try.** The late requests were not traced. A builder could tell the others unasked when a segment is secured.
 
 **Expected failures:** `a-gateway-returns-among-hostile-builders` and `seed-56016-a-gateway-returns`, in `scenarios/open`.
