@@ -31,4 +31,4 @@ With `sent=` nothing was refused. The fix refused more than the bug, so it was u
 
 **Attacked** by a tester who did not write it. On real processes, with new and kept-alive connections and with kept-alive TLS, a paused relay refused all 90 items that sat through the pause, and took all 18 that came as it resumed. On new TLS connections it took all 30 that had waited, as foreseen; their clients were still there.
 
-**Left to try.** Those systems' own ways to ask a socket.
+**Left to try.** Those systems' own ways to ask a socket. No test here runs on another system.

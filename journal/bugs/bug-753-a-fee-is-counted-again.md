@@ -11,6 +11,9 @@
 **Cost.** With a fee market, each look at a bundle looks its items up. A bundle that is partly a repeat now offers less.
 
 **What is left.** A relay does not know the items that other relays have accepted, least of all in other shards. So one item's fee can still count once at each relay, for one bundle.
-To ask the builders would add a round trip to each bundle, and would miss copies that are sent at the same moment. A bundle could count at its lowest fee, which would close the case, but the API promises the mean. That is left to try.
+To ask the builders would add a round trip to each bundle, and would miss copies that are sent at the same moment.
+
+**Tried, and not kept: a bundle counts at its lowest fee.** The bug's test then passed, in virtual time, since no free item rides along. But by reasoning, one bundle of high fees would still take room at every relay, and be paid once.
+And the API promises the mean, so one item could no longer pay for the rest of its bundle.
 
 **Test.** `TestAFeeBuysRoomOnce`. Its second case, at another relay, is expected to fail.

@@ -39,3 +39,6 @@ That is `scenarios/open/a-wrong-clock-among-liars-at-a-long-tick.toml`. With no 
 
 **Tried, and not enough.** A starting relay weighed the time as soon as a third of the builders had denied it. In the open scenario the slowest return fell from 17.5 s to 15.2, simulated. It was not kept.
 The late relay's clock is still unconfirmed in its fifth tick.
+
+**Traced,** in the simulator. The late relay's first four builders are the liars. It needs five that agree, and it has two links. It hears its fifth builder at 8 s, and has five that agree only at 16 s. Two of eight seeds fail.
+It also dials builders that it has asked. Forbidding that changed neither seed, and weighing the time at every wake as well left them at 15.2 and 11.5 s. Neither was kept.
