@@ -19,3 +19,13 @@ That spared most of the halts below. But a suspended machine's steady clock stan
 **Cost.** A builder that starts with a wrong clock is as good as down until a quorum of the others is up, or its clock is set. Among three builders or fewer the others are never a quorum. That widens [bug 898](bug-898-wrong-clocks-halt-the-chain.md), whose page shows that no rule avoids both bugs.
 
 **Tests,** in virtual time. `TestAWrongClockDoesNotSpreadForHavingStartedFirst`, `TestNoBuilderTakesATimeThatNoQuorumHasHad` (1, 2, 3, 4 and 7 builders, fast and slow, and then mended), `TestAGuessMakesNoQuorumOnceItsBuilderComesNear` and `TestAQuorumOverrulesAClockThatWasConfirmedFirst` each failed before.
+
+**On real processes** with settable clocks, four relays and two builders restarted 100 s fast, and then a third builder started with a right clock. The old code misdated ten batches, and gave a valid item 422. The new made no batch, said 503, and went on once the clocks were mended (one run each).
+
+The outside check's `clocks` and `one-clock-wrong` passed on three cores. A first run of the second, beside other work, had a builder that was short of time. Three others fail there with or without this fix, and nobody has traced them:
+
+| scenario | what fails | before; after |
+| --- | --- | --- |
+| `all-wake-ahead` | A builder is `disputed` for a moment as the clocks are mended. In one more run after the fix, 47 items were told as replicated late, where the cap is 40. | 3 of 7; 3 of 4 |
+| `all-suspended` | Two seals have the old time, before the scenario has stepped the clocks. | 1 of 1; 1 of 1 |
+| `builders-disks` | Stories and fates stay open, and too many answers are `unconfirmed`. The checker stalled for seconds. | 1 of 1; 1 of 1 |
