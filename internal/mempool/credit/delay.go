@@ -17,7 +17,7 @@ func (b *Budget) levelInDelay() float64 {
 	if b.ledgers[0].situation.Delayed {
 		b.delayedUntil = b.now + maxLag // slow links are replaced, and the new ones take some ticks to show as slow
 	}
-	if b.now >= b.delayedUntil || b.quiet > maxLag {
+	if b.now >= b.delayedUntil || b.quiet > maxLag || b.ledgers[0].noisy() { // at a small rating, most rows are empty with no delay
 		return math.Inf(1)
 	}
 	var demands []float64

@@ -132,6 +132,7 @@ func (in *Ingress) EndStep() {
 // Tick renews the relay's room. It is told how many builders have seats, and whether the relay's last segments have failed to arrive.
 func (in *Ingress) Tick(builders int, undelivered bool) {
 	in.terms.builders = builders
+	in.terms.seekWarning()
 	in.borrower.reviewLenders()
 	in.gate.Tick(in.mesh.Steady())
 	if in.window.tick(in.shortage(undelivered)); in.mesh.Peers().Choked() {

@@ -34,9 +34,6 @@ func (t *terms) heedWarnings() {
 	if t.builders > 3 && (t.ledger.Weighty() || lasting && enough) { // its only builder might hide the overload, or its end
 		t.mesh.Peers().WantPair()
 	}
-	if t.builders > 3*overlay.MaxBuilderLinks && t.ledger.Weighty() && len(t.warners) == 0 { // and among so many, both might
-		t.mesh.Peers().Sample()
-	}
 	switch {
 	case !lasting || !enough:
 		t.ledger.Unwarn()
@@ -55,6 +52,14 @@ func (t *terms) heedWarnings() {
 		if !enough || slices.Contains(t.disputants, p) {
 			p.Doubt()
 		}
+	}
+}
+
+// seekWarning has a busy relay ask another builder, if there are so many that both of its own might hide an overload.
+// It is for each tick, and never for a beat: it may end the link that the beat came on.
+func (t *terms) seekWarning() {
+	if t.genesis.ShardCount() == 1 && t.builders > 3*overlay.MaxBuilderLinks && t.ledger.Weighty() && len(t.warners) == 0 {
+		t.mesh.Peers().Sample()
 	}
 }
 
