@@ -458,7 +458,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [900](bugs/bug-900-short-lives-hold-up-a-backlog.md) | short lives held up a backlog, and expired for it | closed |
 | [901](bugs/bug-901-a-delay-hides-an-overload.md) | a delay hides an overload | closed |
 | [905](bugs/bug-905-final-though-never-dealt.md) | a batch that is lost before it is dealt still becomes final | open |
-| [906](bugs/bug-906-prompt-builders-shed.md) | prompt builders shed work while the others are delayed | closed |
+| [906](bugs/bug-906-prompt-builders-shed.md) | prompt builders shed work while the others are delayed | open |
 | [907](bugs/bug-907-no-voucher-once-decided.md) | no builder vouches again for a segment that a batch has taken | closed |
 | [908](bugs/bug-908-a-search-outlasts-the-request.md) | a restarted relay's search can outlast the request | closed |
 | [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | closed |
@@ -477,3 +477,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [942](bugs/bug-942-comparing-costs-a-starved-builder.md) | with no chain, starved builders miss a shortage's terms | open |
 | [950](bugs/bug-950-a-full-disk-withholds-an-ending.md) | a relay whose disk is full withholds the stories that end meanwhile | open |
 | [960](bugs/bug-960-short-lives-are-taken-while-builders-lag.md) | relays took short-lived items while the builders were known to be behind | closed |
+| [961](bugs/bug-961-a-try-ends-a-beats-link.md) | a try ended the link whose Beat was being heard | closed |

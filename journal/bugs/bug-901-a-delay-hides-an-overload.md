@@ -18,6 +18,7 @@ Dead and cut-off peers are not heard at all, so their credit is taken over as be
 | 100 relays | up to 202% | none |
 
 **Tried first, and failed.** Six more ticks of patience with a silent origin left 129 to 132%. So did counting the gaps between an origin's rows as no demand.
+Below a rating of 100 items/s the fix made refusals outlast an overload, in `basic` seeds 96231 and 96339. It does not apply there, and those ratings stay with bug 84.
 
 **Cost.** Under a delay an overloaded network aims at 100% of its rating, and not 110%. An origin that dies or falls idle then keeps its credit for up to 54 ticks.
 Peers that only feign slow links can make that 4 ticks, since the longer time also takes late rows from over a tenth of the origins. That is by reading: no attack of the lab does it.

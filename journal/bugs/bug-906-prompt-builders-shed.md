@@ -1,4 +1,4 @@
-# Bug 906: prompt builders shed work while the others are delayed
+# Bug 906: prompt builders shed work while the others are delayed (open in part)
 
 **Found by** `tidewater search --family traitors --seed 74`. All figures are simulated.
 
@@ -10,6 +10,9 @@ The relay's builder covered the segment at 13.05 s, and first named it in a Have
 **Fix.** A queue of a builder's own holds up all of its links. So late Beats don't make it shed while those of a third of the builders are prompt, of which one is honest (`relief.hearsPromptly`).
 The scenarios of [thin lines](bug-82-shortages.md) keep their verdicts.
 
-**Cost.** None was seen. If over two thirds of the builders are delayed, the rest still shed, and that case was not played.
+**Cost.** None was seen.
 
 **Test.** `scenarios/regressions/half-of-the-builders-are-delayed.toml` had 6 late pairs of 13,364, and has none. Its `unconfirmed` answers fell from 4.1% to 1.1%.
+
+**Still open.** With three quarters of the builders delayed, too few are prompt for the fix to act, and 17 seeds of 24 have late pairs: `scenarios/open/most-builders-are-delayed.toml`.
+To go by fewer prompt builders would let hostile ones keep a builder from shedding. That was not tried.
