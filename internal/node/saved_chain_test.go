@@ -179,3 +179,11 @@ func TestANetworkOfFormatSixKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 func TestANetworkOfFormatSixGoesOnFromBackupsAfterALongStop(t *testing.T) {
 	openSaved(t, "format-6", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
 }
+
+func TestANetworkOfFormatSevenKeepsItsHistoryAndItsPendingItems(t *testing.T) {
+	openSaved(t, "format-7", 10*time.Second, vfs.NewMem()).wantHistoryAndPending()
+}
+
+func TestANetworkOfFormatSevenGoesOnFromBackupsAfterALongStop(t *testing.T) {
+	openSaved(t, "format-7", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
+}
