@@ -171,6 +171,8 @@ func (s *StandIn) Fold(f Fold) (p Proof, err error) {
 		c := circuit{StandIn: s, Fold: f}
 		if err = c.run(); err == nil {
 			p = s.stamp(s.setKey(f.Statement()))
+		} else if len(f.Inputs) > 0 && len(f.Inputs[0].Proof) == 0 { // a node's probe, which no prover could begin to prove
+			return 0
 		}
 		return s.profile.FoldCost(c.inputs(), c.hashes)
 	})

@@ -52,6 +52,7 @@ type Client struct {
 	sizes     genesis.Sizes
 	patience  time.Duration
 	doublings atomic.Int32
+	lastTook  atomic.Int64 // the time.Duration of the last proof
 
 	conn   *grpc.ClientConn
 	remote pb.ProverClient
@@ -107,13 +108,13 @@ func (c *Client) Close() error { return c.conn.Close() }
 
 // VerifyItem implements proof.System.
 func (c *Client) VerifyItem(id item.ID, p proof.Proof) error {
-	_, err := call(c, c.patience, c.remote.VerifyItem, &pb.VerifyItemRequest{Network: c.network[:], Id: id[:], Proof: p})
+	_, err := check(c, c.remote.VerifyItem, &pb.VerifyItemRequest{Network: c.network[:], Id: id[:], Proof: p})
 	return err
 }
 
 // VerifyBundle implements proof.BundleVerifier, also for a prover that lacks the call.
 func (c *Client) VerifyBundle(ids []item.ID, p proof.Proof) error {
-	_, err := call(c, c.patience, c.remote.VerifyBundle, &pb.VerifyBundleRequest{Network: c.network[:], Ids: encodeIDs(ids), Proof: p})
+	_, err := check(c, c.remote.VerifyBundle, &pb.VerifyBundleRequest{Network: c.network[:], Ids: encodeIDs(ids), Proof: p})
 	if status.Code(err) == codes.Unimplemented {
 		_, err = c.Bundle([]proof.Part{{IDs: ids, Proof: p}})
 	}
@@ -122,7 +123,7 @@ func (c *Client) VerifyBundle(ids []item.ID, p proof.Proof) error {
 
 // Verify implements proof.System.
 func (c *Client) Verify(s set.Statement, p proof.Proof) error {
-	_, err := call(c, c.patience, c.remote.Verify, &pb.VerifyRequest{Network: c.network[:], Root: s.Root[:], Cutoff: int64(s.Cutoff), Proof: p})
+	_, err := check(c, c.remote.Verify, &pb.VerifyRequest{Network: c.network[:], Root: s.Root[:], Cutoff: int64(s.Cutoff), Proof: p})
 	return err
 }
 
@@ -172,7 +173,9 @@ type method[R any] func(context.Context, R, ...grpc.CallOption) (*pb.Answer, err
 // prove is call for the methods that make a proof.
 func prove[R any](c *Client, m method[R], request R) (proof.Proof, error) {
 	began, doublings := time.Now(), c.doublings.Load()
-	p, err := call(c, c.patience<<doublings, m, request)
+	ctx, cancel := context.WithTimeout(context.Background(), c.patience<<doublings)
+	defer cancel()
+	p, err := c.hedged(ctx, func() (proof.Proof, error) { return call(ctx, c, m, request) })
 	switch took, allowed := time.Since(began), c.patience<<doublings; {
 	case took >= allowed:
 		c.doublings.Store(min(doublings+1, maxDoublings))
@@ -185,9 +188,14 @@ func prove[R any](c *Client, m method[R], request R) (proof.Proof, error) {
 	return p, err
 }
 
-func call[R any](c *Client, allowed time.Duration, m method[R], request R) (proof.Proof, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), allowed)
+// check is call for the methods that only give a verdict.
+func check[R any](c *Client, m method[R], request R) (proof.Proof, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.patience)
 	defer cancel()
+	return call(ctx, c, m, request)
+}
+
+func call[R any](ctx context.Context, c *Client, m method[R], request R) (proof.Proof, error) {
 	answer, err := m(ctx, request)
 	if status.Code(err) == codes.Unavailable && c.awaitRestart() {
 		answer, err = m(ctx, request) // once only, since it may be this request that kills it
