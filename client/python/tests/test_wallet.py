@@ -270,3 +270,28 @@ def test_the_defaults_serve_a_line_as_slow_as_a_relay_does():
 
     with httpx.Client(transport=httpx.MockTransport(line)) as http:
         assert Wallet(Node("relay", http=http)).submit(bundle_of(1))
+
+
+@pytest.mark.parametrize("replicated", [False, True])
+def test_waiting_moves_on_only_an_item_that_is_not_replicated(says, replicated):
+    bundle = bundle_of(1)
+
+    def holds(request):
+        if request.path == "/v1/fates":
+            return fate("pending" if bundle.life_left > 0 else "included" if replicated else "never")(request)
+        return story(state="accepted", replicated=replicated)(request)
+
+    first, second = says(accepts, holds), says(accepts, fate("included"))
+    with Wallet([first.url, second.url], ack="logged") as wallet:
+        wallet.submit(bundle)
+        assert [fate.state for fate in wallet.wait(bundle)] == ["included"]
+    assert [request.body for request in uploads(second)] == ([] if replicated else [bytes(bundle)])
+
+
+@pytest.mark.parametrize(("lead", "said"), [(3600, "3600 s ahead of"), (-3600, "3600 s behind")])
+def test_a_clock_that_is_far_off_either_way_is_refused(says, lead, said):
+    statuses = [(200, {"role": "relay", "ready": True, "time_ms": int(1000 * (time.time() - by))}) for by in (lead / 100, lead)]
+    with Wallet(says(*statuses).url) as wallet:
+        wallet.check_clock()
+        with pytest.raises(ValueError, match=said):
+            wallet.check_clock()

@@ -25,6 +25,14 @@ class Failover:
     def __init__(self, relays: list[Node]) -> None:
         self.relays, self._first = relays, 0
 
+    @property
+    def current(self) -> Node:
+        return self.relays[self._first]
+
+    def leave(self, relay: Node) -> None:
+        """Makes a relay the last to be tried."""
+        self._first = (self.relays.index(relay) + 1) % len(self.relays)
+
     def first_success(self, call: Callable[[Node], T], deadline: float) -> T:
         """Returns the first relay's success. Each is tried at least once, and not again once it has rejected the request."""
         errors: dict[Node, Problem | NoAnswer] = {}

@@ -70,9 +70,10 @@ class Wallet:
         self._failover = Failover(self.relays)
 
     def check_clock(self) -> None:
-        """Raises `ValueError` if this machine's clock is so far behind a relay's that items would be signed already expired.
+        """Raises `ValueError` if this machine's clock is so far from a relay's that it would take none of the items signed here.
 
-        Call it before you save an item: builders can't tell `never` of one that is older than their batches. It passes if no relay is ready.
+        Call it before you save an item: builders can't tell `never` of one that is older than their batches, or before its expiry.
+        It passes if no relay is ready.
         """
         for relay in self.relays:
             try:
@@ -80,8 +81,9 @@ class Wallet:
             except TidewaterError:
                 continue
             if status.get("ready"):
-                if (slow := status["time_ms"] / 1000 - time.time()) > MAX_LIFE:
-                    raise ValueError(f"this machine's clock is {slow:.0f} s behind that of {relay.name}; set it, and try again")
+                if abs(slow := status["time_ms"] / 1000 - time.time()) > MAX_LIFE:
+                    side = "behind" if slow > 0 else "ahead of"
+                    raise ValueError(f"this machine's clock is {abs(slow):.0f} s {side} that of {relay.name}; set it, and try again")
                 return
 
     def close(self) -> None:
@@ -159,6 +161,7 @@ class Wallet:
     def wait(self, bundle: Bundle, *, after: str | None = None, timeout: float | None = None) -> list[Fate]:
         """Returns each item's final fate, `included` or `never`. If nobody has an item that still lives, it submits the bundle again.
 
+        If its relay is slow to have the item replicated, it submits the bundle to the next.
         So after a crash, or `Undecided`, this is all that a saved bundle needs. It raises `Undecided` after `timeout`,
         by default ten minutes past the expiry, or if the builders no longer keep the batches that could tell.
         """
@@ -208,6 +211,7 @@ class Wallet:
     def _wait(self, bundle: Bundle, resubmit: Callable[[], None], timeout: float | None = None) -> list[Fate]:
         deadline = time.monotonic() + (max(0, bundle.life_left) + FATE_RETENTION if timeout is None else timeout)
         waiting, seen = list(bundle.bodies), time.monotonic()
+        overdue = seen + min(OVERDUE, (bundle.life_left - MIN_LIFE) / 2)
         ended: dict[Body, Fate] = {}
         while True:
             try:
@@ -221,6 +225,12 @@ class Wallet:
                 return [ended[body] for body in bundle.bodies]
             if fates[0].state == "pruned" or time.monotonic() > deadline:
                 raise Undecided(next(f"item {fate.id} is {fate.state}" for fate in fates if not fate.final))
+            if time.monotonic() > overdue and bundle.life_left > MIN_LIFE and len(self.relays) > 1:
+                if _stranded(relay := self._failover.current, waiting[0]):
+                    self._failover.leave(relay)
+                    resubmit()
+                    seen = time.monotonic()
+                overdue = time.monotonic() + OVERDUE
             if fates[0].state != "unseen":
                 seen = time.monotonic()
             elif time.monotonic() - seen > UNSEEN_PATIENCE and bundle.life_left > MIN_LIFE:
@@ -269,6 +279,15 @@ def _seek(relay: Node, bundle: Bundle, ack: Ack, after: str | None, timeout: flo
             if stories := relay.offer(bundle, ack=ack, after=after, timeout=timeout):
                 return stories
         raise
+
+
+def _stranded(relay: Node, body: Body) -> bool:
+    """Whether an item may be at this relay alone. Its fate can't tell: a relay calls its own items `pending`, though no builder has them."""
+    try:
+        story = relay.story(body.id)
+    except (Problem, NoAnswer) as error:
+        return not (isinstance(error, Problem) and error.code == "not_found")
+    return not (story.replicated or story.final)
 
 
 def _await_replicas(relay: Node, bundle: Bundle, patience: float) -> list[Story] | None:
