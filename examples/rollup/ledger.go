@@ -24,18 +24,18 @@ const (
 
 // ledger is the rollup's state. It is in memory: a node that starts executes every batch again.
 type ledger struct {
-	bank item.Hash
-	own  *client.Node // the node that it serves
+	bank    item.Hash
+	own     *client.Node // the node that it serves
+	builder *client.Node // its source of batches
 
 	mu       sync.RWMutex
 	height   uint64
-	replay   uint64 // the chain's height at its start, which an earlier life may have told of
 	time     item.Time
 	balances map[item.Hash]uint64
 }
 
-func newLedger(bank item.Hash, own *client.Node) *ledger {
-	return &ledger{bank: bank, own: own, balances: map[item.Hash]uint64{bank: supply}}
+func newLedger(bank item.Hash, own, builder *client.Node) *ledger {
+	return &ledger{bank: bank, own: own, builder: builder, balances: map[item.Hash]uint64{bank: supply}}
 }
 
 // objection says why an item can't be executed now, or returns "".
@@ -69,6 +69,7 @@ func (l *ledger) Check(ctx context.Context, body item.Body) (string, error) {
 }
 
 // catchUp waits briefly for the ledger to execute all that its own node may have told a client is final.
+// A relay tells fates on the builder's word, before its own checkpoint has risen, so the builder is asked too.
 func (l *ledger) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -78,6 +79,11 @@ func (l *ledger) catchUp(ctx context.Context) error {
 	}
 	var final uint64
 	_, _ = fmt.Sscanf(status.Chain.Checkpoint, "%d", &final) // it begins with its height, and is empty until a batch is final
+	latest, err := l.builder.BatchContents(ctx, 0, 0, 1)
+	if err != nil {
+		return fmt.Errorf("ask the builder for the chain's height: %w", err)
+	}
+	final = max(final, latest.Batch.Height)
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		l.mu.RLock()
 		height := l.height
@@ -92,7 +98,7 @@ func (l *ledger) catchUp(ctx context.Context) error {
 
 // behind fails if the ledger is too old to speak for, as after a restart, when every account is as it was at first.
 func (l *ledger) behind() error {
-	if l.height < l.replay || item.TimeOf(time.Now()).Sub(l.time) > staleAfter {
+	if item.TimeOf(time.Now()).Sub(l.time) > staleAfter {
 		return fmt.Errorf("the ledger is behind, at height %d", l.height)
 	}
 	return nil
@@ -123,25 +129,10 @@ func (l *ledger) execute(b *batch.Batch) {
 	l.height, l.time = b.Height, b.Time
 }
 
-// learnHeight waits for the builder to know its latest batch. A false word can only make the ledger late.
-func (l *ledger) learnHeight(ctx context.Context, builder *client.Node) {
-	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		asking, cancel := context.WithTimeout(ctx, 30*time.Second)
-		latest, err := builder.BatchContents(asking, 0, 0, 1)
-		if cancel(); err == nil {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.replay = latest.Batch.Height
-			return
-		}
-	}
-}
-
 // follow executes every final batch in turn. It takes the builder's word for none.
-func (l *ledger) follow(ctx context.Context, node embed.Config, builder *client.Node) {
-	l.learnHeight(ctx, builder)
+func (l *ledger) follow(ctx context.Context, node embed.Config) {
 	for next := uint64(1); ctx.Err() == nil; {
-		file, err := fetch(ctx, builder, next)
+		file, err := fetch(ctx, l.builder, next)
 		if err != nil { // most often, there is no such batch yet
 			time.Sleep(200 * time.Millisecond)
 		} else if b, err := embed.OpenFinal(node, file); err != nil || b.Height != next {

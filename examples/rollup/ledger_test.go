@@ -15,7 +15,7 @@ import (
 )
 
 func TestALedgerThatHasNotCaughtUpGivesNoBalance(t *testing.T) {
-	l := newLedger(item.Hash{1}, nodeAt(t, 0))
+	l := newLedger(item.Hash{1}, nodeAt(t, 0), nodeAt(t, 0))
 	ask := func() int {
 		answer := httptest.NewRecorder()
 		l.ServeHTTP(answer, httptest.NewRequest("GET", "/"+item.Hash{2}.String(), nil))
@@ -33,7 +33,7 @@ func TestALedgerThatHasNotCaughtUpGivesNoBalance(t *testing.T) {
 // After a long outage the chain waits for an item, so a checker must not wait for a block.
 func TestAnOldLedgerPassesWhatItCanAndDeclinesNothing(t *testing.T) {
 	bank := item.Hash{1}
-	l := newLedger(bank, nodeAt(t, 0))
+	l := newLedger(bank, nodeAt(t, 0), nodeAt(t, 0))
 	l.execute(&batch.Batch{Height: 1, Time: item.TimeOf(time.Now().Add(-time.Hour))})
 	for sender, passes := range map[item.Hash]bool{bank: true, {2}: false} {
 		body, err := item.Item{Kind: item.Transaction, Sender: sender, Amount: 1}.Encode()
@@ -60,8 +60,8 @@ func TestARestartedLedgerGivesNoBalanceFromTheMiddleOfItsReplay(t *testing.T) {
 		http.NotFound(w, r)
 	}))
 	defer builder.Close()
-	l := newLedger(item.Hash{1}, nodeAt(t, 0))
-	go l.follow(t.Context(), embed.Config{}, client.NewNode(builder.URL, nil))
+	l := newLedger(item.Hash{1}, nodeAt(t, 0), client.NewNode(builder.URL, nil))
+	go l.follow(t.Context(), embed.Config{})
 	<-asked
 	for height, want := range []int{http.StatusServiceUnavailable, http.StatusOK} {
 		l.execute(&batch.Batch{Height: uint64(height + 1), Time: item.TimeOf(time.Now())})
@@ -75,14 +75,22 @@ func TestARestartedLedgerGivesNoBalanceFromTheMiddleOfItsReplay(t *testing.T) {
 // nodeAt knows so many batches to be final.
 func nodeAt(t *testing.T, height int) *client.Node {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `{"role": "relay", "chain": {"checkpoint": "%d:AAAA"}}`, height)
+		fmt.Fprintf(w, `{"role": "relay", "chain": {"checkpoint": "%d:AAAA"}, "batch": {"height": %[1]d}}`, height)
 	}))
 	t.Cleanup(node.Close)
 	return client.NewNode(node.URL, nil)
 }
 
 func TestALedgerThatIsBehindItsOwnNodeDeclinesNothing(t *testing.T) {
-	l := newLedger(item.Hash{1}, nodeAt(t, 2))
+	declinesOnlyAtTwo(t, newLedger(item.Hash{1}, nodeAt(t, 2), nodeAt(t, 1)))
+}
+
+// Its node may have told a fate on the builder's word.
+func TestALedgerThatIsBehindTheBuilderDeclinesNothing(t *testing.T) {
+	declinesOnlyAtTwo(t, newLedger(item.Hash{1}, nodeAt(t, 1), nodeAt(t, 2)))
+}
+
+func declinesOnlyAtTwo(t *testing.T, l *ledger) {
 	body, err := item.Item{Kind: item.Transaction, Sender: item.Hash{2}, Amount: 1}.Encode()
 	if err != nil {
 		t.Fatal(err)

@@ -68,13 +68,13 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	accounts := newLedger(bank, client.NewNode(*api, nil))
+	accounts := newLedger(bank, client.NewNode(*api, nil), client.NewNode(*source, nil))
 	node := embed.Config{
 		Genesis: g, Key: key, KeyFile: *keyFile, Dir: *dir, API: *api,
 		Checkpoint: checkpoint, GiveUpOn: goneBuilders, GiveUpOnRelays: goneRelays,
 		Checker: accounts, Orderer: accounts, Engine: sequencer{g, key},
 	}
-	go accounts.follow(ctx, node, client.NewNode(*source, nil))
+	go accounts.follow(ctx, node)
 	go http.Serve(listener, accounts)
 	return embed.Run(ctx, node)
 }
