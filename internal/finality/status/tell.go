@@ -40,7 +40,7 @@ func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refu
 		story, _ := t.stories.retell(id) // by which other items may still come after it
 		return story, false, errNoQuorum
 	case !s.inherited || s.Final:
-	case s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided):
+	case s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided || s.unlikely && s.seemsPending()): // as its receipt said, though a block has taken it since
 		return s.undecided(), true, nil
 	default:
 		refusal = t.judge.confirm(id)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -34,7 +35,9 @@ func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 		return core.Refuse(codeOutOfOrder, "this relay has too many requests to look up item %v; send this again", after)
 	}
 	switch story, err := s.Node.Story(ctx, after); {
+	case errors.Is(err, ErrNotFound):
 	case err != nil && !story.Followed: // a relay that can't tell an item's state may still know its place
+		return core.Refuse(codeOutOfOrder, "this relay can't tell yet what has become of item %v; send this again", after)
 	case story.State == core.StateCovered && story.Segment == set.Name{}: // by builders, from another relay
 	case story.State == core.StateIncluded:
 		return nil
