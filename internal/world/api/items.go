@@ -69,7 +69,7 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 		if story := storyOf(hits[0], witnessed); story.Final { // it is right, whatever else is missing
 			return story, nil
 		}
-		return storyOf(hits[0], witnessed), s.vouch(math.MaxUint64)
+		return storyOf(hits[0], witnessed), cmp.Or(behind, s.vouch(math.MaxUint64)) // a builder that was behind knew too low a height
 	case absent == nil: // that it is pending says that no batch has it
 		return pending, cmp.Or(behind, s.vouch(math.MaxUint64), s.Builder.WholeFor(id, pending.Expiry))
 	}

@@ -258,3 +258,28 @@ func TestAnAnswerThatLacksAnItemSaysWhatWasSearched(t *testing.T) {
 		}
 	}
 }
+
+// catchingUp is a builder that has started, and becomes sure of the chain just after it is first asked what is witnessed.
+type catchingUp struct{ witnessing }
+
+func (c catchingUp) Witnessed() uint64 { return c.height.Swap(15) }
+
+func (c catchingUp) Heights(from uint64) ([]uint64, error) {
+	if c.height.Load() == 0 {
+		return nil, core.ErrCatchingUp
+	}
+	return c.witnessing.Heights(from)
+}
+
+func TestABuilderThatCatchesUpDuringALookupCallsNoFinalItemUndecided(t *testing.T) {
+	r := newIndexedRig(t, func(s *Server) {
+		c := catchingUp{witnessing{s.Builder.(*fake), new(atomic.Uint64)}}
+		s.Node, s.Builder = c, c
+	})
+	id := r.segments[2].IDs()[0]
+	_, err := r.client.Story(t.Context(), id)
+	wantProblem(t, err, 503, core.CodeNotReady)
+	if story := must(r.client.Story(t.Context(), id))(t); !story.Final {
+		t.Errorf("once it has caught up it says %+v", story)
+	}
+}
