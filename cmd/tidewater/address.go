@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -26,4 +28,34 @@ func shown(address string) string {
 		return client.NewNode(address, nil).URL()
 	}
 	return address
+}
+
+// credentials finds what is between a URL's scheme and its host, or a user and password with no scheme. An @ alone may be in a file's name.
+var credentials = regexp.MustCompile(`(?s)^(?:-[\w-]+=)?(?:.*?://(.+@)|(.*:.*@))`)
+
+// rewordedError keeps an error's exit status.
+type rewordedError struct {
+	error
+	text string
+}
+
+func (e rewordedError) Error() string { return e.text }
+func (e rewordedError) Unwrap() error { return e.error }
+
+// withoutPasswords is for a command's last error, which may quote an address that was given where none belongs.
+func withoutPasswords(err error, args []string) error {
+	if err == nil {
+		return nil
+	}
+	text := err.Error()
+	for _, arg := range args {
+		for _, part := range append([]string{arg}, strings.Split(arg, ",")...) {
+			if found := credentials.FindStringSubmatch(part); found != nil {
+				secret := found[1] + found[2]
+				quoted := strconv.Quote(secret)
+				text = strings.NewReplacer(secret, "", quoted[1:len(quoted)-1], "").Replace(text)
+			}
+		}
+	}
+	return rewordedError{err, text}
 }

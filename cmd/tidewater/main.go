@@ -77,13 +77,13 @@ func main() {
 	if parseErr, ok := errors.AsType[*kong.ParseError](err); ok {
 		err = exitError{parseErr.Unwrap(), usageStatus}
 	}
-	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(withoutPasswords(err, os.Args[1:]))
 	err = command.Run()
 	if name := command.Command(); err != nil && (name == "relay" || name == "builder") { // its last words must not wait for a log that nobody reads
 		failure, _ := errors.AsType[exitError](err)
 		time.AfterFunc(time.Second, func() { os.Exit(max(1, failure.status)) })
 	}
-	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(withoutPasswords(err, os.Args[1:]))
 }
 
 // withHelp reads `tidewater help COMMAND` as `tidewater COMMAND --help`, and no command at all as help.
