@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -64,13 +63,13 @@ func (c *Client) hedged(ctx context.Context, ask func() (proof.Proof, error)) (p
 // probe reports again and again whether the prover answers a fold whose input has no proof.
 func (c *Client) probe(ctx context.Context, answered chan<- bool) {
 	request := encodeFold(c.network, proof.Fold{Inputs: make([]proof.Input, 1)}, new(bases))
-	for next := time.Now(); wait.For(ctx, time.Until(next)) && ctx.Err() == nil; {
-		next = time.Now().Add(c.patience / probesPerPatience)
-		asking, cancel := context.WithDeadline(ctx, next)
+	for ctx.Err() == nil {
+		asking, cancel := context.WithTimeout(ctx, c.patience/probesPerPatience)
 		_, err := c.remote.Fold(asking, request)
-		cancel()
 		due, _ := asking.Deadline()
 		send(ctx, answered, time.Now().Before(due) && status.Code(err) != codes.Unavailable)
+		<-asking.Done()
+		cancel()
 	}
 }
 

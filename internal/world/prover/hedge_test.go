@@ -60,7 +60,7 @@ func waitAfterHang(t *testing.T, hang time.Duration, rejectsMeanwhile bool) (lat
 			if time.Since(began) < hang && (valid || !rejectsMeanwhile) {
 				return forEver
 			}
-			return 0
+			return time.Millisecond
 		})) - hang
 	})
 	return late
