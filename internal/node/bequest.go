@@ -3,11 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
@@ -61,18 +59,21 @@ func (n *node) hearSender(ctx context.Context, key item.Hash) func([]byte) ([]by
 }
 
 // hasEstate reports whether a removed node's disk has unexpired items. It then starts, to hand them on.
-// A disk that is away may have some, and the start then fails with its error.
+// So may a file that can't be read, which the node takes up once it can; or a disk that is away, and the start then fails with its error.
 func (n *node) hasEstate(r *roster.Roster) bool {
 	quiet, now := slog.New(slog.DiscardHandler), item.TimeOf(n.opts.Wall()) // a start reads them again
 	if !n.opts.Genesis.IsRelay(n.self) {
 		replicas, err := store.OpenReplicas(n.opts.FS, filepath.Join(n.opts.Dir, replicasFolder), quiet)
-		return err == nil && outlives(replicas, now) || errors.Is(err, syscall.EIO)
+		return err == nil && (outlives(replicas, now) || replicas.Unread()) || store.IsDiskFault(err)
 	}
 	disk, recovered, err := store.OpenLog(n.opts.FS, n.opts.Dir, n.opts.Genesis.Network(), quiet)
 	if err != nil { // the seat's next key may be running there
-		return errors.Is(err, syscall.EIO)
+		return store.IsDiskFault(err)
 	}
 	defer disk.Close()
+	if disk.Unread() {
+		return true
+	}
 	ended := map[item.ID]bool{} // an item can end before a checkpoint takes it out of the log
 	for _, story := range recovered.Stories {
 		ended[story.ID] = story.Final

@@ -164,3 +164,19 @@ func TestARemovedNodeDoesNotTakeADiskThatIsAwayForEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovedNodeDoesNotTakeAFileThatItCannotReadForEmpty(t *testing.T) {
+	w, disk := newLoneChain(t), vfs.NewCrashableMem()
+	w.start(1, vfs.NewMem())
+	relay, stop := w.start(0, disk)
+	w.submit(relay.WithAck(client.AckLogged))
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	stop()
+	w.vouchedBy(theBuilder)
+	for self, unreadable := range map[genesis.Node]vfs.FS{0: fixture.Unreadable(disk, ".items"), theBuilder: fixture.Unreadable(vfs.Default, ".replicas")} {
+		n := newNode(Options{Genesis: w.Genesis, Dir: w.folder(self), Seams: Seams{FS: unreadable}})
+		if n.self = self; !n.hasEstate(n.currentRoster()) {
+			t.Errorf("%s would say that it has nothing to hand on", w.Genesis.Describe(self))
+		}
+	}
+}

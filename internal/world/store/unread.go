@@ -80,6 +80,13 @@ func (u *unreadFiles) rename(from, to string) {
 	}
 }
 
+func (u *unreadFiles) any() bool {
+	for range u.names.Range {
+		return true
+	}
+	return false
+}
+
 // anyReads reports whether one of them now reads to its end.
 func (u *unreadFiles) anyReads(dir folder) bool {
 	for name := range u.names.Range {
@@ -91,6 +98,12 @@ func (u *unreadFiles) anyReads(dir folder) bool {
 	}
 	return false
 }
+
+// Unread reports whether this start went on without a file that gave a read error.
+func (l *Log) Unread() bool { return l.reprieve.unread.any() }
+
+// Unread reports whether Read has passed over such a file.
+func (r *Replicas) Unread() bool { return r.passedOver.any() }
 
 // Mended reports whether opening the log again would find more than this start did.
 func (l *Log) Mended() bool { return l.reprieve.unread.anyReads(l.dir) }
