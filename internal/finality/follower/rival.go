@@ -31,6 +31,8 @@ type Jury interface {
 	Firm(*chain.Notice) bool
 	// Attest reports whether so many builders that one is honest take as witnessed a batch that passes a test.
 	Attest(func(wire.Mark) bool) bool
+	// Allege is Attest for over a third of the builders.
+	Allege(func(wire.Mark) bool) bool
 	// Disputed returns the notice that a relay has pledged, while that keeps it from pledging its tip; or nil.
 	Disputed() *chain.Notice
 	// Told takes what a builder has said is witnessed, other than by a pledge.
@@ -210,7 +212,7 @@ func (h *Follower) weigh() {
 	})
 	disowned := func(from uint64) bool { return h.jury.Attest(func(m wire.Mark) bool { return h.disowns(m, from) }) }
 	switch stalled := h.spurnedAt > 0 && h.ticks-h.spurnedAt >= h.stallTicks; {
-	case upheld >= 0 && h.outranked(h.rivals[upheld]), h.jury.Attest(func(m wire.Mark) bool { return h.forks(m, firmest) }), h.tracesFork(firmest):
+	case upheld >= 0 && h.outranked(h.rivals[upheld]), h.hearsOfFork(firmest), h.tracesFork(firmest):
 		h.fork, h.tornAt = fmt.Sprintf("%v: batch %d (%v) is witnessed, and so is one of another branch", chain.ErrForked, firmest.Height, firmest.Head), 0
 	case disowned(h.linkedFrom()),
 		h.tornAt > 0 && h.jury.Attest(func(m wire.Mark) bool { return m.Height >= h.tornAt }),
@@ -219,6 +221,22 @@ func (h *Follower) weigh() {
 	case upheld >= 0, disowned(0):
 		h.astray, h.keepsTip = "it has taken the notice of a batch that was replaced before it was witnessed", true
 	}
+}
+
+// hearsOfFork goes by the builders' word. A fork may leave neither side a quorum, so over a third will do once the node has itself checked a rival's commit.
+func (h *Follower) hearsOfFork(firmest chain.Checkpoint) bool {
+	forks := func(m wire.Mark) bool { return h.forks(m, firmest) }
+	return h.jury.Attest(forks) || slices.ContainsFunc(h.rivals, h.outranked) && h.jury.Allege(forks)
+}
+
+// split is Contest, at a relay that over a third of the builders have left behind on the branch that it pledged.
+// It can't tell whether the branches part below its witnessed batch, and no quorum may ever say.
+func (h *Follower) split() string {
+	contest := h.Contest()
+	if contest == "" || h.jury.Disputed() == nil || !h.jury.Allege(func(m wire.Mark) bool { return m.Height > h.jury.Disputed().Height() }) {
+		return ""
+	}
+	return contest
 }
 
 // forks reports whether a witnessed batch contradicts one that this node takes as witnessed.

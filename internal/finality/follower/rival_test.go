@@ -246,3 +246,31 @@ func TestAWitnessedBatchIsNotPassedUntilHashesLeadFromItToTheNext(t *testing.T) 
 		}
 	}
 }
+
+// A splitJury has over a third of the builders on the other side, and no quorum on either.
+type splitJury struct{ *jury }
+
+func (splitJury) Attest(func(wire.Mark) bool) bool { return false }
+
+func TestAForkThatLeavesNeitherSideAQuorumRaisesTheAlarm(t *testing.T) {
+	meet := func(witnessed, named uint64) *node {
+		town := newTown([2]int{builder, 0})
+		town.finalize(3)
+		from := town.ledger.Tip()
+		town.finalize(3)
+		town.tick(stallTicks)
+		relay := town.nodes[0]
+		relay.Heed(splitJury{&jury{witnessed: relay.Kept(witnessed), builder: town.nodes[builder], named: named}})
+		town.branch(from, interval)
+		town.finalize(1)
+		town.tick(2 * stallTicks)
+		return relay
+	}
+	if relay := meet(6, 5); relay.Forked() == "" || relay.NotReady() == "" {
+		t.Error("both branches are witnessed, and the relay is ready, or raises no alarm")
+	}
+	if relay := meet(3, 5); relay.Forked() != "" || relay.Astray() != "" {
+		t.Errorf("its own branch is not witnessed, and without a quorum it says %q and %q", relay.Forked(), relay.Astray())
+	}
+	knownbug.Expect(t, 984, meet(6, 0).Alarm() == "", "the other side's builders have restarted and name no batch, and the relay has no alarm")
+}

@@ -1,10 +1,17 @@
 package witness
 
+import "github.com/tidewater-chain/tidewater/internal/format/wire"
+
+// Allege is Attest for over a third of the builders, which leaves the rest without a quorum. Their word may stop a node, and never moves it to another branch.
+func (t *Tally) Allege(passes func(wire.Mark) bool) bool { return t.naming(passes) >= t.overAThird() }
+
+func (t *Tally) overAThird() int { return (len(t.builders())-1)/3 + 1 }
+
 // Rumoured is a height that over a third of the builders have named to a relay as witnessed. That makes nothing final, since they may have left.
 func (t *Tally) Rumoured() uint64 {
 	var heights []uint64
 	for _, builder := range t.builders() {
 		heights = append(heights, t.words.of(builder).reached)
 	}
-	return reachedBy((len(heights)-1)/3+1, heights)
+	return reachedBy(t.overAThird(), heights)
 }

@@ -148,8 +148,10 @@ func (t *Tally) Witnessed() *chain.Notice { return t.witnessed }
 func (t *Tally) Firm(n *chain.Notice) bool { return t.firm[n] }
 
 // Attest reports whether so many builders that one is honest take as witnessed a batch that passes a test. It need not be of this node's chain.
-func (t *Tally) Attest(passes func(wire.Mark) bool) bool {
-	count := 0
+func (t *Tally) Attest(passes func(wire.Mark) bool) bool { return t.naming(passes) >= t.oneIsHonest() }
+
+// naming counts the builders that take such a batch as witnessed.
+func (t *Tally) naming(passes func(wire.Mark) bool) (count int) {
 	for _, builder := range t.builders() {
 		var named wire.Mark
 		if w := t.words.of(builder); w.memberKey == t.chain.Roster().Latest(builder).MemberKey {
@@ -161,7 +163,7 @@ func (t *Tally) Attest(passes func(wire.Mark) bool) bool {
 			count++
 		}
 	}
-	return count >= t.oneIsHonest()
+	return count
 }
 
 // Tick is called once a tick, before the Beats.
