@@ -93,6 +93,13 @@ func (b *Batches) Staged(height uint64, tag item.Hash) ([]byte, error) {
 	return encoded, missing(height, err)
 }
 
+// HasStaged reports whether storing a height would delete any batch that is staged or set aside.
+func (b *Batches) HasStaged(height uint64) bool {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	return slices.ContainsFunc(b.staged, func(s staged) bool { return s.height == height })
+}
+
 // Publish makes a staged batch the one at its height, without writing it
 // again, and deletes its rivals. It returns ErrNoBatch if it was not staged.
 func (b *Batches) Publish(height uint64, tag item.Hash) error {

@@ -85,6 +85,11 @@ func (v *Validator) confirm(ctx context.Context, n *chain.Notice) error {
 	case v.forks(height, hash):
 		return errors.New(v.Fork())
 	}
+	if v.Witnessed() > 0 { // the heads below say whether it was replaced, or is of one side of a fork
+		if err := v.fetchHeads(ctx, height); err != nil && !errors.Is(err, ErrLost) {
+			return err
+		}
+	}
 	if right, err := v.seekRest(ctx, height, nil, v.named(height)); right == nil {
 		v.dropReplaced(n.Head)
 		return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -32,6 +33,30 @@ func (v *Validator) forks(height uint64, hash item.Hash) bool {
 	defer v.mu.Unlock()
 	v.ancestry.fork = fmt.Sprintf("%v: batch %d is witnessed as %v, and batch %d comes after %v", chain.ErrForked, height, firm, height+1, hash)
 	return true
+}
+
+// foresee follows a trail down to the firm batch before any of its heads displaces the builder's own.
+// In a fork, the batches above the firm one were not replaced, and operators may choose their branch.
+func (v *Validator) foresee(trail []byte) {
+	low := v.lowest()
+	for r := codec.NewReader(trail); r.OK() && r.More() && low.Height > v.Witnessed()+1; {
+		if head := chain.ReadHead(&r); head.Hash() == low.Parent {
+			low = head
+		}
+	}
+	v.forks(low.Height-1, low.Parent)
+}
+
+// sparesOwn fails while storing a batch would delete one that is set aside, and the tip may be of another branch than the firm batch.
+func (v *Validator) sparesOwn(height uint64) error {
+	if !v.Batches.HasStaged(height) {
+		return nil
+	}
+	firm := v.Witnessed()
+	if v.walkTo(firm); height > firm && v.Unlinked(firm) {
+		return fmt.Errorf("%w: it keeps another batch %d until the heads lead down to batch %d", ErrBehind, height, firm)
+	}
+	return nil
 }
 
 // Passed reports whether a later witnessed height may take the firm one's place.

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // longAfter adds batches to the chain, half a minute apart, until those that it had are bygone.
@@ -188,4 +189,51 @@ func TestABuilderKeepsAndFetchesTheHeadsOfPrunedBatches(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Operators may choose the builder's own branch, and nobody else may have its last decided batches.
+func TestABuilderThatMeetsAForkKeepsItsBatchesAboveTheFirmOne(t *testing.T) {
+	t.Run("stored", func(t *testing.T) { meetAFork(t, false) })
+	t.Run("set aside as replaced", func(t *testing.T) { meetAFork(t, true) })
+}
+
+func meetAFork(t *testing.T, setAside bool) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		var ledger chain.Ledger
+		own := []*chain.Draft{r.chain[1], r.chain[2], r.rival}
+		for i := range forkHeight + 3 {
+			if i == len(own) {
+				own = append(own, r.draft(&ledger, r.Segment(fixture.Tick+set.Tick(i), 1, pending)))
+			}
+			ledger.Apply(own[i].Head, own[i].Batch)
+		}
+		r.store(t, own[:forkHeight]...)
+		for _, d := range own[forkHeight:] {
+			if r.store(t, d); setAside {
+				fixture.Must(0, r.v.Batches.SetAside(d.Head.Height, d.Head.Hash()))
+				r.v.Notices.Discard(d.Head.Height)
+			}
+		}
+		r.has(1, r.chain[1:]...)
+		r.other(1).Handle(headsService, func(_ int, request []byte) ([]byte, error) {
+			top := codec.NewReader(request)
+			return headsOf(r.chain[1:]).Down(top.Uint(), headsInAnswer, headsBytes), nil
+		})
+		r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, r.rival.Head.Hash
+		r.restart()
+		fixture.Must(0, r.v.Finalize(r.notice(r.chain[tipHeight])))
+		defer r.run(t)()
+		time.Sleep(time.Minute)
+		for _, d := range own {
+			if setAside && d.Head.Height > forkHeight { // as the keeper does if its ledger is already at the firm batch
+				_, _ = r.v.keep(t.Context(), r.chain[d.Head.Height].Head)
+			}
+			head, _ := r.v.storedHead(d.Head.Height)
+			file, _ := r.v.storedFile(d.Head)
+			if _, err := r.v.open(d.Head, file); err != nil || head != d.Head && !setAside || r.v.Fork() == "" {
+				t.Errorf("it has lost batch %d or its notice, or says nothing of a fork: %q, %v", d.Head.Height, r.v.Fork(), err)
+			}
+		}
+	})
 }

@@ -172,6 +172,9 @@ func (v *Validator) displace(head chain.Head) error {
 	if read && own == head || !read && v.Notices.Has(height) && height <= v.Witnessed() {
 		return nil
 	}
+	if v.Fork() != "" {
+		return chain.ErrForked
+	}
 	if file, err := v.File(height); err == nil {
 		if _, err := head.Open(file, v.Network, anyProof{v.Prover}, nil); err != nil {
 			v.drop(v.Batches, height)
@@ -256,7 +259,7 @@ func (v *Validator) fetchSomeHeads(ctx context.Context, floor uint64) error {
 	if low.Height <= floor {
 		return nil
 	}
-	if v.forks(low.Height-1, low.Parent) {
+	if v.forks(low.Height-1, low.Parent) || v.Fork() != "" {
 		return chain.ErrForked
 	}
 	if v.Heads.Unsynced() > maxUnsyncedHeads {
@@ -265,12 +268,13 @@ func (v *Validator) fetchSomeHeads(ctx context.Context, floor uint64) error {
 		}
 	}
 	moved := func(trail []byte) bool {
+		v.foresee(trail)
 		for r := codec.NewReader(trail); r.OK() && r.More(); {
 			if head := chain.ReadHead(&r); head.Height < v.lowest().Height && !v.extend(head) {
 				break
 			}
 		}
-		return v.lowest() != low
+		return v.lowest() != low || v.Fork() != ""
 	}
 	var w codec.Writer
 	w.Uint(low.Height - 1)

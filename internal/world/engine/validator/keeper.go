@@ -242,6 +242,9 @@ func (v *Validator) keep(ctx context.Context, head chain.Head) (*batch.Batch, er
 }
 
 func (v *Validator) put(b *batch.Batch) error {
+	if err := v.sparesOwn(b.Height); err != nil {
+		return err
+	}
 	file, err := b.MarshalBinary()
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -245,6 +246,20 @@ func TestBatchesThatABuilderIsSetToKeepCountAsMissingThoughNobodyHasThem(t *test
 		if time.Sleep(5 * time.Minute); r.v.Missing(0) != tipHeight-1 {
 			t.Errorf("it lacks %d batches, and says %d", tipHeight-1, r.v.Missing(0))
 		}
+	})
+}
+
+func TestAWipedArchiveCountsTheBatchesThatOnlyItHad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.v.Relays = nil
+		r.store(t, r.chain[tipHeight])
+		r.restart()
+		r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+		r.v.holes.fillFrom(tipHeight - 1)
+		defer r.run(t)()
+		time.Sleep(5 * time.Minute)
+		knownbug.Expect(t, 982, r.v.History().Wanted == 1 && r.v.Missing(0) == 0, "it is set to keep all, has only %v, and misses none", r.v.Batches.Heights())
 	})
 }
 
