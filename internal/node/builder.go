@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -195,6 +196,8 @@ func (b *builderRole) amend(s *core.Status) {
 	}
 	if err := b.lookups.Trouble(); err != nil {
 		s.Ready, s.NotReady, s.Code = false, "it cannot index its batches: "+withoutPath(err).Error(), core.CodeDisk
+	} else if why := b.chain.engine.Silent(); strings.HasPrefix(why, core.DiskFailing) { // it falls behind, and can then tell no fate
+		s.Ready, s.NotReady, s.Code = false, why, core.CodeDisk
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -93,9 +92,6 @@ func (s *Server) ready(r *http.Request) error {
 	}
 	if !status.Ready {
 		return core.Refuse(cmp.Or(status.Code, core.CodeNotReady), "%s", status.NotReady)
-	}
-	if chain := status.Chain; chain != nil && strings.HasPrefix(chain.NotVoting, core.DiskFailing) { // it falls behind, and can then tell no fate
-		return core.Refuse(core.CodeDisk, "%s", chain.NotVoting)
 	}
 	return nil
 }
