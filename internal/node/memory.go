@@ -45,8 +45,9 @@ type origin struct {
 
 // These are no folder's.
 const (
-	unknownBirth = 1
-	unnotedBirth = 2 // an older release had the folder, and nothing shows it to be a copy
+	unknownBirth  = 1
+	unnotedBirth  = 2 // an older release had the folder, and nothing shows it to be a copy
+	unmarkedBirth = 3 // the folder was empty when the key could have no launch mark, so a key's folder that is writable since shows nothing
 )
 
 func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFile, error) {
@@ -86,11 +87,15 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 		f.launched = !errors.Is(err, fs.ErrNotExist)
 		f.unmarked = !f.launched && !f.canMark()
 	}
+	if f.unmarked && f.voteless && !f.copied() {
+		f.found.sureIn = unmarkedBirth
+	}
+	f.unmarked = f.unmarked || f.found.sureIn == unmarkedBirth
 	return f, nil
 }
 
 func (f *memoryFile) copied() bool {
-	return f.birth != 0 && f.found.sureIn != 0 && f.found.sureIn != f.birth
+	return f.birth != 0 && f.found.sureIn != 0 && f.found.sureIn != unmarkedBirth && f.found.sureIn != f.birth
 }
 
 // launchMark is an empty file that says that the network has had a final batch. It lies beside the key, which outlives the folder.

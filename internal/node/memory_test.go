@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -71,6 +72,27 @@ func TestABuilderThatCannotNoteALaunchTakesNoLossForOne(t *testing.T) {
 	stop()
 	builder, _ = j.start(juryBuilder, vfs.Default, settings)
 	j.awaitFile(builder, 1)
+}
+
+func TestAKeysFolderThatBecomesWritableIsNoOperatorsWord(t *testing.T) {
+	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "not yet", "node.key")
+	j.stopAfterCheckpoint()
+	for n := range j.apis {
+		j.wipe(n)
+	}
+	j.up(0, 1, 2)
+	votes := func() bool {
+		builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile = keyFile })
+		defer stop()
+		return j.awaitStatus("the survey", builder, votesOrAsksForAWord).Chain.NotVoting == ""
+	}
+	before := votes()
+	fixture.Must(0, os.Mkdir(filepath.Dir(keyFile), 0o700))
+	if before || votes() {
+		t.Fatal("it begins the chain again")
+	}
+	j.wipe(juryBuilder)
+	knownbug.Expect(t, 987, votes(), "with no mark and an empty folder, it begins the chain again")
 }
 
 func TestABuilderThatIsGivenNoKeyFileTakesNoLossForALaunch(t *testing.T) {
