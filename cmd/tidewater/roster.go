@@ -123,8 +123,8 @@ func witnessed(r *roster.Roster, status client.Status) (c chain.Checkpoint, err 
 	return c, nil
 }
 
-// awaitFinal reports whether the node comes to call a batch final that has every amendment, and is of some time or later.
-// One that is ready may still be behind, as after a pause.
+// awaitFinal reports whether the node comes to call a batch final that has every amendment. It also waits for a head of some time or later, which may not come.
+// A node that is ready may still be behind, as after a pause.
 func (s *rosterSource) awaitFinal(ctx context.Context, at item.Time) (bool, error) {
 	deadline := time.Now().Add(2*askPatience + blocksPatience*s.trust.Roster.Genesis().BlockInterval())
 	for {
@@ -138,11 +138,9 @@ func (s *rosterSource) awaitFinal(ctx context.Context, at item.Time) (bool, erro
 		if err != nil {
 			return false, fmt.Errorf("--api %s: %w", shown(s.API), err)
 		}
-		if s.trust.AsOf >= at && final.Amendments == s.trust.Amendments {
-			return true, nil
-		}
-		if time.Now().After(deadline) || !wait.For(ctx, askPause) {
-			return false, nil
+		settled := final.Amendments == s.trust.Amendments
+		if settled && s.trust.AsOf >= at || time.Now().After(deadline) || !wait.For(ctx, askPause) {
+			return settled, nil
 		}
 		if _, err := s.update(ctx); err != nil {
 			return false, err
@@ -157,7 +155,7 @@ func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
 	if _, err := c.fetchCurrent(ctx); err != nil {
 		return err
 	}
-	current, err := c.awaitFinal(ctx, asked)
+	final, err := c.awaitFinal(ctx, asked)
 	if err != nil {
 		return err
 	}
@@ -180,19 +178,25 @@ func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	fmt.Fprintf(table, "Network %v, after %d amendments. Spare seats: %d for relays, %d for builders.\n", g.Network(), r.Number(), spare[true], spare[false])
 	describeRating(table, r, asked)
-	if err := table.Flush(); err != nil || current {
+	if err := table.Flush(); err != nil || final && c.trust.AsOf >= asked {
 		return err
 	}
-	return fmt.Errorf("--api %s: that is the roster of %s, and may not be the latest, or final: the node is behind, or the chain stands, or relays are away, or this clock is ahead", shown(c.API), utc(c.trust.AsOf))
+	return c.errStale()
+}
+
+func (s *rosterSource) errStale() error {
+	return fmt.Errorf("--api %s: that is the roster of %s, and may not be the latest, or final: the node is behind, or the chain stands, or relays are away, or this clock is ahead", shown(s.API), utc(s.trust.AsOf))
 }
 
 type rosterHistoryCmd struct{ rosterSource }
 
-func (c *rosterHistoryCmd) Run(ctx context.Context, k *kong.Context) (err error) {
+func (c *rosterHistoryCmd) Run(ctx context.Context, k *kong.Context) error {
+	asked := item.TimeOf(time.Now())
 	if _, err := c.fetchCurrent(ctx); err != nil {
 		return err
 	}
-	if final, err := c.awaitFinal(ctx, 0); !final {
+	final, err := c.awaitFinal(ctx, asked)
+	if !final {
 		return cmp.Or(err, fmt.Errorf("--api %s: amendment %d is not yet final, and may be undone", shown(c.API), c.trust.Amendments))
 	}
 	r := c.trust.Roster
@@ -200,7 +204,10 @@ func (c *rosterHistoryCmd) Run(ctx context.Context, k *kong.Context) (err error)
 	if history.Amendments, err = roster.Certificates(r.Amendments()); err != nil {
 		return err
 	}
-	return json.NewEncoder(k.Stdout).Encode(history)
+	if err := json.NewEncoder(k.Stdout).Encode(history); err != nil || c.trust.AsOf >= asked {
+		return err
+	}
+	return c.errStale()
 }
 
 func readRequest(path string) (*roster.Request, []byte, error) {
