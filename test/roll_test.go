@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 )
@@ -26,10 +27,31 @@ func TestRollGoesOnOnlyOnABuildersOwnWord(t *testing.T) {
 	builder := httptest.NewServer(mux)
 	defer builder.Close()
 	// It asks until the first true answer, and once more after the command.
-	if out, err := exec.CommandContext(ctx, "../deploy/roll.sh", "true", builder.URL+"/").CombinedOutput(); err != nil || asked.Load() != 4 {
+	if out, err := exec.CommandContext(ctx, "../deploy/roll.sh", "--keeps-disks", "true", builder.URL+"/").CombinedOutput(); err != nil || asked.Load() != 4 {
 		t.Errorf("it asked %d times, want 4: %v\n%s", asked.Load(), err, out)
 	}
 	if out, err := exec.CommandContext(ctx, "../deploy/roll.sh", "true", devnet.Builders[0], devnet.Builders[1]+"/").CombinedOutput(); err != nil {
 		t.Errorf("with real builders: %v\n%s", err, out)
+	}
+}
+
+func TestRollWipesNoBuilderThatKeepsMoreThanTheOthers(t *testing.T) {
+	ctx := start(t)
+	for keeps, rolled := range map[string]int{"0 10 10": 0, "10 20 10": 1, "10 0": 1, "0": 0, "null null": 0, "0 0 10": 3, "10 20 20": 3} {
+		args := []string{"echo"}
+		for seat, keep := range strings.Fields(keeps) {
+			mux := http.NewServeMux()
+			mux.HandleFunc("GET /syncz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, `{"ok":true}`) })
+			mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
+				fmt.Fprintf(w, `{"index":%d,"chain":{"keep_batches":%s}}`+"\n", seat, keep)
+			})
+			builder := httptest.NewServer(mux)
+			t.Cleanup(builder.Close)
+			args = append(args, builder.URL)
+		}
+		out, err := exec.CommandContext(ctx, "../deploy/roll.sh", args...).Output()
+		if got := len(strings.Fields(string(out))); got != rolled || (err == nil) != (rolled == len(args)-1) {
+			t.Errorf("of builders that keep %s, it has wiped %d, want %d: %v", keeps, got, rolled, err)
+		}
 	}
 }

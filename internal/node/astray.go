@@ -19,21 +19,24 @@ import (
 // So nothing in memory needs undoing. A crash on the way leaves some of the branch, which the next life finds out again.
 // A builder keeps the record of its votes, and so signs nothing until the chain has passed them.
 
-// firmFile keeps on the disk the highest of its own batches that the node knows to be witnessed.
-// An operator's checkpoint is not one: what the disk has below that may be of a replaced branch.
-type firmFile struct {
+// A checkpointFile keeps one checkpoint on the disk.
+type checkpointFile struct {
 	cell    *store.Cell
 	writer  sync.WaitGroup
 	writing atomic.Bool
 	saved   atomic.Pointer[chain.Checkpoint]
 }
 
-func (n *node) openFirm() (err error) {
-	if n.firm.cell, err = store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, "roster", "witnessed")); err != nil {
+func (n *node) openFirm() error {
+	return n.firm.open(n, filepath.Join("roster", "witnessed"), "the witnessed height")
+}
+
+func (f *checkpointFile) open(n *node, path, what string) (err error) {
+	if f.cell, err = store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, path)); err != nil {
 		return err
 	}
 	var c chain.Checkpoint
-	text, err := n.firm.cell.Load()
+	text, err := f.cell.Load()
 	if store.Failed(err) {
 		return err
 	}
@@ -41,15 +44,21 @@ func (n *node) openFirm() (err error) {
 		err = c.UnmarshalText(text)
 	}
 	if err != nil {
-		n.noteDamage("the witnessed height", err)
+		n.noteDamage(what, err)
 	}
-	n.firm.saved.Store(&c)
+	f.saved.Store(&c)
 	return nil
 }
 
 // saveFirm is called on the loop, again and again, and starts a write if one is due.
 func (n *node) saveFirm(c chain.Checkpoint) {
-	if f := &n.firm; c.Height > f.saved.Load().Height && !f.writing.Swap(true) {
+	if c.Height > n.firm.saved.Load().Height {
+		n.firm.save(n, c)
+	}
+}
+
+func (f *checkpointFile) save(n *node, c chain.Checkpoint) {
+	if !f.writing.Swap(true) {
 		f.writer.Go(func() {
 			defer f.writing.Store(false)
 			if n.noteWrite(f.cell.Save([]byte(c.String()))) == nil {
@@ -59,7 +68,7 @@ func (n *node) saveFirm(c chain.Checkpoint) {
 	}
 }
 
-func (f *firmFile) close() error {
+func (f *checkpointFile) close() error {
 	if f.writer.Wait(); f.cell == nil {
 		return nil
 	}

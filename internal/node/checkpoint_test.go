@@ -86,3 +86,16 @@ func TestABuilderWaitsForWhatItsDiskSaysIsWitnessedUntilItsOperatorGivesThatUp(t
 	j.up(juryBuilder)
 	j.awaitFile(j.apis[juryBuilder], 1)
 }
+
+func TestANodeRemembersACheckpointThatItHasYetToReach(t *testing.T) {
+	j := newJury(t)
+	c := j.stopAfterCheckpoint()
+	for _, n := range []int{0, 1, juryBuilder} {
+		j.wipe(n)
+		j.apis[n], j.stops[n] = j.start(n, vfs.Default, func(o *Options) { o.Checkpoint = c })
+	}
+	j.wantWaiting(c.Height)
+	j.down(juryBuilder, 0, 1)
+	j.up(0, 1, juryBuilder)
+	j.wantWaiting(c.Height)
+}

@@ -47,7 +47,10 @@ type seat struct {
 	self   genesis.Node
 	term   set.Term
 	roster *store.Roster // nil if there is no chain
-	firm   firmFile
+	// firm is the highest of its own batches that the node knows to be witnessed.
+	// An operator's checkpoint is not one: what the disk has below that may be of a replaced branch.
+	firm   checkpointFile
+	given  checkpointFile // see given.go
 	fork   forkFile
 	anchor anchorFile
 
@@ -73,7 +76,7 @@ func (n *node) takeSeat(ctx context.Context) error {
 			return err
 		}
 		if err = n.openFirm(); err == nil {
-			err = errors.Join(n.dropRival(commits), n.unleap(commits))
+			err = errors.Join(n.openGiven(), n.dropRival(commits), n.unleap(commits))
 		}
 		if err != nil {
 			return fmt.Errorf("open %s: %w", n.opts.Dir, err)
@@ -285,11 +288,11 @@ func (n *node) saveRoster() {
 
 func (n *node) leaveSeat() error {
 	if n.roster == nil {
-		return n.firm.close()
+		return errors.Join(n.given.close(), n.firm.close())
 	}
 	n.askers.Wait()
 	n.saver.Wait()
-	return errors.Join(n.firm.close(), n.fork.close(), n.anchor.close(), n.roster.Close())
+	return errors.Join(n.given.close(), n.firm.close(), n.fork.close(), n.anchor.close(), n.roster.Close())
 }
 
 // rosterAPI implements api.Roster.

@@ -169,6 +169,7 @@ func (n *node) watchChain() {
 	}
 	n.witnessed.Store(n.protocol.Tally().Witnessed())
 	n.saveRoster()
+	n.saveGiven()
 	n.saveFork(follower.Forked())
 	if witnessed := n.witnessed.Load(); witnessed != nil && follower.Forked() == "" && n.roster.Synced() && n.passedFirm(witnessed.Height()) {
 		n.saveFirm(witnessed.Head.Checkpoint())
@@ -202,7 +203,7 @@ func (n *node) chainStatus() *core.ChainStatus {
 	if witnessed := n.witnessed.Load(); witnessed != nil && witnessed.Height() >= n.firm.saved.Load().Height {
 		status.Checkpoint = witnessed.Head.Checkpoint().Of(n.owner.Network).String()
 	}
-	if firm := n.firm.saved.Load(); f.Forked() != "" && firm.Height > 0 { // the node may have leapt to the rival since
+	if firm := n.firm.saved.Load(); status.Fork != "" && firm.Height > 0 { // the node may have leapt to the rival since
 		status.Checkpoint = firm.Of(n.owner.Network).String()
 	}
 	if tip := f.Tip(); tip != nil {
@@ -210,6 +211,7 @@ func (n *node) chainStatus() *core.ChainStatus {
 	}
 	if b, ok := n.role.(*builderRole); ok {
 		status.NotVoting, status.Missing = b.chain.notVoting(), b.chain.app.Missing(f.Tip().Height())
+		status.Keep = new(b.chain.app.Keep)
 	}
 	return status
 }
