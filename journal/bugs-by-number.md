@@ -478,3 +478,13 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [950](bugs/bug-950-a-full-disk-withholds-an-ending.md) | a relay whose disk is full withholds the stories that end meanwhile | open |
 | [960](bugs/bug-960-short-lives-are-taken-while-builders-lag.md) | relays took short-lived items while the builders were known to be behind | closed |
 | [961](bugs/bug-961-a-try-ends-a-beats-link.md) | a try ended the link whose Beat was being heard | closed |
+| [980](bugs/bug-980-a-retired-node-exits-on-a-read-error.md) | a retired node took a file that it could not read for empty | closed |
+| [981](bugs/bug-981-a-rollout-wipes-the-only-archive.md) | `roll.sh` wiped the only builder that kept old batches | closed |
+| [982](bugs/bug-982-a-wiped-archive-passes-syncz.md) | a wiped archive passes `/syncz` without the batches that only it had | open |
+| [983](bugs/bug-983-an-even-fork-is-silent.md) | a fork that split the builders evenly raised no alarm, or gave no checkpoint | closed |
+| [984](bugs/bug-984-one-side-of-a-fork-has-no-alarm.md) | one side of an even fork has no alarm | open |
+| [985](bugs/bug-985-a-fork-costs-the-last-decided-batches.md) | a builder deleted its last decided batches before it found a fork | closed |
+| [986](bugs/bug-986-the-status-disagrees-with-readyz.md) | the status called a builder with a full disk ready | closed |
+| [987](bugs/bug-987-a-writable-key-folder-launches-again.md) | making the keys' folders writable can launch a second history | open |
+| [988](bugs/bug-988-a-restart-forgets-the-checkpoint.md) | a restart without `--checkpoint` forgot it | closed |
+| [989](bugs/bug-989-a-stale-roster-history.md) | `roster history` succeeded at a node that was behind | closed |
