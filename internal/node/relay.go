@@ -38,6 +38,8 @@ const (
 	searchWait   = ingress.AnswerWithin
 	searchPoll   = 50 * time.Millisecond
 	maxSearchers = 256
+	// A submission that the relay's clock would reject has nothing else to wait for, so it may wait for nearly all the time that the API has.
+	clockWait = api.AnswerTimeout - 2*searchPoll
 )
 
 type relayRole struct {
@@ -206,15 +208,15 @@ func (r *relayRole) close() error {
 }
 
 func (r *relayRole) story(ctx context.Context, id item.ID) (story core.Story, err error) {
-	err = r.awaitBuilders(ctx, core.ErrCatchingUp, func() (err error) {
+	err = r.awaitBuilders(ctx, core.ErrCatchingUp, searchWait, func() (err error) {
 		story, err = r.tell(ctx, id)
 		return err
 	})
 	return story, err
 }
 
-// awaitBuilders tries again while the error is one that their word will end, for as long as a search may take.
-func (r *relayRole) awaitBuilders(ctx context.Context, passing error, try func() error) error {
+// awaitBuilders tries again while the error is one that their word will end.
+func (r *relayRole) awaitBuilders(ctx context.Context, passing error, patience time.Duration, try func() error) error {
 	err := try()
 	if !errors.Is(err, passing) {
 		return err
@@ -223,7 +225,7 @@ func (r *relayRole) awaitBuilders(ctx context.Context, passing error, try func()
 	if r.searchers.Add(1) > maxSearchers {
 		return err
 	}
-	for deadline := time.Now().Add(searchWait); errors.Is(err, passing) && time.Now().Before(deadline) && wait.For(ctx, searchPoll); {
+	for deadline := time.Now().Add(patience); errors.Is(err, passing) && time.Now().Before(deadline) && wait.For(ctx, searchPoll); {
 		err = try()
 	}
 	return err
@@ -243,7 +245,7 @@ func (r *relayRole) tell(ctx context.Context, id item.ID) (story core.Story, err
 
 // Screen implements api.Relay.
 func (r *relayRole) Screen(ctx context.Context, from fair.Source, sent item.Time, bodies []item.Body) error {
-	return r.awaitBuilders(ctx, core.ErrClockInDoubt, func() error {
+	return r.awaitBuilders(ctx, core.ErrClockInDoubt, clockWait, func() error {
 		return r.screen(ctx, func() *core.Refusal { return r.relay.Screen(r.now(), from, sent, bodies) })
 	})
 }

@@ -59,7 +59,7 @@ func TestTheWaitForVouchersIsShorterAfterASlowUpload(t *testing.T) {
 	r := newRig(t)
 	r.change(func() {
 		r.onLogged = func(ctx context.Context) error {
-			wait.For(ctx, answerTimeout)
+			wait.For(ctx, AnswerTimeout)
 			return ctx.Err()
 		}
 	})

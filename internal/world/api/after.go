@@ -29,7 +29,7 @@ func (s *Server) checkAfter(ctx context.Context, r *http.Request) error {
 	if err := after.UnmarshalText([]byte(query.Get("after"))); err != nil {
 		return core.Reject(codeBadRequest, "after: %v", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout/2) // the relay may ask the builders, and must still have time for the submission
+	ctx, cancel := context.WithTimeout(ctx, AnswerTimeout/2) // the relay may ask the builders, and must still have time for the submission
 	defer cancel()
 	if s.requests.TakeFor(ctx, callerOf(r).address, requestTime) != nil { // this is a lookup, and its sender has uploaded nothing yet
 		return core.Refuse(codeOutOfOrder, "this relay has too many requests to look up item %v; send this again", after)

@@ -49,7 +49,7 @@ func idOf(r *http.Request) (id item.ID, err error) {
 
 // status doesn't wait for long, so that a node whose loop is stuck is reported as not ready.
 func (s *Server) status(r *http.Request) (core.Status, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
+	ctx, cancel := context.WithTimeout(r.Context(), AnswerTimeout)
 	defer cancel()
 	return s.Node.Status(ctx)
 }

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// answerTimeout is how long the node may work on one submission, apart from
+	// AnswerTimeout is how long the node may work on one submission, apart from
 	// its upload and the wait for vouchers. The promise is an answer within 2 s.
-	answerTimeout = 1800 * time.Millisecond
+	AnswerTimeout = 1800 * time.Millisecond
 	// voucherGrace is added for an item that is logged, so that the relay's own wait for vouchers ends first.
 	voucherGrace = 125 * time.Millisecond
 	// Up to countedUpload of an upload's time comes off that wait, since it may be a busy relay that read slowly. Any more is the client's line.
@@ -178,7 +178,7 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 	if refusal := core.CheckBundleSize(s.highestRated(), items); refusal != nil && items > min(item.MaxBundle, s.Genesis.MostCeiling()) { // or else the relay may have missed a raise
 		return nil, refusal
 	}
-	c, began, left := callerOf(r), time.Now(), answerTimeout
+	c, began, left := callerOf(r), time.Now(), AnswerTimeout
 	q := core.Submitted{Source: c.source(), Ack: ack}
 	screen := func(ask func(context.Context) error) error {
 		defer func(start time.Time) { left -= time.Since(start) }(time.Now())
@@ -208,7 +208,7 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 	if q.Proof, err = s.readProof(c, upload, q.Bodies); err != nil {
 		return nil, err
 	}
-	uploading := time.Since(began) - (answerTimeout - left)
+	uploading := time.Since(began) - (AnswerTimeout - left)
 	return s.check(r, reply, q, left, voucherGrace-min(uploading, countedUpload))
 }
 
