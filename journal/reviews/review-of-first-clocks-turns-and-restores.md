@@ -7,8 +7,8 @@ An independent test of the fixes for bugs 870, 898, 41, 742, 724, 930 and 931, a
 | bug | case | now | control |
 | --- | --- | --- | --- |
 | 870 | Two builders of four start 100 s fast. Their clocks are mended, and 15 s later a third starts 100 s fast. No relay's clock is wrong. | Batches are 98 s ahead, and valid items get 422 (4 of 4). Not if the third is right. | The same. |
-| 742 | 50 runs of `submit --bundle` share a key file, with 1,000 lines each and distinct nonces. | 49 fail: their first lines expire while they take turns. So do 8 of 8 with lives of 10 s (twice). | None fails. |
-| 724 | `touch` on every file of every stopped node. | All take themselves for copies, and the chain stands (2 of 2), also after a restart. | It goes on. |
+| 742 | 50 runs of `submit --bundle` share a key file, with 1,000 lines each and distinct nonces. | 49 fail, and 9 in a second run: their first lines expire while they take turns. So do 8 of 8 with lives of 10 s (twice). | None fails. |
+| 724 | `touch` on every file of every stopped node. | All take themselves for copies, and the chain stands (3 of 3, one watched for 150 s), also after a restart. | It goes on. |
 | 724 | Writes of a builder's origin stall for 2.5 s. It is restarted cleanly, over 10 s later. | It takes itself for a copy, with no kill (2 of 2). The chain goes on. | It does not. |
 | 930 | A password has a backslash, with HTTPX 0.23.3. | Errors quote `me:4711`, and the client tries that host. | Not run. |
 
@@ -35,7 +35,7 @@ But the cost will be met far more often: it takes one clock that is a second off
 ## What held
 
 - **724.** No false verdict after upgrades from d87160f and 594437d, `chown`, `chmod`, a move behind a link, hard links, deleted locks, or 40 kills of every node. `cp -r` is noticed, over the files or in their place. `rsync` was not run.
-- **742.** Eight runs of `prove --stdin` made 800 items of 800 equal lines; the control made 709. Eight Python programs made 800. Sixty payers succeeded with a key folder of mode 500, but as root, and not on a read-only mount. By reading, the lock writes nothing.
+- **742.** Eight runs of `prove --stdin` made 800 items of 800 equal lines; the control made 709. Eight Python programs made 800. Sixty payers at once succeeded. With the key on a read-only mount, five commands and five Python programs made 5,000 items of 5,000 equal payments.
 - **41.** With blocks 12 s apart, 41 of 50 short lives got 503, none got 422, and the 9 accepted were included. The control rejected 22.
 - **931.** A relay and a builder waited on read-only mounts, and then served. The control's exited.
 - **930.** `/` and `#` are refused, with nothing quoted.
