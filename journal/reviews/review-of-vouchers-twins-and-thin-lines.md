@@ -2,6 +2,13 @@
 
 An independent test of bugs 520, 770, 710, 118, 909, 940 and 932, and of their costs, 941 and 942, at ca23acf9. The control is d87160f. Each run had three relays and four builders as real processes, and was made once unless a count is given. The cores were nearly full in the runs with twins and thin lines.
 
+## What broke
+
+**The fix of bug 770 lets one paused builder keep a relay from all the others after its line has recovered** (promises 11 and 14). The uplink is 120 kbit/s until the second appeal is under way. Then that appeal's builder is paused, and the line becomes fast.
+In the first run the relay said `replicated` again after 29 s, and **9 `logged` items expired** that had 21 to 27 s to live when it recovered. The control took 7 s and lost none. With no pause the new code took 3 s and lost none.
+
+The cause, by the log and by reading: `Peer.due` dials nobody while `appealHasLine`, and `Choked` can't end until a proof arrives, of which none is sent. So the relay waits out the call, which is now 32 s, and later 64 or 120.
+
 ## What held
 
 | case | result |
