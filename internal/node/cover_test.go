@@ -12,7 +12,7 @@ import (
 )
 
 // With 64 seats no groups overlap, and builder b has the relays b, b + 4 and b + 8.
-func TestBatchesBecomeFinalAndComeBackThoughABuilderAndMostOfTwoGroupsAreDown(t *testing.T) {
+func TestABatchThatWaitedForRelaysComesBackFromGroupsThatEachLackOne(t *testing.T) {
 	const seats, relays, builders = 64, 12, 4
 	n := fixture.NewChain(seats, builders, time.Second)
 	clear(n.Genesis.Relays[relays:])

@@ -155,4 +155,4 @@ On real machines at a quarter of the target, cutting and dealing took 0.6% of a 
 
 For a while, if a quarter of a group synced their pieces, each was also given the piece of one that was away. With one builder of four down, a stall then took 26 relays of 64, where 18 do.
 That halved the disks on which a final batch rests, which is [bug 920](bug-920-a-quarter-of-a-group-made-a-deal.md), and was withdrawn.
-`TestBatchesBecomeFinalAndComeBackThoughABuilderAndMostOfTwoGroupsAreDown` shows the stall on whole nodes, and is expected to fail. It demands that the stall ends when half of each group is back.
+`TestABatchThatWaitedForRelaysComesBackFromGroupsThatEachLackOne` shows the stall on whole nodes, and is expected to fail. It demands that the stall ends when half of each group is back.
