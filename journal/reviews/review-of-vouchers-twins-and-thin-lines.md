@@ -4,8 +4,9 @@ An independent test of bugs 520, 770, 710, 118, 909, 940 and 932, and of their c
 
 ## What broke
 
-**The fix of bug 770 lets one paused builder keep a relay from all the others after its line has recovered** (promises 11 and 14). The uplink is 120 kbit/s until the second appeal is under way. Then that appeal's builder is paused, and the line becomes fast.
-In the first run the relay said `replicated` again after 29 s, and **9 `logged` items expired** that had 21 to 27 s to live when it recovered. The control took 7 s and lost none. With no pause the new code took 3 s and lost none.
+**One paused builder keeps a relay from all the others after its line has recovered, and the fix of bug 770 makes that longer** (promises 11 and 14). The uplink is 120 kbit/s until the second appeal is under way. Then that appeal's builder is paused, and the line becomes fast.
+The pause must come after the call's handshake. It did in 2 of 11 runs. The relay then said `replicated` again only after 29 and 23 s, and **9 and 3 `logged` items expired** that had 20 to 27 s to live when the line recovered.
+The control has the same fault, up to its 16 s: in its two such runs it took 13 and 10.5 s, and lost 0 and 5 items, which had under 11 s to live. Where the pause missed, or there was none, the new code took 3 to 7 s and lost none.
 
 The cause, by the log and by reading: `Peer.due` dials nobody while `appealHasLine`, and `Choked` can't end until a proof arrives, of which none is sent. So the relay waits out the call, which is now 32 s, and later 64 or 120.
 
