@@ -162,6 +162,9 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	c.outlived = c.outlived || c.sealedSinceStart(f.Tip())
 	doubted := tells && doubtful.Forgetful()
 	tally.NoteForgetful(!c.outlived && (c.startedEmpty || doubted))
+	if tip := f.Tip(); tip.Height() > 0 {
+		c.memory.noteDate(tip.Head.Date())
+	}
 	tally.NoteMemory(c.memory.review(c.outlived, doubted))
 	tally.NoteUnlinked(c.app.Severed(c.firm.saved.Load().Height))
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()

@@ -31,6 +31,7 @@ type memoryFile struct {
 	birth     uint64
 	voteless  bool // it started with no record of votes, and none of a witnessed batch
 	shownCopy bool // it is copied, and not just an older release's
+	dating    bool // this is the start that found.startedAt dates
 	launched  bool // see launchMark
 	unmarked  bool // it has no such mark, and could make none
 }
@@ -76,8 +77,9 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 	case text == nil && (votes != nil || len(notices.SharedHeights()) > 0): // after a restore the guide has the votes deleted
 		f.found.sureIn = unnotedBirth
 	}
-	if f.found.startedAt == 0 || cell.Restored() || f.found.startedIn != f.birth {
-		f.found.startedIn, f.found.startedAt = f.birth, max(item.TimeOf(n.opts.Wall()), n.opts.Checkpoint.AsOf) // the clock may be slow
+	if f.dating = f.found.startedAt == 0 || cell.Restored() || f.found.startedIn != f.birth; f.dating {
+		f.found.startedIn, f.found.startedAt = f.birth, item.TimeOf(n.opts.Wall())
+		f.noteDate(max(n.opts.Checkpoint.AsOf, n.firm.saved.Load().AsOf))
 	}
 	if f.shownCopy = f.copied() && f.found.sureIn != unnotedBirth; f.shownCopy {
 		n.log.Warn("this builder's folder may be a copy, so it may have forgotten final batches")
@@ -92,6 +94,13 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 	}
 	f.unmarked = f.unmarked || f.found.sureIn == unmarkedBirth
 	return f, nil
+}
+
+// noteDate is told of a date that an old checkpoint may have. The start is dated no earlier, since the clock may be slow.
+func (f *memoryFile) noteDate(date item.Time) {
+	if f.dating {
+		f.found.startedAt = max(f.found.startedAt, date)
+	}
 }
 
 func (f *memoryFile) copied() bool {

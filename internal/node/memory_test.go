@@ -150,6 +150,56 @@ func TestASlowClockMakesNoOldCheckpointAnOperatorsWord(t *testing.T) {
 	}
 }
 
+func TestASlowFirstStartMakesNoOldCheckpointAWordAtTheNext(t *testing.T) {
+	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "node.key")
+	if store.Birth(vfs.Default, j.dir) == 0 {
+		t.Skip("this file system shows no copies")
+	}
+	var old chain.Checkpoint
+	j.awaitFile(j.apis[juryBuilder], 3)
+	fixture.Must(0, old.UnmarshalText([]byte(j.awaitTicks(juryBuilder, 8).Chain.Checkpoint)))
+	j.awaitFile(j.apis[juryBuilder], j.awaitTicks(juryBuilder, 8).Height+3)
+	j.down(juryBuilder, 0, 1, 2)
+	for n := range j.apis {
+		j.loseDisk(t, n, restoreAnew)
+	}
+	j.up(0, 1, 2)
+	note := func() string {
+		text, _ := os.ReadFile(filepath.Join(j.folder(juryBuilder), "chain", "origin", "value"))
+		return string(text)
+	}
+	restored := note()
+	builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) {
+		o.KeyFile, o.Wall = keyFile, func() time.Time { return time.Now().Add(-10 * time.Minute) }
+	})
+	j.awaitStatus("its note", builder, func(client.Status) bool { return note() != restored })
+	stop()
+	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, old })
+	if s := j.awaitStatus("the survey", builder, votesOrAsksForAWord); s.Chain.NotVoting == "" {
+		t.Fatalf("every folder is a copy, and it votes after height %d", s.Height)
+	}
+}
+
+func TestASlowFirstStartMakesNoEarlierWordWorkAgain(t *testing.T) {
+	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "no such folder", "node.key")
+	launch := chain.Checkpoint{AsOf: item.TimeOf(time.Now())}
+	j.stopAfterCheckpoint()
+	for n := range j.apis {
+		j.wipe(n)
+	}
+	builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) {
+		o.KeyFile, o.Wall = keyFile, func() time.Time { return time.Now().Add(-10 * time.Minute) }
+	})
+	j.awaitStatus("its note", builder, func(client.Status) bool {
+		_, err := os.Stat(filepath.Join(j.folder(juryBuilder), "chain", "origin", "value"))
+		return err == nil
+	})
+	stop()
+	j.up(0, 1, 2)
+	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, launch })
+	knownbug.Expect(t, 995, j.awaitStatus("the survey", builder, votesOrAsksForAWord).Chain.NotVoting == "", "it begins the chain again, on the word for the launch")
+}
+
 // Builder 3 may have the only copy of a vote that builder 0 has forgotten. A start in a halt sees no block, which would end all doubt.
 func TestABuilderOnACopyWaitsForEveryBuilder(t *testing.T) {
 	for name, c := range map[string]struct {
