@@ -6,6 +6,7 @@ It saves what it has signed, and how each item ended, in FILE.signed. So a secon
 
 import csv
 import json
+import math
 import sqlite3
 import sys
 import time
@@ -30,7 +31,8 @@ from tidewater import (
 FEE = 3
 HEADER = ["nonce", "recipient", "amount"]
 SMALL_BUNDLE = 100  # for a second try
-SHRINK = 10  # by how much bundles are cut once a relay's quota or its application has refused one
+SHRINK = 10  # by how much bundles are cut at each new try
+FEW_BUNDLES = 30  # they are cut into no more, unless a relay's quota or its application has refused one
 MOST_BUNDLES = 500  # of a later try, or the first could expire while the rest are proven
 
 
@@ -91,8 +93,10 @@ class Books:
                 sys.exit(f"line {line} is not what was signed in {self.path}. Put new payments, and only those, in a file with a new name. Nothing was sent")
             taken = {payment_of(body) for body in saved if body.id not in never}
             due = [payment for payment in payments if payment not in taken]
-            if saved:
-                per_bundle = min(per_bundle, SMALL_BUNDLE, *(max(1, items // SHRINK) for (items,) in self.db.execute("SELECT items FROM refused")))
+            if saved and due:
+                last_size = {payment_of(body): len(bundle.bodies) for bundle in self.bundles() for body in bundle.bodies}
+                smaller = max(max(last_size[payment] for payment in due) // SHRINK, math.ceil(len(due) / FEW_BUNDLES))
+                per_bundle = min(per_bundle, SMALL_BUNDLE, smaller, *(max(1, items // SHRINK) for (items,) in self.db.execute("SELECT items FROM refused")))
                 due = due[: per_bundle * MOST_BUNDLES]
             for bundle in prover.prove_all(due, per_bundle=per_bundle):
                 self.db.execute("INSERT INTO signed (bundle, items) VALUES (?, ?)", (bytes(bundle), len(bundle.bodies)))
@@ -114,7 +118,7 @@ class Books:
                 fates = wallet.fates([body for bundle in bundles for body in bundle.bodies])
         with self.db:
             self.db.executemany("INSERT OR IGNORE INTO fates VALUES (?, ?, ?)", [(f.id, f.state, f.height) for f in fates if f.final])
-            if isinstance(cause, Problem) and cause.code in ("oversized", "over_quota", "checker_failing"):  # an outage is no reason for small bundles, which are slow
+            if isinstance(cause, Problem) and any(p.code in ("oversized", "over_quota", "checker_failing") for p in (cause, *cause.others)):
                 self.db.execute("INSERT INTO refused VALUES (?)", [max(len(bundle.bodies) for bundle in bundles)])
 
 

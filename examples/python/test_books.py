@@ -14,11 +14,14 @@ from tidewater import (
     Bundle,
     CommandProver,
     Fate,
+    Node,
     Payment,
+    Problem,
     Story,
     Undecided,
     Wallet,
 )
+from tidewater.failover import Failover
 
 SHOP, OTHER = "5a" * 32, "5b" * 32
 
@@ -182,16 +185,32 @@ def test_a_commit_also_syncs_its_folder(recipe: str, tmp_path: Path) -> None:
     assert books.db.execute("PRAGMA synchronous").fetchone() == (extra,)
 
 
-@pytest.mark.parametrize(("code", "sizes"), [("checker_failing", [30] + [3] * 10 + [1] * 30), ("not_ready", [30] * 3)])
-def test_each_new_try_has_smaller_bundles_only_if_that_can_help(chain: Chain, monkeypatch: pytest.MonkeyPatch, code: str, sizes: list[int]) -> None:
-    def refuse(*_: object, **__: object) -> list[Story]:
-        raise tidewater.NotAccepted(tidewater.Problem(503, {"code": code}))
-
-    monkeypatch.setattr(chain, "submit", refuse)
-    chain.expiring = set(range(30))
+def sizes_of_three_failed_tries(chain: Chain, lines: int) -> list[int]:
+    chain.expiring = set(range(lines))
     for _ in range(3):
-        assert "not paid: lines 1-30" in bulk(rows(*range(30)))
-    assert [items for (items,) in sqlite3.connect("day.csv.signed").execute("SELECT items FROM signed ORDER BY place")] == sizes
+        assert f"not paid: lines 1-{lines}" in bulk(rows(*range(lines)))
+    return [items for (items,) in sqlite3.connect("day.csv.signed").execute("SELECT items FROM signed ORDER BY place")]
+
+
+def test_each_new_try_has_smaller_bundles(chain: Chain) -> None:
+    assert sizes_of_three_failed_tries(chain, 30) == [30] + [3] * 10 + [1] * 30
+
+
+@pytest.mark.parametrize(("codes", "last"), [("not_ready", 2), ("checker_failing", 1), ("oversized not_ready", 1), ("not_ready over_quota", 1)])
+def test_bundles_become_many_only_if_some_relay_refused_their_size(chain: Chain, monkeypatch: pytest.MonkeyPatch, codes: str, last: int) -> None:
+    relays = {Node(f"http://127.0.0.1:{port}"): code for port, code in enumerate(codes.split(), 1)}  # never dialled
+
+    def refuse(relay: Node) -> list[Story]:
+        raise Problem(413 if relays[relay] == "oversized" else 503, {"code": relays[relay]})
+
+    def submit(*_: object, **__: object) -> list[Story]:
+        try:
+            return Failover(list(relays)).first_success(refuse, 0)
+        except Problem as problem:
+            raise tidewater.NotAccepted(problem) from problem
+
+    monkeypatch.setattr(chain, "submit", submit)
+    assert sizes_of_three_failed_tries(chain, 40) == [40] + [4] * 10 + [last] * (40 // last)
 
 
 def test_nothing_is_signed_by_a_slow_clock(chain: Chain) -> None:

@@ -35,6 +35,8 @@ class Problem(TidewaterError):
         """The fee that is likely to do next time, with `fee_too_low`."""
         self.quota: int | None = None
         """The most items that this relay takes from this client at once, if it has a quota."""
+        self.others: list[Problem] = []
+        """What a wallet's other relays last said, if all of them failed."""
 
     def __str__(self) -> str:
         return f"{self.code} ({self.status}): {self.detail}"

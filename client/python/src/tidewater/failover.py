@@ -57,6 +57,8 @@ class Failover:
                 passing = [error for error in passing if not isinstance(error, Unreachable)]
             pause = min(map(_pause, passing), default=0) * random.uniform(1, 1.5)  # so that refused wallets don't all come back together
             if not passing or time.monotonic() + pause > deadline:
+                if isinstance(weightiest, Problem):
+                    weightiest.others = [other for other in errors.values() if isinstance(other, Problem) and other is not weightiest]
                 raise weightiest
             time.sleep(pause)
 
