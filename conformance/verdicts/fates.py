@@ -62,10 +62,13 @@ def told(j: Facts) -> Iterator[Miss]:
 
 
 def _unseated(j: Facts) -> Iterator[tuple[int, float, float]]:
-    """Each builder that runs on with no seat, and so is not ready: from its last block, for as long as its status says so."""
-    for node, said in group((s for s in j.r.statuses if "left the roster" in s.said.get("not_ready", "")), lambda s: s.node).items():
-        if decided := [e.at for e in j.r.events if e.node == node and e.kind == "decided" and e.at < said[-1].answered]:
-            yield node, max(decided) - EVENT_LAG, said[-1].answered + 2 * TICK
+    """Each time in which a builder says that it has no seat, and so is not ready. It covers no moment at which its status said otherwise."""
+    for node, statuses in group(j.r.statuses, lambda s: s.node).items():
+        unseated = [(before, s) for before, s in pairwise([statuses[0], *statuses]) if "left the roster" in s.said.get("not_ready", "")]
+        if unseated and (decided := [e.at for e in j.r.events if e.node == node and e.kind == "decided" and e.at < unseated[-1][1].answered]):
+            following = {s.sent: after.sent for s, after in pairwise(statuses)}
+            for before, s in unseated:  # it became unready after its last block, and after the status before
+                yield node, max(max(decided) - EVENT_LAG, before.sent), min(s.answered + 2 * TICK, following.get(s.sent, float("inf")))
 
 
 def _stale(j: Facts, call: Any, item: str, stated: int, state: str, calm: bool) -> str:
