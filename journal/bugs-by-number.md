@@ -488,3 +488,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [987](bugs/bug-987-a-writable-key-folder-launches-again.md) | making the keys' folders writable can launch a second history | open |
 | [988](bugs/bug-988-a-restart-forgets-the-checkpoint.md) | a restart without `--checkpoint` forgot it | closed |
 | [989](bugs/bug-989-a-stale-roster-history.md) | `roster history` succeeded at a node that was behind | closed |
+| [995](bugs/bug-995-a-slow-start-revives-an-old-word.md) | after a start with a slow clock, an old checkpoint can pass for the operator's word | open |
+| [996](bugs/bug-996-an-unready-relay-hides-a-quota.md) | a relay that was not ready kept `send_bulk.py`'s bundles too large | closed |

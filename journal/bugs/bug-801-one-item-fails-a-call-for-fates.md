@@ -17,6 +17,6 @@ One of two runs of that script after this change also gave up batches 1 to 7, on
 Requests for evidence got 28 to 61 503s in a run, where they got 0 or 1, and about as many succeeded. That is probably because the checker now asks nodes whose call for fates used to fail.
 
 **In `exit-queue-in-churn` the judge was wrong.** In the run that we traced, the leaving builder decided its last block at 265.9 s, and from then on said that it was not ready: "its key has left the roster". The misses were at 266.2 to 268.3 s.
-The script notes the change only when `roster submit` returns, at 268.6 s. Promise 66 is of ready nodes, so the judge now asks no fates of such a builder after its last block. Its answers must still be true.
+The script notes the change only when `roster submit` returns, at 268.6 s. Promise 66 is of ready nodes, so the judge now asks no fates of such a builder while its status says so. That begins after its last block, and after its last status that said otherwise. Its answers must still be true.
 
 An independent reading found that, for a question by ID, the Go client put another network's `never` before `unknown`. It no longer does: `TestByIDAnotherNetworksNeverDoesNotOutweighUnknown`.

@@ -10,4 +10,4 @@
 
 **Cost.** Each try that fails still takes the life of its items. After outages, bundles are smaller than they need be.
 
-**Test.** `test_each_new_try_has_smaller_bundles_only_if_that_can_help`. This fix caused [bug 896](bug-896-outages-shrink-bundles-for-good.md).
+**Test.** `test_each_new_try_has_smaller_bundles`. This fix caused [bug 896](bug-896-outages-shrink-bundles-for-good.md).

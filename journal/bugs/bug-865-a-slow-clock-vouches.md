@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestASlowClockMakesNoOldCheckpointAnOperatorsWord`.
+**Test.** `TestASlowClockMakesNoOldCheckpointAnOperatorsWord`. A checkpoint that is first given at a later start is [bug 995](bug-995-a-slow-start-revives-an-old-word.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A checker that is down still shrinks a file's bundles. A large file then takes several runs.
 
-**Test.** `test_each_new_try_has_smaller_bundles_only_if_that_can_help`.
+**Test.** `test_bundles_become_many_only_if_some_relay_refused_their_size`. This fix caused [bug 996](bug-996-an-unready-relay-hides-a-quota.md).
