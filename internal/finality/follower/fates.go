@@ -49,9 +49,7 @@ func (a *Asker) AskFates(questions []chain.Question) {
 }
 
 func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
-	if denials = a.heard(q, denials); a.follower.NotReady() != "" {
-		denials = nil
-	}
+	denials = a.follower.ofOwnBranch(a.heard(q, denials))
 	told := &Told{q.search.Questions, make([]chain.Fate, len(q.search.Questions)), q.askedAt}
 	owedFrom := a.follower.firm().Cleared().Add(-core.StoryRetention)
 	for i, question := range told.Questions {
@@ -66,6 +64,18 @@ func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
 		q.by.fatesFailedAt = a.follower.ticks
 	}
 	return told
+}
+
+// ofOwnBranch keeps the denials of builders that go on from the batch which the relay's disk or operator gave it. An alarm would come too late:
+// a relay pulls notices from the top, so it meets a fork only when it has got down to that batch.
+func (h *Follower) ofOwnBranch(valid []wire.Denial) []wire.Denial {
+	if h.NotReady() != "" || h.tip.Height() > h.relied.Height && !h.Passed(h.relied, h.tip.Height()) {
+		return nil
+	}
+	firmest := h.Firmest()
+	return slices.DeleteFunc(valid, func(d wire.Denial) bool {
+		return d.Witnessed.Height < h.relied.Height || h.forks(d.Witnessed, firmest)
+	})
 }
 
 // agreed is the fate that enough builders give a search's item. Honest ones differ while an item spreads, and for as long as it is

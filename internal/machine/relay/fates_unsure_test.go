@@ -30,3 +30,31 @@ func TestARelayThatCannotTellWhatIsFinalTakesNoBuildersWordOfAFate(t *testing.T)
 		})
 	}
 }
+
+func TestARelayTellsNoFateOfAnotherBranchThanItsCheckpoints(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(4)
+	sent, unsent := lasting(s.Stage, 9*time.Second), lasting(s.Stage, 10*time.Second)
+	accept(t, s.Stage, 0, sent)
+	other := s.Relay(1).Follower().Tip().Head.Checkpoint()
+	other.Head[0]++
+	s.blocks(20)
+	s.Relay(1).Follower().Rely(other)
+	for _, q := range []chain.Question{about(sent), about(unsent)} {
+		if fate := s.fate(1, q); fate.Told() {
+			t.Errorf("it says %+v, though no hashes lead from its checkpoint to the builders' batches", fate)
+		}
+	}
+}
+
+func TestARelayTakesNoFateFromBuildersWhoseMarksItsCheckpointExcludes(t *testing.T) {
+	s := withFourBuilders(t)
+	unsent := lasting(s.Stage, 10*time.Second)
+	s.blocks(24)
+	other := s.Relay(1).Follower().Tip().Head.Checkpoint()
+	other.Head[0]++
+	s.Relay(1).Follower().Rely(other)
+	if fate := s.fate(1, about(unsent)); fate.Told() {
+		t.Errorf("it says %+v", fate)
+	}
+}

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -71,4 +73,35 @@ func TestARelayWhoseTermIsOverHandsOnThoughItsStoriesStayOpen(t *testing.T) {
 	}
 	restartAll(s, func() {})
 	handsOnOnlyAfter(t, s, body)
+}
+
+func TestAFastClockHandsNothingOnAtARelayWhoseTermIsOver(t *testing.T) {
+	s, body := removedAndHeard(t, false)
+	for node := range s.Nodes {
+		s.Kill(node)
+	}
+	s.Nodes[0].Skew = item.MaxLifetime
+	s.Start(0)
+	handsOnOnlyAfter(t, s, body)
+}
+
+func TestARelayWhoseTermIsOverHasNotHandedOnWhatIsOnlyReplicated(t *testing.T) {
+	var body item.Body
+	s, amended := unawaresIn(t, fixture.NewChain(3, 1, time.Second), genesis.Member{}, func(s *stage.Stage) {
+		body = lasting(s, time.Minute)
+		accept(t, s, 0, body)
+		s.Ticks(14)
+	})
+	s.Relay(0).Follower().Adopt(chain.TrustIn(amended))
+	handsOnOnlyAfter(t, s, body)
+}
+
+func TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas(t *testing.T) {
+	s := newSaga(t)
+	s.Kill(0)
+	elsewhere := lasting(s.Stage, item.MaxLifetime)
+	s.Start(0)
+	s.Relay(0).Drain()
+	s.Ticks(10)
+	knownbug.Expect(t, 911, s.Relay(0).HandedOn() && s.Time() < elsewhere.Expiry(), "it has handed on while an item of its last life may be alive")
 }

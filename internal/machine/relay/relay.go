@@ -225,7 +225,7 @@ func (r *Relay) Delivered() bool {
 
 // HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
 // Nothing less will do: the builders' replicas may be missing, or be the only ones left. But a relay whose term is over
-// hears no story's end, and can do nothing more for what is replicated.
+// hears no story's end, so it goes by its segments' expiries.
 func (r *Relay) HandedOn() bool {
 	return r.Drained() && !r.custody.Owes() && (r.mesh.TermIsOver() || !r.status.MayBeAlive())
 }

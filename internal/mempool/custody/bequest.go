@@ -8,10 +8,26 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Owes reports whether the disk may have a live item that no open story stands for: one of the estate, or of a file that the start could not read.
+// Owes reports whether the disk may have a live item that no open story stands for: one of a file that the start could not read, or of a relay whose term is over.
+// Nobody bears out such a relay's time, so only the steady clock shows that what it took before its start has expired.
 func (c *Custody) Owes() bool {
-	good, void := c.estate()
-	return c.Recovering() || len(good)+len(void) > 0 || c.damage > 0 && !c.outbox.Outlived()
+	over := c.mesh.TermIsOver()
+	return c.Recovering() || (over || c.damage > 0) && !c.outbox.Outlived() || over && slices.ContainsFunc(c.holdings(), c.hasLive)
+}
+
+// holdings are the aggregates that have the relay's segments.
+func (c *Custody) holdings() []proof.Aggregate {
+	return slices.Concat([]proof.Aggregate{c.saved.Column, c.mesh.Aggregate()}, c.stranded)
+}
+
+// hasLive reports whether some segment of the relay's has neither expired nor been ended by the chain.
+func (c *Custody) hasLive(a proof.Aggregate) bool {
+	for s := range c.ownIn(a.Set) {
+		if s.Expiry() > c.mesh.Time() && !c.status.Decided(s.IDs()) {
+			return true
+		}
+	}
+	return false
 }
 
 // estate is what a relay whose term is over hands on: its pending segments for which too few builders have vouched.
@@ -21,7 +37,7 @@ func (c *Custody) estate() (good, void []bequest.Asset) {
 	if !c.mesh.TermIsOver() {
 		return nil, nil
 	}
-	for _, a := range slices.Concat([]proof.Aggregate{c.saved.Column, c.mesh.Aggregate()}, c.stranded) {
+	for _, a := range c.holdings() {
 		var pending []*set.Segment
 		for s := range c.ownIn(a.Set) {
 			if safe := c.replicated(s) || c.mesh.Chain().Settling(s) != nil; !safe && s.Expiry() > c.mesh.Time() {
