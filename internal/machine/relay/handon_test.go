@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
@@ -98,10 +99,24 @@ func TestARelayWhoseTermIsOverHasNotHandedOnWhatIsOnlyReplicated(t *testing.T) {
 
 func TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas(t *testing.T) {
 	s := newSaga(t)
+	s.Kill(sagaBuilder)
+	s.Kill(2)
+	elsewhere := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, elsewhere)
 	s.Kill(0)
-	elsewhere := lasting(s.Stage, item.MaxLifetime)
+	s.Kill(1)
+	s.Nodes[0].Disk = core.Recovered{}
 	s.Start(0)
 	s.Relay(0).Drain()
 	s.Ticks(10)
 	knownbug.Expect(t, 911, s.Relay(0).HandedOn() && s.Time() < elsewhere.Expiry(), "it has handed on while an item of its last life may be alive")
+}
+
+func TestARelayHasNotHandedOnWhatAnEarlierStartCouldNotRead(t *testing.T) {
+	s := newSaga(t)
+	s.Kill(0)
+	unread := lasting(s.Stage, item.MaxLifetime)
+	s.Nodes[0].Disk.Used = 1 << 40
+	s.Start(0)
+	handsOnOnlyAfter(t, s.Stage, unread)
 }

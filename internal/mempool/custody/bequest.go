@@ -8,11 +8,11 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Owes reports whether the disk may have a live item that no open story stands for: one of a file that the start could not read, or of a relay whose term is over.
+// Owes reports whether the disk may have a live item that no open story stands for: one of a file that some start could not read, or of a relay whose term is over.
 // Nobody bears out such a relay's time, so only the steady clock shows that what it took before its start has expired.
 func (c *Custody) Owes() bool {
 	over := c.mesh.TermIsOver()
-	return c.Recovering() || (over || c.damage > 0) && !c.outbox.Outlived() || over && slices.ContainsFunc(c.holdings(), c.hasLive)
+	return c.Recovering() || (over || c.scarred || c.damage > 0) && !c.outbox.Outlived() || over && slices.ContainsFunc(c.holdings(), c.hasLive)
 }
 
 // holdings are the aggregates that have the relay's segments.

@@ -293,6 +293,9 @@ func (l *Log) writeCheckpoint(c core.Checkpoint) error {
 	if c.Column.Set, err = l.column.file(c.Column.Set); err != nil {
 		return fmt.Errorf("write the checkpoint's segments: %w", err)
 	}
+	if err := l.era.ensure(); err != nil {
+		return fmt.Errorf("note the log's era: %w", err)
+	}
 	if err := l.reprieve.makeWay(l.dir); err != nil {
 		return fmt.Errorf("set the last checkpoint aside: %w", err)
 	}

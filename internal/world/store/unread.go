@@ -33,7 +33,8 @@ var isAside = regexp.MustCompile(`^[A-Z2-7]{26,}` + regexp.QuoteMeta(asideSuffix
 type era struct {
 	dir    folder
 	number uint64
-	named  uint64 // the highest that is durably in a name
+	mu     sync.Mutex // for named
+	named  uint64     // the highest that is durably in a name
 }
 
 func eraOf(seq uint64) uint64 { return seq >> eraBits }
@@ -52,8 +53,10 @@ func (e *era) load() error {
 	return err
 }
 
-// ensure comes before each append.
+// ensure comes before each append, and before a checkpoint clears the manifest's note of damage.
 func (e *era) ensure() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	if e.named == e.number {
 		return nil
 	}

@@ -117,3 +117,16 @@ func TestAReadErrorThatPassesLosesNoHead(t *testing.T) {
 		fixture.Must(0, h.Close())
 	}
 }
+
+func TestACheckpointLeavesATraceOfDamageForLaterStarts(t *testing.T) {
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	logItems(t, l, 1, 1)
+	l, got := reopen(t, l, fixture.Unreadable(disk, files(disk, ".items")...))
+	if err := logCheckpoint(l, core.Checkpoint{Through: got.Used}, fixture.Now); err != nil {
+		t.Fatal(err)
+	}
+	if _, got = reopen(t, l, disk); got.Used == 0 {
+		t.Error("the era that the damage began is forgotten")
+	}
+}
