@@ -109,7 +109,7 @@ func TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas(t *testing.T) {
 	s.Start(0)
 	s.Relay(0).Drain()
 	s.Ticks(10)
-	knownbug.Expect(t, 911, s.Relay(0).HandedOn() && s.Time() < elsewhere.Expiry(), "it has handed on while an item of its last life may be alive")
+	knownbug.Expect(t, 990, s.Relay(0).HandedOn() && s.Time() < elsewhere.Expiry(), "it has handed on while an item of its last life may be alive")
 }
 
 func TestARelayHasNotHandedOnWhatAnEarlierStartCouldNotRead(t *testing.T) {
