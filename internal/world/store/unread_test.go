@@ -122,11 +122,11 @@ func TestACheckpointLeavesATraceOfDamageForLaterStarts(t *testing.T) {
 	disk := vfs.NewMem()
 	l, _ := open(t, disk)
 	logItems(t, l, 1, 1)
-	l, got := reopen(t, l, fixture.Unreadable(disk, files(disk, ".items")...))
-	if err := logCheckpoint(l, core.Checkpoint{Through: got.Used}, fixture.Now); err != nil {
+	l, _ = reopen(t, l, fixture.Unreadable(disk, files(disk, ".items")...))
+	if err := logCheckpoint(l, core.Checkpoint{}, fixture.Now); err != nil {
 		t.Fatal(err)
 	}
-	if _, got = reopen(t, l, disk); got.Used == 0 {
+	if _, got := reopen(t, l, disk); got.Used == 0 {
 		t.Error("the era that the damage began is forgotten")
 	}
 }
