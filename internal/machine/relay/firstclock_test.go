@@ -164,3 +164,20 @@ func TestAQuorumComesToTheRightTime(t *testing.T) {
 	wrong := slices.ContainsFunc(s.Nodes[4:7], func(n *stage.Node) bool { return n.Status().Time.Sub(s.Time()) > time.Minute })
 	knownbug.Expect(t, 898, wrong, "two builders keep their clocks against all others, and the fourth is down")
 }
+
+// No more than two builders' wall clocks are ever wrong at once.
+func TestMendedClocksMakeNoQuorumForTheTimeThatTheyLeft(t *testing.T) {
+	for _, fast := range [][]genesis.Node{{4, 5}, {0, 1, 2, 3, 4, 5}} {
+		s := running(4)
+		for n := range s.Nodes {
+			s.Kill(n)
+		}
+		if s.restart(100*time.Second, fast...); !slices.Contains(fast, 0) {
+			s.restart(0, 0, 1, 2, 3)
+		}
+		skewAll(s.Stage, 0)
+		s.Ticks(30)
+		s.restart(100*time.Second, 6)
+		knownbug.Expect(t, 870, !s.isRight(4) && !s.isRight(5), "two builders keep a time that their clocks have left, and a third joins them")
+	}
+}
