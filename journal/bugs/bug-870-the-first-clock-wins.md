@@ -1,4 +1,4 @@
-# Bug 870: a wrong clock became the network's if it started first (fixed)
+# Bug 870: a wrong clock became the network's if it started first (partly fixed)
 
 **Found by** an independent test of the core, on real processes.
 
@@ -29,3 +29,13 @@ The outside check's `clocks` and `one-clock-wrong` passed on three cores. A firs
 | `all-wake-ahead` | A builder is `disputed` for a moment as the clocks are mended. In one more run after the fix, 47 items were told as replicated late, where the cap is 40. | 3 of 7; 3 of 4 |
 | `all-suspended` | Two seals have the old time, before the scenario has stepped the clocks. | 1 of 1; 1 of 1 |
 | `builders-disks` | Stories and fates stay open, and too many answers are `unconfirmed`. The checker stalled for seconds. | 1 of 1; 1 of 1 |
+
+## Mended clocks still made a quorum
+
+**Found by** [an independent test](../reviews/review-of-first-clocks-turns-and-restores.md) of that fix, on real processes.
+
+**How it showed.** Two builders of four started 100 s fast, and their clocks were mended. A third then started 100 s fast. Batches were 98 s ahead and valid items got 422, in 4 runs of 4, though no more than two wall clocks were ever wrong at once.
+
+**Cause.** The two had confirmed each other, and it took a quorum to leave a confirmed time (`followsWallClock`), even one that no quorum had had.
+
+**Test.** `TestMendedClocksMakeNoQuorumForTheTimeThatTheyLeft`, in virtual time, is expected to fail.

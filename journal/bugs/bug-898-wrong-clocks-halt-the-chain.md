@@ -13,6 +13,7 @@
 **Cause.** The wrong builders keep their own time, so no quorum shares one. This is the cost of bug 870's fix, and it is within the fault model.
 
 Since bug 870 was fixed in full, one wrong clock is enough wherever the other builders that are up are no quorum: beside a dead builder of four, or among three builders or fewer. The chain goes on by itself once the clock is set.
+On [real processes](../reviews/review-of-first-clocks-turns-and-restores.md#bug-870-against-its-cost), one builder restarted 1 s fast, and no batch came in the 24 s until it was mended. Of `replicated` items that lived 12 s, 20 of 29 expired with three builders, and 22 of 25 with four of which one was dead.
 
 **No fix is possible.** Take a quorum of builders that are up, and let the rest be down. Some of them, A, have one time. The others, B, have just started, with clocks that are E ahead of it.
 
