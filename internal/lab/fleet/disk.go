@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
 // A snapshot is a folder's files, held open, and how long each was at one moment.
@@ -77,7 +75,7 @@ func (f snapshotFile) copyInto(dir string) error {
 }
 
 // moveBack replaces what a folder holds with what its copy does, and removes the copy.
-// Folders and locks that both have stay the same ones. So, as with a snapshot, the node can't tell.
+// Folders that both have stay the same ones. So, as with a snapshot, the node can't tell.
 func moveBack(dir, copyDir string) error {
 	err := os.MkdirAll(dir, 0o700)
 	current, errCurrent := os.ReadDir(dir)
@@ -94,8 +92,6 @@ func moveBack(dir, copyDir string) error {
 		to, from := filepath.Join(dir, entry.Name()), filepath.Join(copyDir, entry.Name())
 		if entry.IsDir() {
 			err = errors.Join(err, moveBack(to, from))
-		} else if _, absent := os.Stat(to); entry.Name() == store.LockName && absent == nil {
-			err = errors.Join(err, os.Remove(from))
 		} else {
 			err = errors.Join(err, os.Rename(from, to))
 		}

@@ -3,9 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -58,10 +56,7 @@ func (d folder) finish(fresh, name, framedAs string) error {
 		if _, whole := newFramer(framedAs).only(data); !whole {
 			return d.remove(fresh)
 		}
-		info, errInfo := d.fs.Stat(d.join(fresh))
-		if err = d.writeAgain(fresh, data, 0); errInfo == nil && Birth(d.fs, d.join(fresh)) != 0 {
-			_ = os.Chtimes(d.join(fresh), time.Time{}, info.ModTime()) // at worst the file passes for a copy: see Cell.Restored
-		}
+		err = d.writeAgain(fresh, data, 0)
 	}
 	if err != nil && !isCorrupt(err) && !isFull(err) {
 		return err
