@@ -128,6 +128,14 @@ def test_nor_a_password_that_is_not_escaped(scheme: str, password: str) -> None:
     assert "4711" not in str(raised.value)
 
 
+@pytest.mark.parametrize("password", ["4711\\x", "x4711\\x"])
+def test_a_backslash_is_part_of_the_password(password: str) -> None:
+    echo = httpx.MockTransport(lambda request: httpx.Response(200, content=iter([f"{request.url.password} {request.url.host}".encode()])))
+    node = Node(f"me:{password}@relay.invalid", http=httpx.Client(transport=echo))
+    assert node.name == "relay.invalid"
+    assert node.call("GET", "/").decode() == f"{password} relay.invalid"
+
+
 def test_waiting_outlasts_a_restart_and_sends_again_what_nobody_has(says):
     relay = says(None, problem(503, "not_ready"), None, problem(503, "not_ready"), fate("unseen"), accepts, fate("pending"), fate("included"))
     bundle = bundle_of(1, 2, 3)

@@ -52,7 +52,7 @@ class Node:
     """
 
     def __init__(self, url: str, *, http: httpx.Client | None = None, timeout: float = 5.0) -> None:
-        self._base = (url if "://" in url else f"http://{url}").rstrip("/")
+        self._base = (url if "://" in url else f"http://{url}").rstrip("/").replace("\\", "%5C")  # old HTTPX ends the host there
         self._http, self._owns_http = http or httpx.Client(), http is None
         self.name = _host_of(self._base)
         """The host and port, without any password."""
