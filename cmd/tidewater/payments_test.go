@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -139,31 +138,6 @@ func TestCommandsThatShareAKeyFileMakeDifferentItemsOfEqualPayments(t *testing.T
 		}
 		if first, second := <-made, <-made; first[:item.HeaderSize] == second[:item.HeaderSize] {
 			t.Error("they made one item")
-		}
-	})
-}
-
-func TestSoDoCommandsThatReadLines(t *testing.T) {
-	inPayersFolder(t)
-	mustExecute(t, "keygen", "sender")
-	synctest.Test(t, func(t *testing.T) {
-		const commands, lines = 3, 5
-		made := make(chan item.Time)
-		for command := range commands {
-			go func() {
-				f := senderFlags{Genesis: "genesis.json", Sender: new("sender.key")}
-				wallet := fixture.Must(f.wallet())
-				for range lines { // the nonce keeps this one program from telling their payments apart by itself
-					made <- fixture.Must(f.proveLine(wallet, itemFields{Nonce: wide(command), Lifetime: time.Minute}, []byte("{}"))).Body.Expiry()
-				}
-			}()
-		}
-		expiries := map[item.Time]bool{}
-		for range commands * lines {
-			expiries[<-made] = true
-		}
-		if len(expiries) != commands*lines {
-			t.Errorf("%d lines have %d expiries", commands*lines, len(expiries))
 		}
 	})
 }

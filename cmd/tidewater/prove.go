@@ -32,7 +32,9 @@ type senderFlags struct {
 	Genesis string  `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	Sender  *string `placeholder:"FILE" help:"The sender's key file, from keygen sender. Without one, a new key is used and forgotten."`
 
-	given map[item.Time]item.Time // the expiries of the last lifetime
+	seed     genesis.Key
+	given    map[item.Time]dated // in the last lifetime
+	lastTurn time.Time
 }
 
 func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
@@ -40,15 +42,14 @@ func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	var seed genesis.Key
 	if f.Sender == nil {
-		rand.Read(seed[:])
+		rand.Read(f.seed[:])
 	} else if *f.Sender == "" {
 		return nil, exitError{errors.New("--sender is empty: name a key file, or leave it out to sign with a new key"), usageStatus}
-	} else if seed, err = genesis.LoadKey(*f.Sender); err != nil {
+	} else if f.seed, err = genesis.LoadKey(*f.Sender); err != nil {
 		return nil, err
 	}
-	return client.NewWallet(g, item.NewKey(seed), relays...)
+	return client.NewWallet(g, item.NewKey(f.seed), relays...)
 }
 
 // wide is a number that JSON may give as a string, which is how JavaScript keeps all 64 bits.
@@ -115,6 +116,7 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	if c.Serve != "" {
 		return c.serve(ctx, k.Stdout)
 	}
+	defer c.finishTurns()
 	wallet, err := c.wallet()
 	if err != nil {
 		return err
@@ -240,8 +242,8 @@ func (f *senderFlags) proveLine(wallet *client.Wallet, fields itemFields, line [
 	if err := checkFields(line); err != nil {
 		return client.Submission{}, err
 	}
-	if request.Seed != nil {
-		wallet = wallet.WithKey(item.NewKey(*request.Seed))
+	if request.Seed != nil && genesis.Key(*request.Seed) != f.seed { // another sender's, so the key file has no turn for it
+		return request.prove(wallet.WithKey(item.NewKey(*request.Seed)))
 	}
 	return f.proveInTurn(wallet, request.itemFields)
 }

@@ -46,6 +46,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	}
 	wallet.UploadTime = c.UploadTime
 	wallet.OnFailure = func(err error) { fmt.Fprintln(k.Stderr, err) }
+	defer c.finishTurns()
 	if c.Bundle {
 		return c.submitBundle(ctx, k, wallet)
 	}

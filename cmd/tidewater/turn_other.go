@@ -1,7 +1,7 @@
-//go:build !(linux || darwin || freebsd)
+//go:build !linux
 
 package main
 
 import "os"
 
-func takeTurn(*os.File) bool { return true }
+func takeTurn(*os.File, int64) bool { return true }

@@ -1,4 +1,5 @@
 import fcntl
+import zlib
 from hashlib import sha256
 from pathlib import Path
 
@@ -59,14 +60,23 @@ def test_the_key_file_is_locked_until_the_milliseconds_of_equal_payments_have_pa
     key.touch()
 
     def sleep(seconds: float) -> None:
-        with key.open() as other, pytest.raises(BlockingIOError):
-            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        with key.open("r+") as other, pytest.raises(BlockingIOError):
+            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, zlib.crc32(b"1 2 3 " + b"0" * 64 + b" cafe"))  # as in the commands' test
         held.append(seconds)
 
     monkeypatch.setattr("time.sleep", sleep)
     with pytest.raises(ProverError, match="no-such-program"):
-        CommandProver("genesis.json", key, program="no-such-program").prove(*[Payment(amount=5)] * 7, Payment())
+        CommandProver("genesis.json", key, program="no-such-program").prove(*[Payment(nonce=1, fee=2, amount=3, payload=b"\xca\xfe")] * 7, Payment())
     assert held == [0.007]
+
+
+@pytest.mark.parametrize("lock", ["flock", "lockf"])
+@pytest.mark.parametrize("kind", [fcntl.LOCK_EX, fcntl.LOCK_SH])
+def test_a_programs_own_lock_on_its_key_file_holds_nothing_up(tmp_path: Path, lock: str, kind: int) -> None:
+    with (tmp_path / "sender.key").open("w+") as key:
+        getattr(fcntl, lock)(key, kind)
+        with pytest.raises(ProverError, match="no-such-program"):
+            CommandProver("genesis.json", key.name, program="no-such-program").prove(Payment())
 
 
 def test_an_empty_sender_is_not_left_out(tmp_path):

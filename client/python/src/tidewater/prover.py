@@ -4,7 +4,6 @@ import json
 import os
 import subprocess
 from abc import ABC, abstractmethod
-from collections import Counter
 from collections.abc import Callable, Sequence
 from hashlib import sha256
 
@@ -12,7 +11,7 @@ from .distinct import Dater, check_distinct
 from .errors import ProverError, TidewaterError
 from .items import HEADER, MAX_BUNDLE, Bundle, Kind, Payment
 from .node import Node, nodes_of
-from .turn import turn
+from .turn import PER_TURN, turn
 
 Path = str | os.PathLike[str]
 SIGNING_CONTEXT = b"tidewater/item"
@@ -58,9 +57,11 @@ class CommandProver(Prover):
         self._sender = sender
 
     def _date(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
-        equal = Counter(payment for payment in payments if not payment.expiry_ms)
-        with turn(self._sender if equal else None, milliseconds=max(equal.values(), default=0)):
-            return super()._date(payments, lifetime)
+        dated: list[Payment] = []
+        for at in range(0, len(payments), PER_TURN):
+            with turn(self._sender, some := payments[at : at + PER_TURN]):
+                dated += super()._date(some, lifetime)
+        return dated
 
     def _prove(self, payments: list[Payment]) -> bytes:
         lines = (

@@ -1,43 +1,74 @@
 """Processes with one key file read the clock in turn, as the commands do. Equal payments of one millisecond would be one item."""
 
 import os
+import random
+import struct
 import sys
 import time
-from collections.abc import Iterator
+import zlib
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
 from .errors import ProverError
+from .items import Payment
 
-if sys.platform != "win32":
+if sys.platform == "linux":
     import fcntl
 
 PATIENCE = 10.0  # seconds, as for the commands
+PER_TURN = 100  # payments. The kernel searches all of a file's locks for each new one.
+F_OFD_GETLK, F_OFD_SETLK = 36, 37  # not every build of Python names them
+F_RDLCK, F_WRLCK, F_UNLCK = 0, 1, 2
+FLOCK = struct.Struct("hhqqi0q")  # kind, whence, start, length, process
 
 
 @contextmanager
-def turn(key_file: str | os.PathLike[str] | None, *, milliseconds: int) -> Iterator[None]:
-    """Keeps the file locked until so many milliseconds after the block, which are then this process's alone."""
-    if key_file is None or not os.path.isfile(key_file) or not os.access(key_file, os.R_OK):  # the command says what is wrong
+def turn(key_file: str | os.PathLike[str] | None, payments: Sequence[Payment]) -> Iterator[None]:
+    """Locks a byte of the file for each undated payment, until the milliseconds that the block can give them have passed."""
+    equal = Counter(_place(payment) for payment in payments if not payment.expiry_ms)
+    if not equal or key_file is None or not os.path.isfile(key_file) or not os.access(key_file, os.R_OK):  # the command says what is wrong
         yield
         return
     with open(key_file, "rb") as key:
-        give_up = time.monotonic() + PATIENCE
-        while not _lock(key.fileno(), take=True):
-            if time.monotonic() > give_up:
-                raise ProverError(f"other processes have kept {key_file} locked for {PATIENCE:g} s; nothing was signed")
-            time.sleep(0.001)
         try:
+            give_up = time.monotonic() + PATIENCE
+            for place in sorted(equal):
+                while not _take(key.fileno(), place):
+                    if time.monotonic() > give_up:
+                        raise ProverError(f"processes with equal payments have kept {key_file} locked for {PATIENCE:g} s; nothing was signed")
+                    time.sleep(random.SystemRandom().uniform(0, 0.002))
             yield
-            time.sleep(milliseconds / 1000)
+            time.sleep(max(equal.values()) / 1000)
         finally:
-            _lock(key.fileno(), take=False)  # a child that was forked meanwhile has the file open too
+            _lock(key.fileno(), F_OFD_SETLK, F_UNLCK, 0, length=0)  # a child that was forked meanwhile has the file open too
 
 
-def _lock(descriptor: int, *, take: bool) -> bool:
-    """A system with no locks holds nobody up."""
+def _place(p: Payment) -> int:
+    """The commands choose the same byte."""
+    return zlib.crc32(f"{p.nonce} {p.fee} {p.amount} {p.target} {p.payload.hex()}".lower().encode())
+
+
+def _take(descriptor: int, place: int) -> bool:
+    """A file that is only read takes only shared locks, so a signer locks and then looks for rivals. Other kinds of lock hold nobody up."""
+
+    def taken() -> bool:
+        return _lock(descriptor, F_OFD_GETLK, F_WRLCK, place) == (F_RDLCK, 1)
+
+    if taken():
+        return False
+    _lock(descriptor, F_OFD_SETLK, F_RDLCK, place)
+    if lost := taken():
+        _lock(descriptor, F_OFD_SETLK, F_UNLCK, place)
+    return not lost
+
+
+def _lock(descriptor: int, command: int, kind: int, start: int, *, length: int = 1) -> tuple[int, int] | None:
+    """Returns the kind and length that the system answers with, if it has such locks."""
+    if sys.platform != "linux":
+        return None
     try:
-        if sys.platform != "win32":
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB if take else fcntl.LOCK_UN)
-    except OSError as error:
-        return not isinstance(error, BlockingIOError)
-    return True
+        kind, _, _, length, _ = FLOCK.unpack(fcntl.fcntl(descriptor, command, FLOCK.pack(kind, os.SEEK_SET, start, length, 0)))
+    except OSError:
+        return None
+    return kind, length
