@@ -472,6 +472,9 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [932](bugs/bug-932-appeals-stay-in-memory.md) | hostile appeals stayed in a builder's memory with no common bound | closed |
 | [933](bugs/bug-933-made-up-pieces-fill-a-builder.md) | made-up pieces can fill a builder that rebuilds a batch | open |
 | [934](bugs/bug-934-strangers-pass-a-relays-memory.md) | slow strangers take a relay past its budget of memory | open |
+| [937](bugs/bug-937-a-touch-passes-for-a-restore.md) | a touch or a slow write passed for a restore | closed |
+| [938](bugs/bug-938-bundles-expire-in-their-turns.md) | bundles expired while their lines took turns | closed |
+| [939](bugs/bug-939-a-programs-own-lock-stops-its-signer.md) | a program's own lock on its key file stopped its signer | closed |
 | [940](bugs/bug-940-an-urgent-item-waits-for-a-held-segment.md) | an urgent item could wait for a segment that was held back for order | closed |
 | [941](bugs/bug-941-a-second-round-before-a-voucher.md) | a gateway's vouchers take a second round while builders are hostile or down | open |
 | [942](bugs/bug-942-comparing-costs-a-starved-builder.md) | with no chain, starved builders miss a shortage's terms | open |

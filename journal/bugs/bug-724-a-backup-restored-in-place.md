@@ -13,8 +13,9 @@ The outside check had used such a restore to stand for a snapshot. It now gives 
 
 **Cost.** One or two more looks at a file in each start.
 
-**Tools that drop the dates** still passed for a snapshot. `cp -r` writes over the old file, which is then dated long after its birth. `rsync -r` makes new files, and so a lock that is younger than its folder and as old as the value.
-A node now looks for both. `TestARestoreThatDropsTheDatesShows` failed for each before. The lab and the outside check leave the locks in place when they play a snapshot.
-It costs three more looks at files for each cell that is opened. A node that is paused for 2 s between making a file and writing it, and is killed before its next save, takes itself for a copy.
+**What is left (open).** A tool that keeps the folders and drops the dates, such as `cp -r` or `rsync -r` over the old files, still passes for a snapshot. On macOS so does any restore in place. The guide says what to delete then.
+`TestARestoreThatDropsTheDatesShows` is expected to fail.
 
-**What is left** are old disks that don't show, which the fault model bounds: files that are replaced by hand without their lock, a restore within 2 s of the last write, and on macOS any restore in place. The guide says what to delete then.
+**Tried: more guesses from dates.** A node took for a copy a file that was dated over 2 s after its birth, or was as old as a lock that was younger than its folder. On real processes it noticed `cp -r`.
+But `touch` and a stalled write leave the same dates as `cp`, so no threshold tells them apart, and `touch` halted the chain in 3 runs of 3: [bug 937](bug-937-a-touch-passes-for-a-restore.md).
+It was undone. Old disks that don't show do harm only beyond the fault model's bound, while a stall is an ordinary fault.

@@ -7,10 +7,10 @@
 **What is fixed.** `submit` and `prove` of a single item read the clock in turn, under a lock on the sender's key file. `TestCommandsThatShareAKeyFileMakeDifferentItemsOfEqualPayments` failed without that. It costs each command a millisecond.
 
 So now do `--bundle` and `--stdin`, for each line, and Python's `CommandProver`, for each bundle. And all of a Go program's wallets share one record of expiries, as Python's provers did.
-`TestSoDoCommandsThatReadLines`, `test_the_key_file_is_locked_until_the_milliseconds_of_equal_payments_have_passed` and `TestTheWalletsOfOneProgramMakeDifferentItemsOfEqualPayments` failed before.
-The commands of one key file now date under 1,000 lines a second together. A process that is suspended in its turn makes the others fail after 10 s, with nothing signed.
+`TestCommandsThatReadLinesTakeTurnsOnlyForEqualPayments`, `test_the_key_file_is_locked_until_the_milliseconds_of_equal_payments_have_passed` and `TestTheWalletsOfOneProgramMakeDifferentItemsOfEqualPayments` cover that.
+Only equal payments take turns: see bugs [938](bug-938-bundles-expire-in-their-turns.md) and [939](bug-939-a-programs-own-lock-stops-its-signer.md). A process that is suspended in its turn makes the others fail after 10 s, with nothing signed.
 
-**What is left.** Processes that share no key file, or no locks: separate Go programs, Python's `ServiceProver`, and other machines. Also processes whose lifetimes differ by just the time between their turns.
+**What is left.** Processes that share no key file, or no locks: separate Go programs, Python's `ServiceProver`, lines with another sender's `seed`, other machines, systems other than Linux, and signers whose whole key file is under `lockf`. Also processes whose lifetimes differ by just the time between their turns.
 
 **Why.** Signers that share nothing, with the same input and the same time, can differ only by chance. A random part of the expiry has too few values, and would make payments collide that are now apart. The nonce has enough, but its default is documented as 0, applications read it, and the clients' types can't tell a nonce of 0 from none. A relay can't help, since a second signer looks like a retry.
 

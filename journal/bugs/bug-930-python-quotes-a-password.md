@@ -11,3 +11,5 @@
 **Cost.** An `@` in an address's path must be written `%40`, as in Go.
 
 **Test.** `test_nor_a_password_that_is_not_escaped` failed before, in all 12 cases.
+
+**A backslash** did the same with HTTPX 0.23.3, as [a later test](../reviews/review-of-first-clocks-turns-and-restores.md) found. `Node` now escapes it, so such a password works. `test_a_backslash_is_part_of_the_password` failed before.
