@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -189,4 +190,17 @@ func TestAnAppealThatRunsOutOfTimeOnAChokedLineIsFollowedAtOnceByALongerOne(t *t
 	if _, due := s.Appeal(); due {
 		t.Error("an appeal that ended in time is followed at once by another")
 	}
+}
+
+func TestALineThatRecoversIsNotLeftToAnAppealWhoseBuilderHasStopped(t *testing.T) {
+	s := newSender()
+	s.run(40, everywhere)
+	s.Appeal()
+	s.run(int(s.AppealTime()/set.DefaultTick), everywhere)
+	s.Appealed()
+	if _, due := s.Appeal(); !due {
+		t.Fatal("no second appeal is due")
+	}
+	_, sent := s.run(20, func(*peers.Peer) bool { return false })
+	knownbug.Expect(t, 943, sent == 0, "no proof is sent in the 10 s after the line has recovered")
 }
