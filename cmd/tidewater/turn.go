@@ -19,7 +19,7 @@ const turnPatience = 10 * time.Second
 // proveInTurn gives an item an expiry that no other command with its key file and lifetime gives to an equal payment.
 func (f *senderFlags) proveInTurn(w *client.Wallet, fields itemFields) (client.Submission, error) {
 	for payment := fields.place(); fields.Expiry == 0 && f.sharesKey(); {
-		now, err := ownMillisecond(*f.Sender, payment)
+		now, err := ownMillisecond(*f.Sender, payment, f.lastTurn.IsZero())
 		if err != nil {
 			return client.Submission{}, err
 		}
@@ -72,13 +72,13 @@ func (f *senderFlags) isNew(payment int64, expiry item.Time) bool {
 }
 
 // ownMillisecond reads the clock in turn with those that have the same key file and payment. The turn outlasts the call by a millisecond.
-func ownMillisecond(keyFile string, payment int64) (time.Time, error) {
+func ownMillisecond(keyFile string, payment int64, first bool) (time.Time, error) {
 	key, err := os.Open(keyFile)
 	if err != nil {
 		return time.Time{}, err
 	}
 	defer time.AfterFunc(time.Millisecond, func() { key.Close() }) // which ends the turn
-	for began := time.Now(); !takeTurn(key, payment); time.Sleep(rand.N(2 * time.Millisecond)) {
+	for began := time.Now(); !takeTurn(key, payment, first); time.Sleep(rand.N(2 * time.Millisecond)) {
 		if time.Since(began) > turnPatience {
 			return time.Time{}, fmt.Errorf("--sender: a process with an equal payment has kept %s locked for %v; nothing was signed", keyFile, turnPatience)
 		}

@@ -9,7 +9,7 @@ import (
 // takeTurn locks one byte until the file is closed, unless another signer has. A file that is only read takes only shared locks,
 // so a signer locks and then looks for rivals: two may both give way, but never both go on.
 // Locks of any other kind, which are the caller's own business, hold nobody up. Nor does a file system with no locks.
-func takeTurn(file *os.File, place int64) bool {
+func takeTurn(file *os.File, place int64, _ bool) bool {
 	lock := func(command int, kind int16) (unix.Flock_t, error) {
 		l := unix.Flock_t{Type: kind, Start: place, Len: 1}
 		err := unix.FcntlFlock(file.Fd(), command, &l)

@@ -1,7 +1,7 @@
-//go:build !linux
+//go:build !(linux || darwin || freebsd)
 
 package main
 
 import "os"
 
-func takeTurn(*os.File, int64) bool { return true }
+func takeTurn(*os.File, int64, bool) bool { return true }
