@@ -9,11 +9,12 @@ STREAM_LAG = 500  # the checker may read a builder's event this long after the v
 
 
 class Acknowledged:
-    """What a submission's answer means. A record's row has these three, and inherits the rest."""
+    """What a submission's answer means. A record's row has these four, and inherits the rest."""
 
     ack: str
     status: int
     said: dict
+    answered: float
 
     @property
     def succeeded(self) -> bool:
@@ -51,3 +52,8 @@ def excess(requests: list, most: float) -> Iterator:
 
 def outside_repair(requests: list, causes: list[float]) -> list:
     return [s for s in requests if not any(cause <= s.answered and s.sent < cause + REPAIR_LASTS for cause in causes)]
+
+
+def is_a_copy(s: Acknowledged, sends: list, heard: float) -> bool:
+    """Whether a batch may have its item from another submission: one that was not turned down, and was sent before both this answer and word of the batch."""
+    return any(other is not s and other.sent < min(s.answered, heard) and not 400 <= other.status < 500 for other in sends)

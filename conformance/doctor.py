@@ -258,6 +258,28 @@ def an_item_given_up_after_the_relay_had_found_out(record, facts):
     _tell(record, item, after=2, state="undecided")
 
 
+def _doubt(record, facts, other_sent):
+    """Has a relay that started long ago take an item as undecided just after its batch's date. Its one other submission has no answer."""
+    item = next((s for s in facts.accepted if s.id in facts.inclusion), facts.accepted[0])
+    at = max(item.sent, facts.ends_by(item.id)) + 1
+    item = item._replace(expiry=at + 100 * TICK)
+    record.lives = [life._replace(start=life.start - 2 * stories.HORIZON) if life.start <= at else life for life in record.lives]
+    record.stories, record.faults, record.stalls, record.tap_stalls = [], [], [], []
+    record.submissions = [item._replace(answered=at, answer={"id": item.id, "expiry_ms": item.expiry, "state": "undecided", "final": False}),
+                          item._replace(sent=other_sent, answered=other_sent, status=0, answer={}, waited=-1)]
+
+
+@caught_by(stories.stories_are_true)
+def a_first_submission_taken_for_a_copy(record, facts):
+    _doubt(record, facts, other_sent=NEVER)
+
+
+@caught_by(stories.doubts_follow_finality)
+def a_copy_undecided_before_its_batch_is_final(record, facts):
+    _doubt(record, facts, other_sent=0)
+    record.listings = [listing._replace(listed=record.end + 100 * TICK) for listing in record.listings]
+
+
 @caught_by(stories.doubts_end)
 def an_item_undecided_for_over_twelve_ticks(record, facts):
     item = _calm_item(facts)._replace(id="00" * 32, expiry=record.end)

@@ -38,11 +38,11 @@ HANDING_OVER = {"23: too many `unconfirmed` in all, while every builder's key ch
 # These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576 and 722 has a certain test elsewhere.
 BY_CHANCE = {
     "builders-disks": {19: {"32: doubts_end": 100}},
-    "a-slow-survivor": {820: {"14: not told as replicated, after a fault": 60, "23: too many `unconfirmed` in all": 70}, 19: {UNTOLD: 10}},
-    "most-disks-lost": {19: {UNTOLD: 10, "23: `not_ready`": 10}},
-    "only-tags-are-left": {19: {UNTOLD: 200, "32: undecided for over 12 ticks": 10, "23: `not_ready`": 10}, 842: {**ALL_EMPTY}},
+    "a-slow-survivor": {820: {"14: not told as replicated, after a fault": 60, "23: too many `unconfirmed` in all": 70}, 19: {UNTOLD: Grave(10)}},
+    "most-disks-lost": {19: {UNTOLD: Grave(10), "23: `not_ready`": 10}},
+    "only-tags-are-left": {19: {UNTOLD: Grave(200), "32: undecided for over 12 ticks": 10, "23: `not_ready`": 10}, 842: {**ALL_EMPTY}},
     "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": 10, "32: undecided for over 12 ticks": 10}, 842: {**ALL_EMPTY}},
-    "wiped-witness-first": {19: {UNTOLD: 10, "32: undecided for over 12 ticks": 10}, 842: {**ALL_EMPTY}},
+    "wiped-witness-first": {19: {UNTOLD: Grave(10), "32: undecided for over 12 ticks": 10}, 842: {**ALL_EMPTY}},
     "stale-relay-first": {842: {**ALL_EMPTY}},
     "delay-as-a-cut-heals": {76: {"23: `not_ready`": 10}},
     "shortest-lives-8s": {41: {"23: `not_ready`": 10}},

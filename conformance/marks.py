@@ -9,7 +9,7 @@ Marks = dict[str, int]
 # These only make something late, or refuse it. Any other miss is grave: it counts as a loss or a wrong answer.
 OF_SERVICE = (
     "11: included late", "14: late", "14: not told as replicated", "15: ", "17: ", "19: ", "20: ", "21: ", "22: ", "23: ",
-    "31: not yet sure of", "32: undecided for over", "32: doubts_end", "33: ", "38: wait=included", "40: the chain stands still", "41: the chain stands still", "66: no fates in 2 s",
+    "32: undecided for over", "32: doubts_end", "33: ", "38: wait=included", "40: the chain stands still", "41: the chain stands still", "66: no fates in 2 s",
 )  # fmt: skip
 
 

@@ -31,7 +31,8 @@ class MarksTest(unittest.TestCase):
                 self.assertTrue(list(surprises(Result(name, [], misses=[*as_marked(name), miss], for_replicated=10_000))), (name, miss))
 
     def test_only_a_grave_mark_covers_a_grave_miss(self) -> None:
-        for miss in [*GRAVE, Miss(14, "expired after it was late, after a cut", ""), Miss(41, "an item expires as the chain stands still", "")]:
+        untold = [Miss(31, "not yet sure of an included item that it was sent again" + told, "") for told in ("", ", and that it had told as final")]
+        for miss in [*GRAVE, *untold, Miss(14, "expired after it was late, after a cut", ""), Miss(41, "an item expires as the chain stands still", "")]:
             mark = f"{miss.promise}: {miss.kind}"
             self.assertTrue(list(unexcused([miss], {}, {mark: 5})), mark)
             self.assertFalse(list(unexcused([miss], {}, {mark: Grave(5)})), mark)

@@ -1,6 +1,8 @@
 """Promise 2 as a client sees it: what relays accept, and what they say of it afterwards."""
 
+from acks import is_a_copy
 from record import NEVER, Story
+from spec.codec import TICK
 
 from .delivery import returned
 from .facts import ATTACKS, CLOCK_SLACK, DOWN, REFUSALS, SIX_TICKS, aged, group
@@ -100,9 +102,31 @@ def _in_doubt_since(facts, story, stories):
 
 
 def _may_doubt(facts, s):
-    """Whether a submission came to a relay that had just started, or was answered after a batch had the item."""
+    """Whether a submission came to a relay that had just started, or was answered after a batch had the item from another.
+
+    This goes by no deadline. doubts_follow_finality asks whether that batch was final in time.
+    """
     batch = facts.inclusion.get(s.id)
-    return s.sent <= facts.life(s.relay, s.answered).start + HORIZON or bool(batch) and batch.time < s.answered and len(facts.sent[s.id]) > 1
+    return _just_started(facts, s) or bool(batch) and batch.time < s.answered and is_a_copy(s, facts.sent[s.id], facts.finalized.get(batch.height, NEVER))
+
+
+def _just_started(facts, s):
+    return s.sent <= facts.life(s.relay, s.answered).start + HORIZON
+
+
+def _was_final(facts, s):
+    """Whether builders called its batch final within a tick of the answer. A fault may have kept them from that, though the relay knew."""
+    listed = facts.first_listed.get(facts.inclusion[s.id].height, NEVER)
+    hindered = any(_hinders(facts, fault, s.relay) for fault in facts.faults(s.answered - SIX_TICKS, s.answered + TICK))
+    return hindered or facts.lateness(s.answered + TICK, listed) <= 0
+
+
+def doubts_follow_finality(facts):
+    """a relay that has not just started takes a live item as undecided only once its batch is final"""
+    for s in facts.accepted:
+        if s.answer["state"] == "undecided" and s.answered + CLOCK_SLACK < s.expiry and s.id in facts.inclusion:
+            if not _just_started(facts, s) and not _was_final(facts, s):
+                yield facts.describe(s)
 
 
 def doubts_end(facts):
@@ -114,11 +138,16 @@ def doubts_end(facts):
                     yield f"{_where(facts, story)}: undecided since {facts.clock(since)}"
 
 
+def _hinders(facts, fault, relay):
+    """Whether a fault is on a relay or on any builder, or may part them."""
+    return fault.kind not in ATTACKS and (fault.kind in ("cut", "sever") or bool(set(fault.nodes) & {relay, *facts.record.builders}))
+
+
 def _able_to_ask(facts, relay, since):
     """The first time from which, for that long, no fault is on a relay or on any builder, or parts them."""
     for fault in sorted(facts.record.faults, key=lambda fault: fault.start):
         struck = set(fault.nodes) & {relay, *facts.record.builders}
-        if fault.kind not in ATTACKS and (struck or fault.kind in ("cut", "sever")) and fault.start <= since + FIND_OUT:
+        if _hinders(facts, fault, relay) and fault.start <= since + FIND_OUT:
             since = max(since, fault.end, *(returned(facts, node, fault.end) for node in struck if fault.kind in DOWN))
     return since
 
@@ -185,4 +214,4 @@ def _where(facts, story):
 
 
 CHECKS = [bad_input_is_rejected, never_denied, stories_are_true, final_is_final]
-CHAIN_CHECKS = [stories_end, doubts_end, expired_means_never_included, inclusions_are_found_again]
+CHAIN_CHECKS = [stories_end, doubts_end, doubts_follow_finality, expired_means_never_included, inclusions_are_found_again]

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict, namedtuple
 from functools import cache, partial
 
-from acks import replicas_needed
+from acks import is_a_copy, replicas_needed
 from record import NEVER
 from spec.codec import Invalid, Reader
 from spec.commitments import Domain
@@ -154,11 +154,12 @@ class Facts:
     def in_doubt_since(self, story, stories):
         """When a relay last took an item without knowing if a batch has it, if it has told nothing else of it since; or 0.
 
-        It must have just started, or else a final batch must have had the item by then.
+        It must have just started, or else a final batch must have had the item by then, from another submission.
         """
+        sends, final = self.sent[story.key], self.final_since(story.key)
         return max((
-            s.answered for s in self.sent[story.key] if self.interval and s.node == story.node and s.taken and s.said.get("state", "undecided") == "undecided"
-            and s.sent <= story.answered and (s.sent < self.life(s.node, s.answered).start + HORIZON or self.final_since(story.key) <= s.answered + EVENT_LAG)
+            s.answered for s in sends if self.interval and s.node == story.node and s.taken and s.said.get("state", "undecided") == "undecided"
+            and s.sent <= story.answered and (s.sent < self.life(s.node, s.answered).start + HORIZON or final <= s.answered + EVENT_LAG and is_a_copy(s, sends, final))
             and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.said["state"] != "undecided" for t in stories)), default=0)
 
     def could_ask(self, relay, start, end):

@@ -1,14 +1,15 @@
-"""Falsifies a copy of a script's facts, to show that the judges of fates and order would notice. A forgery returns False if the record has nothing for it to falsify."""
+"""Falsifies a copy of a script's facts, to show that the judges of fates, order and `undecided` would notice. A forgery returns False if the record has nothing for it to falsify."""
 
 import copy
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from types import SimpleNamespace
 from typing import Any
 
 from record import NEVER, Fates
 
-from . import fates, order
-from .facts import SIX, TICK, Facts, Miss, group
+from . import fates, items, order
+from .facts import EVENT_LAG, HORIZON, SIX, TICK, Facts, Miss, group
 
 Check = Callable[[Facts], Iterator[Miss]]
 Forgery = Callable[[Facts], bool]
@@ -53,6 +54,31 @@ def _refuse_a_chained(j: Facts, status: int, code: str, retry_after: str) -> boo
     rows = [b for b in getattr(j.r, "chained", ()) if b.first.replicated and b.first.new and b.first.ids[-1] in j.included]
     j.r.chained = [b._replace(node=b.first.node, answered=b.first.answered, status=status, said={"code": code}, retry_after=retry_after) for b in rows]
     return bool(rows)
+
+
+def _doubt(j: Facts, after_final: float, other_after_final: float) -> bool:
+    """Has a relay that started long ago take an included item as undecided. Its one other submission has no answer."""
+    real = next((s for s in j.taken.values() if s.id in j.included and j.final_since(s.id) < NEVER), None)
+    if real is None:
+        return False
+    final, life = j.final_since(real.id), copy.copy(j.lives[real.node][0])
+    at, expiry, life.start = final + after_final, int(final) + 100 * TICK, final - 2 * HORIZON
+    said = {"id": real.id, "expiry_ms": expiry, "state": "undecided", "final": False}
+    s = SimpleNamespace(id=real.id, node=real.node, expiry=expiry, sent=at, answered=at, status=200, said=said, taken=True, succeeded=True)
+    other = SimpleNamespace(node=real.node, sent=final + other_after_final, status=0, taken=False)
+    j.valid, j.sent, j.taken = [s], {s.id: [s, other]}, {(s.node, s.id): s}
+    j.lives, j.asks = j.lives | {s.node: [life]}, defaultdict(list)
+    return True
+
+
+@caught_by(items.stories, 32)
+def a_first_submission_taken_for_a_copy(j: Facts) -> bool:
+    return _doubt(j, after_final=1, other_after_final=2)
+
+
+@caught_by(items.stories, 32)
+def a_copy_undecided_before_its_batch_is_final(j: Facts) -> bool:
+    return _doubt(j, after_final=-EVENT_LAG - 1, other_after_final=-SIX)
 
 
 @caught_by(fates.fates, 65)

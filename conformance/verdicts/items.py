@@ -6,7 +6,7 @@ from checks.facts import REFUSALS
 from checks.stories import FIND_OUT, REJECTIONS
 from record import NEVER
 
-from .facts import SIX, SLACK, TICK, Miss, group
+from .facts import HORIZON, SIX, SLACK, TICK, Miss, group
 
 LONG_DOUBT = 40 * TICK  # twice what the README admits for bug 19
 
@@ -77,7 +77,9 @@ def stories(j):
             over = state == "expired" or state == "undecided" and not doubt
             if doubt and doubt < (first := a.sent - FIND_OUT) and a.answered + SLACK < ack.expiry and j.could_ask(relay, first, a.sent):
                 long = doubt < a.sent - LONG_DOUBT and j.could_ask(relay, a.sent - LONG_DOUBT, a.sent)
-                yield Miss(32, f"undecided for over {40 if long else 12} ticks", f"{what}, since {j.t(doubt)}", j.starved(first, a.sent))
+                lost = key and key[0] <= j.lost_height and doubt >= j.life(relay, doubt).start + HORIZON  # no start explains it
+                kind = "in doubt, of an item of a lost batch" if lost else f"undecided for over {40 if long else 12} ticks"
+                yield Miss(32, kind, f"{what}, since {j.t(doubt)}", j.starved(first, a.sent))
             if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or over and a.answered + SLACK < ack.expiry):
                 unsure = (a.said["id"], a.said["expiry_ms"], state) == (item, ack.expiry, "undecided") and j.owed_to_a_lost_batch(item)
                 yield Miss(32, "in doubt, of an item of a lost batch" if unsure else "another item, or expired early", what)
@@ -100,7 +102,8 @@ def stories(j):
                 if not old and state == "expired":
                     yield Miss(29, "`expired` of an item in a lost batch" if key[0] <= j.lost_height else f"`expired` {j.state_of(relay, a.sent)}", f"{what}; batch {key[0]} was final at {j.t(since)}")
                 elif old and doubt and not a.said["final"] and since + SIX < old.start:
-                    yield Miss(31, "not yet sure of an included item that it was sent again", f"{what}, on an {old.disk} disk; batch {key[0]} was final at {j.t(since)}")
+                    yield Miss(31, "not yet sure of an included item that it was sent again" + ", and that it had told as final" * bool(final),
+                               f"{what}, on an {old.disk} disk; batch {key[0]} was final at {j.t(since)}")
                 elif old and (state in ("expired", "lost", "404") or since + SIX < old.start):
                     yield Miss(30 if state == "expired" else 31, f"{'a pending story' if state in ('accepted', 'covered') else state} of an included item"
                                + " that it had told as final" * bool(final),
