@@ -153,11 +153,11 @@ const (
 )
 
 // checkWithheld names apart the stories that have gone with their retention or their disk, and those whose
-// endings can't be saved. So no mark for those covers a story that a sound relay has.
+// endings can't be saved. So no mark for those covers a story that a sound relay has, or an inclusion that a wiped one must find again.
 func (a *audit) checkWithheld(story record.Story, s *send) {
 	patience, what := record.At(record.StoryPatience), withheld
-	switch relay, first := &a.world.nodes[s.relay], story.Asked-patience; {
-	case first >= a.ledger.items[s.item].expiry+record.At(core.StoryRetention), relay.diskLoss(s, first) != nil:
+	switch e, relay, first := &a.ledger.items[s.item], &a.world.nodes[s.relay], story.Asked-patience; {
+	case first >= e.expiry+record.At(core.StoryRetention), e.included == never && relay.diskLoss(s, first) != nil:
 		what = goneWithheld
 	case relay.under(first, story.Asked, scenario.DiskFull):
 		what = unsavedWithheld

@@ -404,6 +404,18 @@ func TestAWithheldStoryIsNamedByWhetherItsRelayHasIt(t *testing.T) {
 	asked(40*second, fault("disk-full", "30s", "10s", `relays = "0"`)).breaks(Inclusion, unsavedWithheld)
 }
 
+func TestAWipedRelayOwesAnIncludedItemsStoryUntilItsRetentionEnds(t *testing.T) {
+	asked := func(at record.Time) *run {
+		r := flawless(t, "2s", fault("wipe", "20s", "1s", `relays = "0"`))
+		s := r.accepted(0, second)
+		r.seal(1, 5*second, s)
+		r.Stories = []record.Story{{Seq: s.Seq, Asked: at, State: record.Withheld}}
+		return r
+	}
+	asked(40*second).breaks(Inclusion, withheld)
+	asked(900*second).breaks(Inclusion, goneWithheld)
+}
+
 func TestARelayThatTookAnItemAsUndecidedHasTwelveTicksToFindOut(t *testing.T) {
 	undecided := func(after record.Time, unsure bool) *run {
 		r := flawless(t, "2s")
