@@ -290,7 +290,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [546](bugs/bug-546-two-missed-exports.md) | of two missed exports, only one was made up | closed |
 | [560](bugs/bug-560-an-item-waits-for-one-out-of-reach.md) | a delivered item waits for an earlier one that no honest builder has | open |
 | [561](bugs/bug-561-a-busy-relay-returns-late-at-a-long-tick.md) | with a tick of 3 s, a busy relay takes 12 s to return | closed |
-| [562](bugs/bug-562-excess-is-unconfirmed-under-attack.md) | more requests end `unconfirmed` when a gateway restarts under attack | closed |
+| [562](bugs/bug-562-excess-is-unconfirmed-under-attack.md) | more requests end `unconfirmed` when a gateway restarts under attack (its scenario still fails, as bug 941) | closed |
 | [575](bugs/bug-575-a-restarted-relay-needs-a-quorum.md) | a restarted relay needs a quorum for `replicated` | closed |
 | [576](bugs/bug-576-a-second-copy-of-a-lost-item.md) | a second copy of a lost batch's item stays undecided | open |
 | [577](bugs/bug-577-a-copy-of-what-is-just-decided.md) | a copy of an item that is just decided can end `unconfirmed` | closed |

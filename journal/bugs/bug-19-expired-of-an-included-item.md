@@ -60,3 +60,4 @@ On real processes and very busy cores, one run each of `a-slow-survivor` and `mo
 **What is left** in those scripts comes after most builders have lost their disks, when no quorum can tell either. Until one can, the relay sees the same for a new item and an included one, and the argument above holds. To go by fewer builders is [bug 490](bug-490-a-third-chose-a-fate.md).
 
 **Its mark** in the outside check once covered any `undecided` of an included item at a relay on an old or empty disk. It now covers only the case that the argument is for: the relay was sent the item again, took it as `undecided`, and has said nothing else of it since.
+Row 31 is about right answers, so the mark is `Grave`, and the miss says whether the relay had told the item as final.

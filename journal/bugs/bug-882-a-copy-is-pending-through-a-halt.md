@@ -16,6 +16,9 @@
 
 **Tests.** `TestACopyOfAnIncludedItemIsNeverPendingInItsShard` and `TestACopyFromAnotherShardIsNotPendingThroughAHalt` fail without it.
 
+The outside check allows that `undecided` only if another submission came first and the batch was final. Each of its judges has two forgeries for that.
+The timetables give builders a tick to say so, ask for no finality around a fault, and under `--safety` go only by the batch's date.
+
 On real processes, three relays were each sent a copy as a halt began. Before the fix all said `covered` for the 8 s that we asked. With one shard none now does, and with two shards the last said `included` after 6 s.
 
 **What is left.** A relay that lacks the item's tag calls the copy pending until the next batch, or for a block's interval and about 10 ticks of a halt. The second test expects that of the first answer.
