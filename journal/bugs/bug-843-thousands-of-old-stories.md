@@ -16,5 +16,6 @@ On the stage, a relay with two peers denies 3,000 unknown items within 10 s, whe
 The unanswered questions alone come to 7,800 a second at each, and the budget for fates, which is the cheapest way to ask, is 6,000.
 
 **Its mark** once covered any story that a relay withheld for 10 s. It now covers only those that have gone with their retention or their disk. That brought [bug 950](bug-950-a-full-disk-withholds-an-ending.md) to light.
+It still hid inclusions that a relay had lost with its disk, and owed within their retention: 30,487 of 78,429 in one simulated run. Those now have a name and a cap of their own. They are not mended.
 
 **Test.** `scenarios/soak-shards.toml`, simulated, in the long tier.

@@ -149,16 +149,20 @@ func (a *audit) checkStories() {
 const (
 	withheld        = "a relay that could ask the builders told no story for 10 s"
 	goneWithheld    = "a relay that could ask the builders took over 10 s for a story that it no longer had"
+	owedWithheld    = "a relay that had lost its disk took over 10 s to find an inclusion again"
 	unsavedWithheld = "a relay whose disk was full told no story for 10 s"
 )
 
 // checkWithheld names apart the stories that have gone with their retention or their disk, and those whose
-// endings can't be saved. So no mark for those covers a story that a sound relay has, or an inclusion that a wiped one must find again.
+// endings can't be saved. So no mark for those covers a story that a sound relay has.
+// An inclusion that a wiped relay must find again has a name of its own.
 func (a *audit) checkWithheld(story record.Story, s *send) {
 	patience, what := record.At(record.StoryPatience), withheld
 	switch e, relay, first := &a.ledger.items[s.item], &a.world.nodes[s.relay], story.Asked-patience; {
 	case first >= e.expiry+record.At(core.StoryRetention), e.included == never && relay.diskLoss(s, first) != nil:
 		what = goneWithheld
+	case relay.diskLoss(s, first) != nil:
+		what = owedWithheld
 	case relay.under(first, story.Asked, scenario.DiskFull):
 		what = unsavedWithheld
 	}

@@ -412,7 +412,7 @@ func TestAWipedRelayOwesAnIncludedItemsStoryUntilItsRetentionEnds(t *testing.T) 
 		r.Stories = []record.Story{{Seq: s.Seq, Asked: at, State: record.Withheld}}
 		return r
 	}
-	asked(40*second).breaks(Inclusion, withheld)
+	asked(40*second).breaks(Inclusion, owedWithheld)
 	asked(900*second).breaks(Inclusion, goneWithheld)
 }
 
