@@ -52,6 +52,19 @@ func TestAStuckLoopFailsTheProbeOfLiveness(t *testing.T) {
 	w.eventually("liveness again", relay.Live)
 }
 
+func TestALoopThatIsStuckInItsFirstStepFailsItToo(t *testing.T) {
+	w, jam := newNetwork(t), make(chan struct{}, 1)
+	jam <- struct{}{}
+	defer func() { <-jam }()
+	relay, _ := w.start(0, vfs.NewMem(), func(o *Options) {
+		o.Machine = func(m core.Machine, _ core.Config) core.Machine { return jammable{m, jam} }
+	})
+	time.Sleep(12 * time.Second)
+	if err := relay.Live(t.Context()); client.AsProblem(err) == nil {
+		t.Errorf("it tells of no problem: %v", err)
+	}
+}
+
 func TestStrangersGetOnlyTheDescriptorsThatTheDiskAndPeersLeave(t *testing.T) {
 	g := &genesis.Genesis{Relays: make([]genesis.Member, 4000), Builders: make([]genesis.Member, 40)}
 	for _, c := range []struct {

@@ -35,7 +35,7 @@ func (n *node) loop(ctx context.Context) {
 	defer close(n.stopped)
 	n.alarm = time.NewTimer(math.MaxInt64)
 	defer n.alarm.Stop()
-	n.step(core.Wake{})
+	n.turn(func() { n.step(core.Wake{}) })
 	n.host.SeekTwin()
 	for {
 		n.serveOwn()
