@@ -92,7 +92,10 @@ class _Run:
 
     async def _trust(self):
         """The flags with which a wallet would check batches now."""
-        (self.net.folder / "roster.json").write_text(await self.ask("roster", "history"))
+        _, history, complaint = await self.net.command("roster", "history", "--api", self.helpdesk)
+        if not history:  # its status also says whether a new block came in time, which is a deadline
+            raise RuntimeError(f"tidewater roster history: {complaint}")
+        (self.net.folder / "roster.json").write_text(history)
         return ["--roster", "roster.json", "--checkpoint", (await self.ask("checkpoint")).strip()]
 
     async def _apply(self, step):

@@ -98,4 +98,10 @@ func TestANodeRemembersACheckpointThatItHasYetToReach(t *testing.T) {
 	j.down(juryBuilder, 0, 1)
 	j.up(0, 1, juryBuilder)
 	j.wantWaiting(c.Height)
+
+	j.down(juryBuilder, 0, 1)
+	for _, n := range []int{0, 1, juryBuilder} { // an older one has stayed in the settings
+		j.apis[n], j.stops[n] = j.start(n, vfs.Default, func(o *Options) { o.Checkpoint = chain.Checkpoint{Network: c.Network, AsOf: c.AsOf - 1} })
+	}
+	j.wantWaiting(c.Height)
 }

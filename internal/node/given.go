@@ -4,14 +4,14 @@ import "path/filepath"
 
 // An operator's checkpoint may be all that tells a node of batches which it and its peers have forgotten.
 //
-// Invariant: it binds the node's later lives too, until the node has as high a witnessed batch of its own, or is given another.
+// Invariant: it binds the node's later lives too, until the node has as high a witnessed batch of its own, or is given one of a later date.
 
 // openGiven follows openFirm. Its file is in the firm one's folder, so that an operator who gives up the one gives up both.
 func (n *node) openGiven() error {
 	if err := n.given.open(n, filepath.Join("roster", "witnessed", "given"), "the operator's checkpoint"); err != nil {
 		return err
 	}
-	if saved := *n.given.saved.Load(); n.opts.Checkpoint.AsOf == 0 && saved.Height > n.firm.saved.Load().Height {
+	if saved := *n.given.saved.Load(); n.opts.Checkpoint.AsOf < saved.AsOf && saved.Height > n.firm.saved.Load().Height {
 		n.opts.Checkpoint = saved
 	}
 	return nil

@@ -8,7 +8,7 @@
 
 **Fix.** `ingress/lag.go`. The builders lag if a segment lacks the vouchers of over a third for 7 ticks, counted from a block or a voucher that shows them to be in reach.
 For the next 20 ticks the relay answers `relay_busy` to an item that would not outlive a shortage's 20 ticks and two blocks. Now none expires with those seeds.
-A network that keeps promise 3 shows no lag, a cut shows none, and it takes two thirds of the builders to feign one.
+A network that keeps promise 3 shows no lag, and it takes two thirds of the builders to feign one. A cut should show none, but can: see [bug 962](bug-962-a-cut-passes-for-a-lag.md).
 
 **Tried first, and failed.** Counting from when the segment left refused items that were owed acceptance, in six of the regressions. Counting only while vouchers kept coming hardly ever refused, and 75 and 59 expired.
 

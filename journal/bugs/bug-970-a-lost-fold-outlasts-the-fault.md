@@ -1,4 +1,4 @@
-# Bug 970: a lost fold outlasted the prover's fault (fixed)
+# Bug 970: a lost fold outlasted the prover's fault (closed)
 
 **Found by** an independent test on real processes.
 
@@ -6,11 +6,12 @@
 
 **Cause.** The one outstanding fold got 10, 20, 40 and up to 640 s, and nothing asked again meanwhile.
 
-**Fix.** Once a call has taken 20 ticks, and twice as long as the last proof, the node sends a probe every 5 ticks: a fold whose input has no proof. When a probe overtakes the call, the node sends a copy, and takes the first verdict.
-It sends another only after a probe has gone unanswered, or the copy has failed. [Bug 977](bug-977-a-fault-that-probes-pass.md) is what is left.
+**Fix.** Beside a call whose time has been doubled, the node sends a probe every 5 ticks: a fold whose input has no proof. When one is answered and the last was not, the node sends a copy, and takes the first verdict. [Bug 977](bug-977-a-fault-that-probes-pass.md) is what is left.
 
 Each case was rerun once, on real processes. The relays lost none of 80. The lone builder lost none that was sent after the fault, and 190 in the halt, where it had lost 367 to 391. Its next final batch took 20 to 30 s, which was not traced.
 
-**Cost.** A prover that has just become slow, and works on several calls at once, makes one needless proof for each try until it has finished one.
+**A first form** sent a copy whenever a probe overtook a call of over 20 ticks. The figures above are of that form. An independent test found that its copies buried a prover that took 16 to 19 s a fold: 10 items of 10 expired, where none had before.
+
+**Cost.** A prover whose probes queue behind its folds may make one needless proof.
 
 **Test.** `TestALostFoldDoesNotOutlastTheProversFault` failed before. `TestASlowProverIsNotBuriedInCopies` bounds the cost.

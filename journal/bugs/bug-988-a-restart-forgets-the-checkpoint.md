@@ -6,7 +6,7 @@
 
 **Cause.** The checkpoint bound only the life that was given it.
 
-**Fix.** The node saves it in `roster/witnessed/given`, and a start with no checkpoint uses that one until the node has as high a witnessed batch.
+**Fix.** The node saves it in `roster/witnessed/given`, and a start with no later checkpoint uses that one until the node has as high a witnessed batch. At first any checkpoint replaced it, and an independent test found that an old one in the settings did.
 
 **Cost.** One more small folder. To give a checkpoint up, the operator deletes `roster/witnessed`, as the guide already said.
 

@@ -3,6 +3,7 @@ package ingress
 import (
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -35,4 +36,15 @@ func TestOnlyAWaitWithTheBuildersInReachIsALag(t *testing.T) {
 			t.Errorf("%s: the segment had its vouchers at tick %d, and short lives are refused until %v", name, c.vouched, l.until)
 		}
 	}
+}
+
+// A segment leaves as a cut begins. At tick 7 the relay hears of a block from before the cut, from a builder on its own side.
+func TestOldNewsInACutIsNoLag(t *testing.T) {
+	const tick = set.Cadence(set.DefaultTick)
+	var l lag
+	for at := range uint64(20) {
+		now := tick.Of(set.Ticks(at))
+		l.note(Vouching{Waited: now}, min(1, at/7), now, tick)
+	}
+	knownbug.Expect(t, 962, l.until > 0, "short lives are refused until %v", l.until)
 }

@@ -52,7 +52,6 @@ type Client struct {
 	sizes     genesis.Sizes
 	patience  time.Duration
 	doublings atomic.Int32
-	lastTook  atomic.Int64 // the time.Duration of the last proof
 
 	conn   *grpc.ClientConn
 	remote pb.ProverClient

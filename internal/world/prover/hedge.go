@@ -12,15 +12,18 @@ import (
 )
 
 // An overdue call may be slow, or lost. To ask again and again would bury a slow prover, which may finish even the calls that were given up.
-// So the client sends probes, which take no proving, and asks again only when a probe has overtaken the call.
+// So the client sends probes, which take no proving, beside each call that follows an overdue one.
 //
-// Invariant: a call has one copy at most, and one more for each time that the prover stops answering and starts again, or fails a copy.
-const probesPerPatience = 4
+// Invariant: a call has a copy only for each time that the prover stops answering probes and starts again, or fails a copy.
+const (
+	probesPerPatience = 4
+	// A call's head start is this part of the patience, so that a prover which takes one call at a time turns down the probe.
+	headStartPart = 40
+)
 
 type outcome struct {
 	proof proof.Proof
 	err   error
-	took  time.Duration
 }
 
 func (o outcome) failed() bool {
@@ -29,20 +32,22 @@ func (o outcome) failed() bool {
 
 // hedged returns the outcome of ask, or a copy's verdict if that comes first. The caller must then end ctx, which ends every ask.
 func (c *Client) hedged(ctx context.Context, ask func() (proof.Proof, error)) (proof.Proof, error) {
-	first, copies, probes := make(chan outcome, 1), make(chan outcome), make(chan bool)
-	timed := func() outcome {
-		began := time.Now()
-		p, err := ask()
-		return outcome{p, err, time.Since(began)}
+	if c.doublings.Load() == 0 {
+		return ask()
 	}
-	go func() { first <- timed() }()
-	defer time.AfterFunc(max(c.patience, 2*time.Duration(c.lastTook.Load())), func() { c.probe(ctx, probes) }).Stop()
-	for mayBeLost := true; ; {
+	first, copies, probes := make(chan outcome, 1), make(chan outcome), make(chan bool)
+	try := func() outcome {
+		p, err := ask()
+		return outcome{p, err}
+	}
+	go func() { first <- try() }()
+	defer time.AfterFunc(c.patience/headStartPart, func() { c.probe(ctx, probes) }).Stop()
+	for mayBeLost := false; ; {
 		var o outcome
 		select {
 		case answered := <-probes:
 			if answered && mayBeLost {
-				go func() { send(ctx, copies, timed()) }()
+				go func() { send(ctx, copies, try()) }()
 			}
 			mayBeLost = !answered
 			continue
@@ -52,9 +57,6 @@ func (c *Client) hedged(ctx context.Context, ask func() (proof.Proof, error)) (p
 				continue
 			}
 		case o = <-first:
-		}
-		if o.err == nil {
-			c.lastTook.Store(int64(o.took))
 		}
 		return o.proof, o.err
 	}

@@ -86,7 +86,7 @@ func TestASlowProverIsNotBuriedInCopies(t *testing.T) {
 		most  int64 // proofs begun until the first is returned
 	}{
 		"it queues":         {func(work, queue time.Duration) time.Duration { return work + queue }, 4},
-		"it has many cores": {func(work, _ time.Duration) time.Duration { return work }, 5},
+		"it has many cores": {func(work, _ time.Duration) time.Duration { return work }, 3},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var begun, busyUntil atomic.Int64
