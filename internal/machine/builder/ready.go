@@ -20,13 +20,18 @@ func (b role) ReviewClock(o mesh.Opinions) {
 		b.mesh.FollowWallClock()
 		return
 	}
+	c.Provisional = b.mesh.Chain().Exists() && !b.mesh.Chain().BearsOutClock()
+	// Until a quorum has had its time, that rests on the wall clock alone. If it outlived that, clocks that were wrong in turn could make a quorum.
+	if c.Provisional && !c.Learnt() && c.Lead(now) != 0 {
+		c.Retract(now)
+		return
+	}
 	if !c.Confirmed() && !b.mesh.AwaitsDenials() {
 		c.Bound(o.All)
 	}
 	if !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.AwaitsBuilders() {
 		return
 	}
-	c.Provisional = b.mesh.Chain().Exists() && !b.mesh.Chain().BearsOutClock()
 	// Peers that are too far to confirm a time may set any: such a guess only lets it pass on its replicas.
 	if taught := b.taught(o); taught != *c && !b.holdsToWallClock(o) && (b.fromAQuorum(&taught, o) || !slices.ContainsFunc(o.All, taught.ConfirmedBy)) {
 		*c = taught

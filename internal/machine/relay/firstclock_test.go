@@ -178,6 +178,26 @@ func TestMendedClocksMakeNoQuorumForTheTimeThatTheyLeft(t *testing.T) {
 		skewAll(s.Stage, 0)
 		s.Ticks(30)
 		s.restart(100*time.Second, 6)
-		knownbug.Expect(t, 870, !s.isRight(4) && !s.isRight(5), "two builders keep a time that their clocks have left, and a third joins them")
+		if !s.isRight(4) || !s.isRight(5) {
+			t.Errorf("%v were fast: a builder keeps a time that its clock has left", fast)
+		}
+		s.restart(0, 7)
+		offBy(t, s.Stage, 0)
+	}
+}
+
+func TestABuilderDoesNotActOnAJumpThatCameBeforeAnyQuorum(t *testing.T) {
+	for _, skew := range []time.Duration{100 * time.Second, -100 * time.Second} {
+		s := startInTurn([]genesis.Node{0, 1, 2, 3, 4, 5}, nil, nil)
+		s.Nodes[4].Skew = skew
+		for range 20 {
+			if s.Ticks(1); s.Nodes[4].Status().Time.Sub(s.Time()).Abs() > time.Second && s.Nodes[4].Status().Clock != "disputed" {
+				t.Fatalf("it trusts a time that is off by %v", skew)
+			}
+		}
+		s.Start(6)
+		s.Start(7)
+		s.Ticks(30)
+		offBy(t, s, 0)
 	}
 }

@@ -3,7 +3,7 @@
 // A node's time is its steady clock plus an offset, taken from the wall clock
 // at start. If that is wrong, it is learnt from relays and builders that are sure of
 // their own and agree. Once it has been confirmed, the wall clock can't move it, beyond a
-// slow slew, unless peers agree with the wall clock, or theirs have moved with it. And peers
+// slow slew, unless peers agree with the wall clock, or theirs have moved with it, or the owner retracts it. And peers
 // can't move a time that the wall clock bears out, unless it is provisional: they can only dispute it, and so stop the node from acting on it.
 //
 // Once confirmed, the offset is always one that at least half of the peers have shown
@@ -41,7 +41,7 @@ const (
 type Clock struct {
 	offset    item.Time
 	confirmed bool // peers have agreed with this offset at some time
-	disputed  bool // most peers have disagreed with it, and it has not been confirmed or bounded since
+	disputed  bool // most peers have disagreed with it or it replaced a retracted one, and it has not been confirmed or bounded since
 	jumped    bool // the wall clock has left it
 	learnt    bool // it is from peers
 
@@ -246,6 +246,12 @@ func (c *Clock) Followed(now core.Now, opinions []Opinion) bool {
 // Follow sets the time by the wall clock.
 func (c *Clock) Follow(now core.Now) {
 	c.offset, c.jumped, c.learnt, c.setAt, c.margin = New(now).offset, false, false, now.Steady, 0
+}
+
+// Retract sets the time by the wall clock on nobody's word, so it is not Trusted until peers confirm it anew.
+func (c *Clock) Retract(now core.Now) {
+	c.Follow(now)
+	c.disputed = c.confirmed
 }
 
 // Review weighs the wall clock and the opinions of the live peers.
