@@ -435,7 +435,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [867](bugs/bug-867-embed-cannot-give-up.md) | an embedded network had no way to give up on a dead node | closed |
 | [868](bugs/bug-868-pieces-are-cut-for-absent-relays.md) | admitting relays made builders overwrite the only usable pieces | closed |
 | [869](bugs/bug-869-a-slow-clock-blocks-an-invoice.md) | one run with a slow clock blocked an invoice for good | closed |
-| [870](bugs/bug-870-the-first-clock-wins.md) | a wrong clock became the network's if it started first | open |
+| [870](bugs/bug-870-the-first-clock-wins.md) | a wrong clock became the network's if it started first | closed |
 | [871](bugs/bug-871-pieces-come-too-slowly.md) | with few relays, `final` fell ever further behind within the rating | closed |
 | [872](bugs/bug-872-a-spammer-takes-its-neighbours-shares.md) | a spammer took the shares of the other clients in its network | closed |
 | [873](bugs/bug-873-a-few-bundles-set-the-price.md) | with small bundles, the fee market refused some of the best-paying quarter | closed |

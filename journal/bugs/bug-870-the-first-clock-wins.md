@@ -1,4 +1,4 @@
-# Bug 870: a wrong clock became the network's if it started first (partly fixed)
+# Bug 870: a wrong clock became the network's if it started first (fixed)
 
 **Found by** an independent test of the core, on real processes.
 
@@ -38,4 +38,9 @@ The outside check's `clocks` and `one-clock-wrong` passed on three cores. A firs
 
 **Cause.** The two had confirmed each other, and it took a quorum to leave a confirmed time (`followsWallClock`), even one that no quorum had had.
 
-**Test.** `TestMendedClocksMakeNoQuorumForTheTimeThatTheyLeft`, in virtual time, is expected to fail.
+**Fix.** Until a quorum has agreed with a time that a builder read from its own wall clock, the builder gives that time up as soon as the wall clock leaves it (`Clock.Retract`). It does not trust the new time until peers confirm that.
+
+**Cost.** If a right clock jumps before any quorum has agreed with it, its builder no longer goes on by the steady clock. It is like one that started with the wrong clock, which widens bug 898 a little.
+
+**Tests,** in virtual time. `TestMendedClocksMakeNoQuorumForTheTimeThatTheyLeft` failed before. `TestABuilderDoesNotActOnAJumpThatCameBeforeAnyQuorum` fails if the new time is trusted at once.
+On real processes (one run), the first case then had no misdated batch and no 422. The third builder was `disputed`, and the chain stood until its clock was mended. This fix has had no independent test.
