@@ -131,6 +131,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
+| [checks-at-d87160f](checks-at-d87160f.md) | What did three more independent tests find, and what did the fixes from 910 up cost? |
 | [checks-at-2a9c06a](checks-at-2a9c06a.md) | Why did two steps of the long tier fail, and what did three independent tests find? |
 | [checks-at-37165cf](checks-at-37165cf.md) | What did the fixes of the bugs from 600 up cost the main job, and what is not traced? |
 | [checks-at-8a60a6c](checks-at-8a60a6c.md) | What did new seeds, a soak and the two tiers show after the last change? |
@@ -144,6 +145,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-from-outside-of-order](reviews/review-from-outside-of-order.md) | Were the checks of fates, order and fees as strict as the promises, and do those hold? |
 | [review-from-outside-of-fates](reviews/review-from-outside-of-fates.md) | Do fates, order, the exit queue and upgrades hold, by what clients were told while nodes failed? |
 | [review-of-appeals-and-retired-keys](reviews/review-of-appeals-and-retired-keys.md), [review-of-disks-clocks-and-recipes](reviews/review-of-disks-clocks-and-recipes.md), [review-of-halts-and-covers](reviews/review-of-halts-and-covers.md), [review-of-stories](reviews/review-of-stories.md) | Could others break the fixes of the bugs from 800 up, and are the changed tests as strict? |
+| [review-of-copies-vouchers-and-marks](reviews/review-of-copies-vouchers-and-marks.md), [review-of-fates-forks-and-operators-tools](reviews/review-of-fates-forks-and-operators-tools.md), [review-of-first-clocks-turns-and-restores](reviews/review-of-first-clocks-turns-and-restores.md), [review-of-handing-on-and-older-fixes](reviews/review-of-handing-on-and-older-fixes.md), [review-of-lost-folds-and-lag](reviews/review-of-lost-folds-and-lag.md), [review-of-stored-votes-and-deals](reviews/review-of-stored-votes-and-deals.md), [review-of-vouchers-twins-and-thin-lines](reviews/review-of-vouchers-twins-and-thin-lines.md) | Could others break the fixes that followed d87160f? |
 | [review-from-outside-of-bundles](reviews/review-from-outside-of-bundles.md) | Do the promises hold for bundles, by what clients were told while nodes failed? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
 | [changed-tests](reviews/changed-tests.md), [changed-tests-of-the-corrections](reviews/changed-tests-of-the-corrections.md), [changed-tests-of-the-later-corrections](reviews/changed-tests-of-the-later-corrections.md), [changed-tests-of-the-replicas](reviews/changed-tests-of-the-replicas.md), [changed-judges](reviews/changed-judges.md), [changed-tests-of-the-seam](reviews/changed-tests-of-the-seam.md), [changed-tests-of-fates-and-order](reviews/changed-tests-of-fates-and-order.md), [changed-tests-of-the-last-fixes](reviews/changed-tests-of-the-last-fixes.md) | Is each test that was changed as strict as it was? |

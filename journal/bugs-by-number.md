@@ -465,11 +465,14 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [910](bugs/bug-910-a-retired-relay-hands-on-too-soon.md) | a retired relay said that it had handed on what no builder had | closed |
 | [911](bugs/bug-911-handed-on-beside-an-unread-file.md) | a relay handed on beside a file that it could not read | closed |
 | [912](bugs/bug-912-verify-calls-a-replaced-batch-final.md) | `verify` calls a replaced batch final | open |
+| [913](bugs/bug-913-fates-on-former-builders-word.md) | a relay told final fates on the word of builders that it had no reason to trust | closed |
+| [914](bugs/bug-914-the-clock-is-borne-out-too-late.md) | a relay gave up waiting for its clock to be borne out, with time to spare | closed |
+| [915](bugs/bug-915-the-first-step-has-no-pulse.md) | a loop that was stuck in its first step passed `/livez` | closed |
 | [920](bugs/bug-920-a-quarter-of-a-group-made-a-deal.md) | a quarter of a group was enough to make a batch final | closed |
 | [921](bugs/bug-921-lost-while-its-pieces-were-away.md) | a batch was called lost while relays with its pieces were away | closed |
 | [930](bugs/bug-930-python-quotes-a-password.md) | the Python client quoted the start of a password | closed |
 | [931](bugs/bug-931-a-read-only-disk-ends-a-start.md) | a node that started on a read-only disk exited | closed |
-| [932](bugs/bug-932-appeals-stay-in-memory.md) | hostile appeals stayed in a builder's memory with no common bound | closed |
+| [932](bugs/bug-932-appeals-stay-in-memory.md) | hostile relays' appeals stayed in a builder's memory with no common bound | closed |
 | [933](bugs/bug-933-made-up-pieces-fill-a-builder.md) | made-up pieces can fill a builder that rebuilds a batch | open |
 | [934](bugs/bug-934-strangers-pass-a-relays-memory.md) | slow strangers take a relay past its budget of memory | open |
 | [937](bugs/bug-937-a-touch-passes-for-a-restore.md) | a touch or a slow write passed for a restore | closed |
@@ -478,9 +481,20 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [940](bugs/bug-940-an-urgent-item-waits-for-a-held-segment.md) | an urgent item could wait for a segment that was held back for order | closed |
 | [941](bugs/bug-941-a-second-round-before-a-voucher.md) | a gateway's vouchers take a second round while builders are hostile or down | open |
 | [942](bugs/bug-942-comparing-costs-a-starved-builder.md) | with no chain, starved builders miss a shortage's terms | open |
+| [943](bugs/bug-943-an-appeal-outlasts-the-thin-line.md) | an appeal to a stopped builder keeps a line that has recovered | open |
 | [950](bugs/bug-950-a-full-disk-withholds-an-ending.md) | a relay whose disk is full withholds the stories that end meanwhile | open |
 | [960](bugs/bug-960-short-lives-are-taken-while-builders-lag.md) | relays took short-lived items while the builders were known to be behind | closed |
 | [961](bugs/bug-961-a-try-ends-a-beats-link.md) | a try ended the link whose Beat was being heard | closed |
+| [962](bugs/bug-962-a-cut-passes-for-a-lag.md) | a cut passes for a lag, and short lives are refused | open |
+| [970](bugs/bug-970-a-lost-fold-outlasts-the-fault.md) | a lost fold outlasted the prover's fault | closed |
+| [971](bugs/bug-971-python-leaves-an-item-stranded.md) | Python's `wait` let a stranded item expire | closed |
+| [972](bugs/bug-972-the-rollup-declines-a-funded-payment.md) | the rollup declined a payment whose funding was final | closed |
+| [973](bugs/bug-973-a-fast-clock-wedges-the-recipes.md) | one run with a fast clock wedged a recipe | closed |
+| [974](bugs/bug-974-after-is-refused-once-a-block-has-the-item.md) | `after` was refused once a block had the earlier item | closed |
+| [975](bugs/bug-975-a-usage-error-quotes-a-password.md) | a usage error quoted a password | closed |
+| [976](bugs/bug-976-a-started-builder-says-undecided.md) | a builder that had just started called a final item undecided | closed |
+| [977](bugs/bug-977-a-fault-that-probes-pass.md) | a lost fold outlasts a fault that probes pass | open |
+| [978](bugs/bug-978-fees-at-uneven-relays.md) | the fee market misses its bounds when one relay has half of the load | open |
 | [980](bugs/bug-980-a-retired-node-exits-on-a-read-error.md) | a retired node took a file that it could not read for empty | closed |
 | [981](bugs/bug-981-a-rollout-wipes-the-only-archive.md) | `roll.sh` wiped the only builder that kept old batches | closed |
 | [982](bugs/bug-982-a-wiped-archive-passes-syncz.md) | a wiped archive passes `/syncz` without the batches that only it had | open |
@@ -491,5 +505,6 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [987](bugs/bug-987-a-writable-key-folder-launches-again.md) | making the keys' folders writable can launch a second history | open |
 | [988](bugs/bug-988-a-restart-forgets-the-checkpoint.md) | a restart without `--checkpoint` forgot it | closed |
 | [989](bugs/bug-989-a-stale-roster-history.md) | `roster history` succeeded at a node that was behind | closed |
+| [990](bugs/bug-990-a-relay-hands-on-in-the-wrong-folder.md) | a relay hands on in an empty or old folder | open |
 | [995](bugs/bug-995-a-slow-start-revives-an-old-word.md) | after a start with a slow clock, an old checkpoint can pass for the operator's word | open |
 | [996](bugs/bug-996-an-unready-relay-hides-a-quota.md) | a relay that was not ready kept `send_bulk.py`'s bundles too large | closed |

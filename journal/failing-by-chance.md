@@ -1,10 +1,10 @@
 # Tests that failed by chance
 
-The gate passed at 6ed1087 and failed at d87160f, with the same system. This page traces each such failure. All runs are of real processes.
+The gate passed at 6ed1087 and failed at d87160f, with the same system. This page traces each such failure.
 
 ## A founder that dies before its heirs vote
 
-`TestAPastQuorumMisleadsNeitherVerifyNorANodeThatIsUpToDate` saw the chain stand at batch 15 for 100 s. It printed only the relay that it was waiting for, which was healthy. It now prints every node.
+`TestAPastQuorumMisleadsNeitherVerifyNorANodeThatIsUpToDate` saw a chain of real processes stand at batch 15 for 100 s. It printed only the relay that it was waiting for, which was healthy. It now prints every node.
 
 | guess | trial | result |
 | --- | --- | --- |
@@ -14,3 +14,14 @@ The gate passed at 6ed1087 and failed at d87160f, with the same system. This pag
 
 The last is [bug 55](bugs/bug-55-a-builder-in-doubt-waits.md): a new builder waits for every other, and its status names the dead one. So the test had two faults among four builders, where it meant to have one.
 Its setup now waits until all four vote. What it asserts is unchanged.
+
+## Found by repeating the tests
+
+We then ran `./test` 12 times, the packages with goroutines about ten times, and the race detector three times, on shared cores. These two ran in virtual time, and both were the system's fault.
+
+| test | cause |
+| --- | --- |
+| `TestARelayRejectsAnExpiredItemAsSoonAsItIsReady` | [bug 914](bugs/bug-914-the-clock-is-borne-out-too-late.md) |
+| `TestAStuckLoopFailsTheProbeOfLiveness` | [bug 915](bugs/bug-915-the-first-step-has-no-pulse.md) |
+
+Since bug 989, `roster history` exits with 1 if no new block comes in time. On three busy cores that stopped the timetable `power` twice, before anything was judged. The rig now fails only if no history is printed, which is when it failed before.

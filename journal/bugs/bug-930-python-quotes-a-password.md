@@ -1,4 +1,4 @@
-# Bug 930: the Python client quoted the start of a password (fixed)
+# Bug 930: the Python client quoted the start of a password (closed)
 
 **Found by** [an independent test](../reviews/review-of-disks-clocks-and-recipes.md) of the clients.
 

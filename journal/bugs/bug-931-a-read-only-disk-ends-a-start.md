@@ -1,4 +1,4 @@
-# Bug 931: a node that started on a read-only disk exited (fixed)
+# Bug 931: a node that started on a read-only disk exited (closed)
 
 **Found by** [an independent test](../reviews/review-of-disks-clocks-and-recipes.md), on real processes.
 

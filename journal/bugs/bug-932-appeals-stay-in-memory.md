@@ -1,4 +1,4 @@
-# Bug 932: hostile relays' appeals stayed in a builder's memory with no common bound (fixed)
+# Bug 932: hostile relays' appeals stayed in a builder's memory with no common bound (closed)
 
 **Found by** [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning.
 

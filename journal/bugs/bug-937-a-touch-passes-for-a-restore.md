@@ -1,4 +1,4 @@
-# Bug 937: a touch or a slow write passed for a restore (fixed)
+# Bug 937: a touch or a slow write passed for a restore (closed)
 
 **Found by** [an independent test](../reviews/review-of-first-clocks-turns-and-restores.md), on real processes.
 

@@ -1,4 +1,4 @@
-# Bug 938: bundles expired while their lines took turns (fixed)
+# Bug 938: bundles expired while their lines took turns (closed)
 
 **Found by** [an independent test](../reviews/review-of-first-clocks-turns-and-restores.md), on real processes.
 

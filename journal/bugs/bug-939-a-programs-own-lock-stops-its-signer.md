@@ -1,4 +1,4 @@
-# Bug 939: a program's own lock on its key file stopped its signer (fixed)
+# Bug 939: a program's own lock on its key file stopped its signer (closed)
 
 **Found by** a review of the fix of [bug 742](bug-742-separate-signers-make-one-item.md).
 

@@ -1,4 +1,4 @@
-# Bug 940: an urgent item could wait for a segment that was held back for order (fixed)
+# Bug 940: an urgent item could wait for a segment that was held back for order (closed)
 
 **Found by** a developer, by reading, while trying a fix for [bug 535](bug-535-a-logged-item-is-overtaken.md). It was shown only in a unit test.
 

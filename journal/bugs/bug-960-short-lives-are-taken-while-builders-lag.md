@@ -1,4 +1,4 @@
-# Bug 960: relays took short-lived items while the builders were known to be behind
+# Bug 960: relays took short-lived items while the builders were known to be behind (closed)
 
 **Found by** a developer, in the simulator, while looking for a cap that would end the expiries of bugs [15](bug-15-a-backlog-is-no-flood.md), [73](bug-73-builders-behind-under-attack.md) and [76](bug-76-late-as-a-cut-heals.md). Every figure is simulated.
 

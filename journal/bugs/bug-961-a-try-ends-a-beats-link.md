@@ -1,4 +1,4 @@
-# Bug 961: a try ended the link whose Beat was being heard
+# Bug 961: a try ended the link whose Beat was being heard (closed)
 
 **Found by** the author of the third fix of [bug 40](bug-40-a-blind-relay.md), which caused it, in a simulation of a healthy network. `sequels` seed 23 showed it too.
 

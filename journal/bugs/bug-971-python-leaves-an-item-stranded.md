@@ -1,4 +1,4 @@
-# Bug 971: Python's `wait` let a stranded item expire (fixed)
+# Bug 971: Python's `wait` let a stranded item expire (closed)
 
 **Found by** an independent test on real processes.
 

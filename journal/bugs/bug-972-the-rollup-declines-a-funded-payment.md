@@ -1,4 +1,4 @@
-# Bug 972: the rollup declined a payment whose funding was final (fixed)
+# Bug 972: the rollup declined a payment whose funding was final (closed)
 
 **Found by** an independent test on real processes.
 

@@ -1,4 +1,4 @@
-# Bug 973: one run with a fast clock wedged a recipe (fixed)
+# Bug 973: one run with a fast clock wedged a recipe (closed)
 
 **Found by** an independent test on real processes.
 

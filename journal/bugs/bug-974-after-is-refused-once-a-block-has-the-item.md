@@ -1,4 +1,4 @@
-# Bug 974: `after` was refused once a block had the earlier item (fixed)
+# Bug 974: `after` was refused once a block had the earlier item (closed)
 
 **Found by** an independent check of a record of clients' requests, on real processes.
 

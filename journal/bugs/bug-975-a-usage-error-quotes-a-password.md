@@ -1,4 +1,4 @@
-# Bug 975: a usage error quoted a password (fixed)
+# Bug 975: a usage error quoted a password (closed)
 
 **Found by** an independent test of the commands.
 

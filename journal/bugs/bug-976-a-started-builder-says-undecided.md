@@ -1,4 +1,4 @@
-# Bug 976: a builder that had just started called a final item undecided (fixed)
+# Bug 976: a builder that had just started called a final item undecided (closed)
 
 **Found by** an independent check of a record of clients' requests, on real processes.
 
