@@ -27,7 +27,7 @@ The simulations of 594437d are [the earlier ones](checks-at-2a9c06a.md). `sharde
 - Seed 96176 of `basic` has a builder that is not ready, also at d87160f.
 - A lone builder's first final batch after its prover had hung took 20 to 30 s.
 - `follow_pool.py` lagged by up to 47 s behind a lossy proxy. A slow HTTP/2 upload once got a 503 with no body.
-- In the cure for a fork, a builder had signed at a height of the rival branch, probably for no block.
+- In the cure for a fork, a builder had signed at a height of the rival branch, probably for no block. After an even split, the chain stood until the builders were released, which the cure's six steps do not say.
 
 ## Read, and not run
 

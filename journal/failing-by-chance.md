@@ -25,3 +25,8 @@ We then ran `./test` 12 times, the packages with goroutines about ten times, and
 | `TestAStuckLoopFailsTheProbeOfLiveness` | [bug 915](bugs/bug-915-the-first-step-has-no-pulse.md) |
 
 Since bug 989, `roster history` exits with 1 if no new block comes in time. On three busy cores that stopped the timetable `power` twice, before anything was judged. The rig now fails only if no history is printed, which is when it failed before.
+
+## A reload before the browser has saved
+
+`TestAPageOnAnAllowedOriginPaysOnceThroughAReload` failed in one gate of the next three. It reloaded as soon as the page said `final`, which can abort the deletion of that payment from IndexedDB. The page then warns of an earlier payment, which is the safe side.
+With that deletion held up for 1.5 s, the test had not ended after 28 s. It now waits for the page's writes before it reloads, and passed with the same delay. What it asserts is unchanged.

@@ -63,6 +63,12 @@ func pay(ctx context.Context, t *testing.T, relay, prover string) {
 	await(ctx, t, sendLogged)
 }
 
+// awaitWrites returns once what the page has begun to save is on the disk, since a read queues behind that. A reload can undo it until then.
+func awaitWrites(ctx context.Context, t *testing.T) {
+	await(ctx, t, `Boolean(indexedDB.open("wallet").onsuccess = e => e.target.result.transaction("copies").objectStore("copies").count().onsuccess = () => window.written = true)`)
+	await(ctx, t, `window.written === true`)
+}
+
 const finalForA = `all("ol")[0].textContent.includes("It is included, and that is final. (6 to 0a0a")`
 
 func TestAPageOnAnAllowedOriginPaysOnceThroughAReload(t *testing.T) {
@@ -78,6 +84,7 @@ func TestAPageOnAnAllowedOriginPaysOnceThroughAReload(t *testing.T) {
 	if first, second := <-relay.sent, <-relay.sent; first.ID() != second.ID() {
 		t.Fatal("after a reload it signed another payment")
 	}
+	awaitWrites(ctx, t)
 	pay(ctx, t, relay.URL, prover)
 	await(ctx, t, `all("li").length > 0 && !all("ol")[0].textContent.includes("An earlier payment")`)
 }
