@@ -1,11 +1,13 @@
-# Bug 982: a wiped archive passes `/syncz` without the batches that only it had (open)
+# Bug 982: a wiped archive passes `/syncz` without the batches that only it had (closed)
 
 **Found by** an independent test of the operator's tools, on real processes.
 
 **How it showed.** After the wipe of [bug 981](bug-981-a-rollout-wipes-the-only-archive.md), the builder passed `/syncz` with `batches_missing` 0, and answered 503 for batch 10.
 
-**Cause.** With `keep_batches = 0`, `Validator.Missing` leaves out the oldest batches if no builder has them.
+**Cause.** With `keep_batches = 0`, `Validator.Missing` left out the oldest batches if no builder had them.
 
-**Why it is open.** On an empty disk, a wiped archive sees just what a new builder does that joins a network which has pruned. Counting those batches would make the new one fail `/syncz` for ever, and `TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem` forbids that. A fix needs a record, outside the folder, of where the archive began. None was tried.
+**Fix.** That exception is gone. With any setting, a builder counts every batch that it is set to keep and lacks, but for those that it has pruned itself and no builder has.
 
-**Test.** `TestAWipedArchiveCountsTheBatchesThatOnlyItHad` is expected to fail.
+**Cost.** A wiped archive looks like a new builder in a network that has pruned. So with `keep_batches = 0` both fail `/syncz` until they get every batch, or are set to keep no more than the network has. So does a folder that was pruned by a release which did not note that.
+
+**Test.** `TestAWipedArchiveCountsTheBatchesThatOnlyItHad` fails without the fix. The two tests of [bug 177](bug-177-batches-of-a-builder-that-is-down.md) demanded the exception, and now ask the same of a builder that has pruned the batches itself. The first case was not run again on real processes.

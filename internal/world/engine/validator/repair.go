@@ -268,16 +268,13 @@ func (v *Validator) askBelow(ctx context.Context, builder int, height uint64) (u
 }
 
 // Missing counts the final batches that this builder is set to keep and lacks, up to a height that it has heard of.
-// One that keeps all can't tell loss from the others' pruning, so it leaves out those below its oldest that no builder has.
+// It leaves out only those that it has pruned itself, and no builder has. An empty disk can't tell loss from the others' pruning.
 // Until it has heard what the others keep for clients, the next older one counts too.
 func (v *Validator) Missing(heard uint64) int {
 	filling := v.History().Filling > 0 || v.holes.unheard.Load()
 	v.mu.Lock()
 	tip := max(heard, v.tip.Height())
-	from, to, oldest := v.retention.oldestWanted(v.Keep, tip), v.applied, v.holes.lost
-	if filling || v.Keep > 0 || v.tip != nil && v.tip.Head.Lost.Height > 0 { // whatever went with that batch was not pruned either
-		oldest = 1
-	}
+	from, to := v.retention.oldestWanted(v.Keep, tip), v.applied
 	if !filling {
 		from = max(from, v.unmissed())
 	}
@@ -287,11 +284,8 @@ func (v *Validator) Missing(heard uint64) int {
 	unsure, owedAtMost := filling && !v.retention.owedKnown, max(v.retention.servedLong+1, v.retention.pruned)
 	v.mu.Unlock()
 	stored := v.Batches.Heights()
-	if len(stored) > 0 {
-		from = max(from, min(stored[0], cmp.Or(oldest, stored[0])))
-		if unsure {
-			from = min(from, max(min(from, stored[0])-1, owedAtMost))
-		}
+	if unsure && len(stored) > 0 {
+		from = min(from, max(min(from, stored[0])-1, owedAtMost))
 	}
 	if from > to {
 		return 0

@@ -17,7 +17,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -217,6 +216,8 @@ func TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem(t *testing
 		r.store(t, r.chain[tipHeight])
 		r.restart()
 		r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+		r.v.retention.pruned = tipHeight // or else they would count whatever the others say
+		r.v.saveServings()
 		r.v.holes.fillFrom(tipHeight - 1)
 		stop := r.run(t)
 		time.Sleep(5 * time.Minute)
@@ -258,8 +259,9 @@ func TestAWipedArchiveCountsTheBatchesThatOnlyItHad(t *testing.T) {
 		r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
 		r.v.holes.fillFrom(tipHeight - 1)
 		defer r.run(t)()
-		time.Sleep(5 * time.Minute)
-		knownbug.Expect(t, 982, r.v.History().Wanted == 1 && r.v.Missing(0) == 0, "it is set to keep all, has only %v, and misses none", r.v.Batches.Heights())
+		if time.Sleep(5 * time.Minute); r.v.Missing(0) != tipHeight-1 {
+			t.Errorf("it is set to keep all, has only %v, and misses %d", r.v.Batches.Heights(), r.v.Missing(0))
+		}
 	})
 }
 
@@ -273,6 +275,8 @@ func TestAVacantSeatIsNotWaitedForToSayWhatItHas(t *testing.T) {
 		r.store(t, r.chain[tipHeight])
 		r.restart()
 		r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+		r.v.retention.pruned = tipHeight // or else they would count whatever the others say
+		r.v.saveServings()
 		r.v.holes.fillFrom(tipHeight - 1)
 		defer r.run(t)()
 		if time.Sleep(5 * time.Minute); r.v.Missing(0) != 0 {
