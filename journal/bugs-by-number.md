@@ -497,7 +497,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [978](bugs/bug-978-fees-at-uneven-relays.md) | the fee market misses its bounds when one relay has half of the load | open |
 | [980](bugs/bug-980-a-retired-node-exits-on-a-read-error.md) | a retired node took a file that it could not read for empty | closed |
 | [981](bugs/bug-981-a-rollout-wipes-the-only-archive.md) | `roll.sh` wiped the only builder that kept old batches | closed |
-| [982](bugs/bug-982-a-wiped-archive-passes-syncz.md) | a wiped archive passes `/syncz` without the batches that only it had | open |
+| [982](bugs/bug-982-a-wiped-archive-passes-syncz.md) | a wiped archive passes `/syncz` without the batches that only it had | closed |
 | [983](bugs/bug-983-an-even-fork-is-silent.md) | a fork that split the builders evenly raised no alarm, or gave no checkpoint | closed |
 | [984](bugs/bug-984-one-side-of-a-fork-has-no-alarm.md) | one side of an even fork has no alarm | open |
 | [985](bugs/bug-985-a-fork-costs-the-last-decided-batches.md) | a builder deleted its last decided batches before it found a fork | closed |
@@ -505,6 +505,6 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [987](bugs/bug-987-a-writable-key-folder-launches-again.md) | making the keys' folders writable can launch a second history | open |
 | [988](bugs/bug-988-a-restart-forgets-the-checkpoint.md) | a restart without `--checkpoint` forgot it | closed |
 | [989](bugs/bug-989-a-stale-roster-history.md) | `roster history` succeeded at a node that was behind | closed |
-| [990](bugs/bug-990-a-relay-hands-on-in-the-wrong-folder.md) | a relay hands on in an empty or old folder | open |
+| [990](bugs/bug-990-a-relay-hands-on-in-the-wrong-folder.md) | a relay hands on in an empty or old folder | closed |
 | [995](bugs/bug-995-a-slow-start-revives-an-old-word.md) | after a start with a slow clock, an old checkpoint can pass for the operator's word | open |
 | [996](bugs/bug-996-an-unready-relay-hides-a-quota.md) | a relay that was not ready kept `send_bulk.py`'s bundles too large | closed |

@@ -128,10 +128,12 @@ var dependOnSources = sync.OnceFunc(func() {
 })
 
 // start lets the test run beside the others, and returns its context.
-func start(t *testing.T) context.Context {
+func start(t *testing.T) context.Context { return startWithin(t, patience) }
+
+func startWithin(t *testing.T, limit time.Duration) context.Context {
 	t.Parallel()
 	dependOnSources()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
 	return ctx
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore(t *testing.T) {
-	ctx, n := start(t), byHand{t, t.TempDir()}
+	ctx, n := startWithin(t, patience+item.MaxLifetime), byHand{t, t.TempDir()} // a relay hands on a lifetime after its start
 	ports, err := launch.ReservePorts(6)
 	check(t, err)
 	t.Cleanup(ports.Release)

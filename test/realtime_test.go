@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func TestTheGuidesProceduresWork(t *testing.T) {
@@ -23,7 +24,7 @@ func TestTheGuidesProceduresWork(t *testing.T) {
 	ports, err := launch.ReservePorts(guidePorts)
 	check(t, err)
 	defer ports.Release()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience+item.MaxLifetime) // a relay hands on a lifetime after its start
 	defer cancel()
 
 	dir := t.TempDir()

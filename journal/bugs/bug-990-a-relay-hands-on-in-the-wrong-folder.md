@@ -1,4 +1,4 @@
-# Bug 990: a relay hands on in an empty or old folder (open)
+# Bug 990: a relay hands on in an empty or old folder (closed)
 
 **Found by** [an independent test](../reviews/review-of-handing-on-and-older-fixes.md) of the fix of [bug 911](bug-911-handed-on-beside-an-unread-file.md), on real processes.
 
@@ -6,7 +6,8 @@
 
 **Cause.** It goes by the folder that it has. An empty one looks like a first start, and an old one like a restart.
 
-**Not fixed,** for lack of time: nothing was tried. `Custody.Owes` could wait for `Outbox.Outlived` after every start, and not only after damage. Then no relay would hand on within 120 s of its start, as the guide's rehearsal and several tests on real processes now do.
-That would make its word true. The items would still expire, unless the operator found the right folder in time.
+**Fix.** `Custody.Owes` waits out the longest life of an item after every start, and not only after damage.
 
-**Test.** `TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas` is expected to fail.
+**Cost.** No relay hands on within 120 s of its start, or of the setting of its clock. Items that only the absent folder has still expire, as after the loss of a disk, unless the relay returns to that folder in time. But its key can't sign its leave while they live.
+
+**Tests.** `TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas` and `TestARelayOnAnOldCopyHasNotHandedOnWhatItsOwnFolderHas` fail without the fix. Two tests on real processes allow for the wait, and the outside check's timetable `roster` begins 120 s after its launch, so that its steps still overlap. The first case was not run again on real processes.

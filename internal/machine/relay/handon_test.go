@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -107,9 +107,29 @@ func TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas(t *testing.T) {
 	s.Kill(1)
 	s.Nodes[0].Disk = core.Recovered{}
 	s.Start(0)
-	s.Relay(0).Drain()
-	s.Ticks(10)
-	knownbug.Expect(t, 990, s.Relay(0).HandedOn() && s.Time() < elsewhere.Expiry(), "it has handed on while an item of its last life may be alive")
+	handsOnOnlyAfter(t, s.Stage, elsewhere)
+}
+
+func TestARelayOnAnOldCopyHasNotHandedOnWhatItsOwnFolderHas(t *testing.T) {
+	s := newSaga(t)
+	accept(t, s.Stage, 0, s.Body(1))
+	s.Ticks(12)
+	s.blocks(3)
+	old := s.Nodes[0].Disk
+	old.Items = slices.Clone(old.Items)
+	s.Kill(sagaBuilder)
+	s.Kill(2)
+	elsewhere := lasting(s.Stage, item.MaxLifetime)
+	accept(t, s.Stage, 0, elsewhere)
+	s.Kill(0)
+	s.Kill(1)
+	s.Nodes[0].Disk = old
+	for node := range s.Nodes {
+		s.Start(node)
+	}
+	s.Ticks(12)
+	s.blocks(3)
+	handsOnOnlyAfter(t, s.Stage, elsewhere)
 }
 
 func TestARelayHasNotHandedOnWhatAnEarlierStartCouldNotRead(t *testing.T) {

@@ -255,6 +255,9 @@ func TestARelayThatHasYetToReadItsCheckpointHasNotHandedOn(t *testing.T) {
 	if s.Ticks(1); s.Relay(0).HandedOn() {
 		t.Error("nobody else has its item")
 	}
+	if s.Pass(item.MaxLifetime + time.Second); s.Relay(0).HandedOn() {
+		t.Error("it has waited as after any start, and still does not know what its checkpoint has")
+	}
 }
 
 func TestAnItemMustLiveThroughItsDeliveryAndALongBlockInterval(t *testing.T) {

@@ -144,13 +144,15 @@ func TestWithNoChainASealedItemIsNeverToldAsExpired(t *testing.T) {
 
 func TestARelayHasHandedOnOnlyWhatNoRestartOfTheOthersCanLose(t *testing.T) {
 	s := newSaga(t)
-	accept(t, s.Stage, 0, s.Body(1))
+	s.blocks(int(item.MaxLifetime / time.Second)) // no relay hands on sooner
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, body)
 	s.Relay(0).Drain()
-	if s.Ticks(12); !s.Covered(s.Body(1)) || s.Relay(0).HandedOn() {
-		t.Errorf("no batch has the item. The builder has it in memory: %v; it is handed on: %v", s.Covered(s.Body(1)), s.Relay(0).HandedOn())
+	if s.Ticks(12); !s.Covered(body) || s.Relay(0).HandedOn() {
+		t.Errorf("no batch has the item. The builder has it in memory: %v; it is handed on: %v", s.Covered(body), s.Relay(0).HandedOn())
 	}
 	if s.blocks(3); !s.Relay(0).HandedOn() || !strings.Contains(s.Relay(0).Status().NotReady, "handed on") {
-		t.Errorf("the item is in batch %d, and the relay says: %s", s.included[s.Body(1).ID()], s.Relay(0).Status().NotReady)
+		t.Errorf("the item is in batch %d, and the relay says: %s", s.included[body.ID()], s.Relay(0).Status().NotReady)
 	}
 }
 

@@ -8,11 +8,10 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Owes reports whether the disk may have a live item that no open story stands for: one of a file that some start could not read, or of a relay whose term is over.
-// Nobody bears out such a relay's time, so only the steady clock shows that what it took before its start has expired.
+// Owes reports whether the relay may have accepted a live item that no open story stands for: one of a file or folder that this start has not read, or of a relay whose term is over.
+// An empty folder looks like a first start, and an old copy like a restart. So after any start, only the steady clock shows that what the relay took before has expired.
 func (c *Custody) Owes() bool {
-	over := c.mesh.TermIsOver()
-	return c.Recovering() || (over || c.scarred || c.damage > 0) && !c.outbox.Outlived() || over && slices.ContainsFunc(c.holdings(), c.hasLive)
+	return c.Recovering() || !c.outbox.Outlived() || c.mesh.TermIsOver() && slices.ContainsFunc(c.holdings(), c.hasLive)
 }
 
 // holdings are the aggregates that have the relay's segments.

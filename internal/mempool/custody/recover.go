@@ -13,7 +13,6 @@ import (
 type recovery struct {
 	recovering *core.Recovered // until its proofs have been checked
 	damage     int             // places where the disk lacks what it had synced
-	scarred    bool            // this start or an earlier one found damage, so a file may yet come back
 
 	shares    []core.Recovered // of the disk, one for each core: what is valid of it, once it has been checked
 	unchecked int              // of those
@@ -31,7 +30,7 @@ type recovered struct {
 // on them. Stories go meanwhile by what the disk seems to hold.
 func (c *Custody) Start() {
 	disk := *c.recovering
-	c.damage, c.scarred = disk.Damage, disk.Used > 0
+	c.damage = disk.Damage
 	c.status.Start(disk)
 	c.shares = []core.Recovered{disk}
 	if each := max(leastShare, 1+len(disk.Items)/max(1, c.cfg.Cores)); each < len(disk.Items) {
