@@ -21,7 +21,6 @@ PROVERS = 8
 BUNDLE_ITEMS = 100  # at most: the clients pay 5 ms of CPU for each
 EARLY_LOOKUPS, LOOKUPS = 2, 60  # of a restarted node: again and again until it is ready, and then once
 START_PATIENCE_S = 30
-HAND_ON_AFTER_S = 120  # from a relay's start
 SETTLE_S = 5           # longer than the six ticks of the last item
 FINAL_PATIENCE_S = 45  # longer than any item lives; the documents give finality no deadline
 HEAD_BYTES = 8192      # more than any head here has
@@ -69,8 +68,6 @@ class _Run:
                             for job in (watch_stalls(self.record.stalls), *self.observers.for_ever())]
                 await asyncio.wait_for(self.net.ready(founders, NEVER), START_PATIENCE_S)
                 await asyncio.wait_for(self.net.launched(founders), START_PATIENCE_S)
-                if scenario.struck_by("rekey", "leave"):  # or else those steps would end after the load and the other faults
-                    await asyncio.sleep(HAND_ON_AFTER_S)
                 self.record.start = now()
                 await asyncio.gather(self.clients.play(scenario), self._send_bundles(scenario), *map(self._apply, scenario.steps))
                 await self._settle()

@@ -1,6 +1,6 @@
 """follow_pool.py BUILDERS RECIPIENT
 
-Prints each item to a recipient once: those that are pending, and then each new one as a builder covers it.
+Prints each payment to a recipient once: those that are pending, and then each new one as a builder covers it.
 An item that the stream has missed is printed once its batch is final.
 """
 
@@ -45,7 +45,7 @@ class Follower:
 
     def show(self, items: Iterable[tidewater.Body | PoolItem]) -> None:
         for item in items:
-            if item.id not in self.seen:
+            if item.kind == tidewater.Kind.TRANSACTION and item.id not in self.seen:  # a blob's root can match too, and its amount is a length
                 self.seen[item.id] = item.expiry_ms
                 print(item.id, item.sender, item.amount, item.payload.hex(), flush=True)
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import httpx
 import pytest
+from tidewater import Kind
 
 SHOP = "5a" * 32
 
@@ -22,7 +23,7 @@ def item(name: str, height: int) -> dict[str, object]:
 
 
 def test_it_prints_what_was_pending_and_what_the_stream_missed(monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]) -> None:
-    pool = [item("pending", 0)]
+    pool = [item("pending", 0), item("blob", 0) | {"kind": Kind.BLOB_ROOT}]
 
     def printed() -> list[str]:
         return [line.split()[0] for line in capsys.readouterr().out.splitlines()]

@@ -30,3 +30,7 @@ Only one case has no such mirror: B is behind a time that an honest steady clock
 **Tried.** Trusting steady clocks, as bug 870's page tells. It went on in run 1, and so took the wrong time in run 2.
 
 **Tests.** `TestAQuorumComesToTheRightTime` is expected to fail. `TestMachinesThatStoodStillMisleadNoBuilder` plays the one run and judges it as both: it must pass as run 2, and is expected to fail as run 1.
+
+**Two attempts failed,** each run once in virtual time. If the learning builder counts itself in the quorum, four tests of bug 870 fail.
+If it does so only within two ticks of its own clock, those pass and the 1 s case is cured. But with two builders and all relays 1.25 s fast, a third builder with a good clock then takes their time, and a quorum is 1.18 s off.
+The argument above covers only errors over four ticks, so a fix for the 1 s case may exist. A tighter bound was not tried.

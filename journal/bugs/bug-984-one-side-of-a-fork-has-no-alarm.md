@@ -9,3 +9,5 @@
 **Why it is open.** No fix was tried. Builders could name the witnessed batch on their disks, as relays do, but the same word also makes batches final. An alarm on the commit alone would let one hostile peer stop a node.
 
 **Test.** The last case of `TestAForkThatLeavesNeitherSideAQuorumRaisesTheAlarm` is expected to fail.
+
+By reading, there is a second cause: `Tally.Beat` makes no pledges once it has the alarm, so such builders never tell the other side.

@@ -10,4 +10,6 @@
 
 **Cost.** No relay hands on within 120 s of its start, or of the setting of its clock. Items that only the absent folder has still expire, as after the loss of a disk, unless the relay returns to that folder in time. But its key can't sign its leave while they live.
 
-**Tests.** `TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas` and `TestARelayOnAnOldCopyHasNotHandedOnWhatItsOwnFolderHas` fail without the fix. Two tests on real processes allow for the wait, and the outside check's timetable `roster` begins 120 s after its launch, so that its steps still overlap. The first case was not run again on real processes.
+**Tests.** `TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas` and `TestARelayOnAnOldCopyHasNotHandedOnWhatItsOwnFolderHas` fail without the fix. The first case was not run again on real processes.
+
+The first case was not rerun by the author of the fix. `conformance/run roster` broke no promise in two runs, but each time its checker missed one doctored record. That was not traced.

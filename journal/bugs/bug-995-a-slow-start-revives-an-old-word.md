@@ -13,3 +13,5 @@
 **What is left.** An earlier `--renew` that is later than every surviving batch works again, if the slow start did not have it and a later start does. No surviving date tells it from a new one. A word that names the start which it answers would, but checkpoints have no field for that. We did not try it.
 
 **Test.** `TestASlowFirstStartMakesNoOldCheckpointAWordAtTheNext` fails without the fix. `TestASlowFirstStartMakesNoEarlierWordWorkAgain` is expected to fail.
+
+**An attempt that was taken out.** The start's date was saved only once a quorum of builders agreed on the time. The expected failure then did not show, in one run. But a new test with four builders passed with and without the change, and by the code a slow quorum still defeats it.
