@@ -20,7 +20,10 @@ func (t *Tracker) Standing(id item.ID) boundary.Standing {
 }
 
 func (t *Tracker) RulesOut(expiry item.Time) *core.Refusal {
-	if tip := t.follower.Tip(); tip != nil && tip.Head.RulesOut(expiry, t.mempool.Time()) {
+	if tip, now := t.follower.Tip(), t.mempool.Time(); tip != nil && tip.Head.MayRuleOut(expiry, now) {
+		if !tip.Head.RulesOut(expiry, now) {
+			return core.Refuse(core.CodeNotReady, "wrong clocks once took the chain past this item's expiry, %d, and the next batch settles whether any can include it", expiry)
+		}
 		return core.Reject(core.CodeExpiresSoon, "wrong clocks once took the chain past this item's expiry, %d, so no batch can include it; others may still do. %s", expiry, core.MayBeIncluded)
 	}
 	if until := t.lostUntil(); expiry <= until {

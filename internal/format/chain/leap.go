@@ -90,9 +90,15 @@ func (l *Leap) closedBefore(expiry item.Time) bool {
 	return l.Closed[0] != Span{} && slices.ContainsFunc(l.Closed[:], func(s Span) bool { return s.has(expiry) })
 }
 
-// RulesOut reports whether an expiry beyond the cleared time is closed, or will be by a batch of some date.
-func (h Head) RulesOut(expiry, date item.Time) bool {
+// MayRuleOut reports whether an expiry beyond the cleared time is closed, or can be by a batch of some date.
+// That is up to the batch's own cleared time: the earlier it is, the more of a run that ends is closed.
+func (h Head) MayRuleOut(expiry, date item.Time) bool {
 	return expiry > h.Cleared() && h.Leap.Date != 0 && h.next(h.Cleared(), h.fit(date)).Closed(expiry)
+}
+
+// RulesOut is MayRuleOut for every cleared time that the batch can have.
+func (h Head) RulesOut(expiry, date item.Time) bool {
+	return h.MayRuleOut(expiry, date) && h.next(h.fit(date), h.fit(date)).Closed(expiry)
 }
 
 // fit returns the first date, from some on, that the next batch may have.

@@ -130,6 +130,9 @@ func TestNoWayPastAFalseDateIncludesAnItemTwiceOrOneThatWasDenied(t *testing.T) 
 				if tip.Closed(expiry) && !d.Head.Closed(expiry) {
 					t.Fatalf("batch %d opens an expiry again", d.Head.Height)
 				}
+				if expiry > c.now && d.Head.Closed(expiry) && !tip.MayRuleOut(expiry, c.now) {
+					t.Fatalf("batch %d closes an expiry that a relay would accept", d.Head.Height)
+				}
 				if !d.Head.Closes(expiry) {
 					continue
 				}
@@ -236,11 +239,31 @@ func TestADateThatIsOnlyAMomentEarlierEndsNoRun(t *testing.T) {
 	c.leap(time.Hour)
 	first := c.block(time.Second, expiring(c.now.Add(2*time.Minute)))
 	c.now = c.now.Add(-time.Second)
-	if first.RulesOut(c.now.Add(time.Minute), c.now) {
+	if first.MayRuleOut(c.now.Add(time.Minute), c.now) {
 		t.Error("a relay whose clock has yet to reach the batch's date rejects a valid item")
 	}
 	if d, err := c.draft(&c.ledger, first.Cleared().Add(time.Second), nil); err == nil {
 		t.Errorf("a proposer that dates its block back closes %+v", d.Head.Leap.Closing)
+	}
+}
+
+// Whether a run that ends is closed can be up to the proposer, so until the batch is made no relay may say either.
+func TestAnExpiryThatTheNextBatchMayLeaveOpenIsNotRuledOut(t *testing.T) {
+	c := newDated()
+	c.leap(13 * time.Minute)
+	pending := expiring(c.now.Add(time.Minute))
+	tip := c.block(time.Second, expiring(c.now.Add(time.Minute)))
+	c.leap(-11 * time.Minute)
+	for at, want := range map[item.Time]bool{tip.Cleared().Add(time.Second): true, c.now: false} {
+		if closed := fixture.Must(c.draft(&c.ledger, at, nil)).Head.Closed(pending.Expiry()); closed != want {
+			t.Fatalf("a batch that clears %v closes the run: %v", at.Sub(tip.Cleared()), closed)
+		}
+	}
+	if may, must := tip.MayRuleOut(pending.Expiry(), c.now), tip.RulesOut(pending.Expiry(), c.now); !may || must {
+		t.Errorf("it may be ruled out: %v, and it is: %v", may, must)
+	}
+	if !tip.RulesOut(pending.Expiry(), c.now.Add(-2*time.Minute)) {
+		t.Error("an expiry that every batch would close is not ruled out")
 	}
 }
 
