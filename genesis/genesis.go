@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -134,13 +133,13 @@ func Load(path string) (*Genesis, error) {
 	return &g, nil
 }
 
-// Save writes a genesis file.
+// Save writes a genesis file, whole or not at all. It returns once that would survive a power cut.
 func (g *Genesis) Save(path string) error {
 	data, err := json.MarshalIndent(g, "", "  ")
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644)
+	return text.OnDisk().Replace(path, append(data, '\n'), 0o644)
 }
 
 // Check reports the first setting that no network could run with.

@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 func TestAKeyHasItsNameOnlyOnceItIsSynced(t *testing.T) {
@@ -19,5 +17,17 @@ func TestAKeyHasItsNameOnlyOnceItIsSynced(t *testing.T) {
 	if !errors.Is(err, cut) {
 		t.Fatalf("it never synced: %v", err)
 	}
-	knownbug.Expect(t, 1051, named, "a crash would leave an unfinished file under the key's name")
+	if named {
+		t.Error("a crash would leave an unfinished file under the key's name")
+	}
+}
+
+func TestAGenesisFileIsNeverWrittenInPlace(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "genesis.json")
+	if err := errors.Join(os.WriteFile(path, []byte("old"), 0o644), os.Link(path, path+".old"), new(Genesis).Save(path)); err != nil {
+		t.Fatal(err)
+	}
+	if old, err := os.ReadFile(path + ".old"); string(old) != "old" {
+		t.Errorf("a crash would leave an unfinished file under its name: %v", err)
+	}
 }

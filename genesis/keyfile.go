@@ -2,10 +2,8 @@ package genesis
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/item"
@@ -16,19 +14,9 @@ import (
 func (k Key) Save(path string) error { return k.save(path, (*os.File).Sync) }
 
 func (k Key) save(path string, sync func(*os.File) error) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(f, item.Hash(k))
-	if err = errors.Join(err, sync(f), f.Close()); err != nil {
-		return errors.Join(err, os.Remove(path)) // so that nobody takes it for a key
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(sync(folder), folder.Close())
+	disk := text.OnDisk()
+	disk.Sync = sync
+	return disk.Create(path, fmt.Appendln(nil, item.Hash(k)), 0o600)
 }
 
 // LoadKey reads a key file. It refuses one that other users have access to.

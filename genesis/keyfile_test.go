@@ -16,13 +16,18 @@ func TestAKeyIsSavedOnlyOnceItAndItsNameAreSynced(t *testing.T) {
 		t.Fatalf("with a disk that fails: %v", err)
 	}
 	var synced []string
+	var content os.FileInfo
 	err := key.save(path, func(f *os.File) error {
-		if got, _ := LoadKey(path); got == key {
-			synced = append(synced, f.Name())
+		if got, _ := LoadKey(f.Name()); got == key {
+			content, _ = f.Stat()
+			synced = append(synced, "the key")
+		} else if got, _ := LoadKey(path); got == key {
+			synced = append(synced, filepath.Clean(f.Name()))
 		}
 		return nil
 	})
-	if want := []string{path, folder}; err != nil || !slices.Equal(synced, want) {
+	named, _ := os.Stat(path)
+	if want := []string{"the key", folder}; err != nil || !os.SameFile(content, named) || !slices.Equal(synced, want) {
 		t.Errorf("it synced %q, want %q: %v", synced, want, err)
 	}
 }

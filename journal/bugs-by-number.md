@@ -509,5 +509,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [995](bugs/bug-995-a-slow-start-revives-an-old-word.md) | after a start with a slow clock, an old checkpoint can pass for the operator's word | open |
 | [996](bugs/bug-996-an-unready-relay-hides-a-quota.md) | a relay that was not ready kept `send_bulk.py`'s bundles too large | closed |
 | [1050](bugs/bug-1050-a-blob-is-printed-as-a-payment.md) | the follower printed a blob's root as a payment | closed |
-| [1051](bugs/bug-1051-an-empty-file-blocks-the-retry.md) | an interrupted `keygen` or `genesis` leaves an empty file | open |
+| [1051](bugs/bug-1051-an-empty-file-blocks-the-retry.md) | an interrupted `keygen` or `genesis` left an empty file | closed |
 | [1052](bugs/bug-1052-ruled-out-and-then-included.md) | a relay rejected an expiry that the next batch could still include | closed |

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -117,7 +118,8 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
 		return err
 	}
-	if err := g.Save(path); err != nil {
+	commands, err := c.write(g, path, keys)
+	if err != nil {
 		return err
 	}
 	builders := roster.New(g).Builders()
@@ -128,11 +130,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	if keys == nil {
 		return printSeats(k.Stdout, g, files)
 	}
-	for n, key := range keys {
-		command, err := c.writeLocal(n, key)
-		if err != nil {
-			return err
-		}
+	for n, command := range commands {
 		fmt.Fprintf(k.Stdout, "  %s    # http://%s\n", command, c.localAddress(2*n))
 	}
 	return nil
@@ -234,8 +232,27 @@ func (c *genesisCmd) checkUnused(nodes int) error {
 	return nil
 }
 
-// writeLocal writes one node's key and settings, and returns the command that starts it, or else the key's file.
-func (c *genesisCmd) writeLocal(n int, key genesis.Key) (string, error) {
+// write leaves the genesis file for last, so that no network exists without its keys. If it fails, it removes what it wrote, which would block the next try.
+func (c *genesisCmd) write(g *genesis.Genesis, path string, keys []genesis.Key) (commands []string, err error) {
+	var written []string
+	for n := 0; err == nil && n < len(keys); n++ {
+		var command string
+		command, err = c.writeLocal(n, keys[n], &written)
+		commands = append(commands, command)
+	}
+	if err == nil {
+		err = g.Save(path)
+	}
+	if _, absent := os.Stat(path); err != nil && absent != nil {
+		for _, file := range written {
+			err = errors.Join(err, os.Remove(file))
+		}
+	}
+	return commands, err
+}
+
+// writeLocal writes one node's key and settings, and adds them to written. It returns the command that starts it, or else the key's file.
+func (c *genesisCmd) writeLocal(n int, key genesis.Key, written *[]string) (string, error) {
 	dir, err := filepath.Abs(c.Dir)
 	if err != nil {
 		return "", err
@@ -250,10 +267,16 @@ func (c *genesisCmd) writeLocal(n int, key genesis.Key) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if c.Engine != "" { // the settings would be of no use to another program
-		return filepath.Join(c.Dir, name+".key"), key.Save(filepath.Join(dir, name+".key"))
+	keyFile, config := filepath.Join(c.Dir, name+".key"), filepath.Join(c.Dir, name+".toml")
+	if err := key.Save(keyFile); err != nil {
+		return "", err
 	}
-	config := filepath.Join(c.Dir, name+".toml")
-	err = errors.Join(key.Save(filepath.Join(dir, name+".key")), os.WriteFile(config, settings, 0o644))
-	return fmt.Sprintf("tidewater %s --config %s", role, config), err
+	if *written = append(*written, keyFile); c.Engine != "" { // the settings would be of no use to another program
+		return keyFile, nil
+	}
+	if err := text.OnDisk().Create(config, settings, 0o644); err != nil {
+		return "", err
+	}
+	*written = append(*written, config)
+	return fmt.Sprintf("tidewater %s --config %s", role, config), nil
 }

@@ -1,4 +1,4 @@
-// Package text reads input as people save and type it.
+// Package text reads input as people save and type it, and writes their files whole.
 package text
 
 import (
