@@ -31,6 +31,20 @@ Only one case has no such mirror: B is behind a time that an honest steady clock
 
 **Tests.** `TestAQuorumComesToTheRightTime` is expected to fail. `TestMachinesThatStoodStillMisleadNoBuilder` plays the one run and judges it as both: it must pass as run 2, and is expected to fail as run 1.
 
-**Two attempts failed,** each run once in virtual time. If the learning builder counts itself in the quorum, four tests of bug 870 fail.
+**Three attempts failed,** each run once in virtual time. If the learning builder counts itself in the quorum, four tests of bug 870 fail.
 If it does so only within two ticks of its own clock, those pass and the 1 s case is cured. But with two builders and all relays 1.25 s fast, a third builder with a good clock then takes their time, and a quorum is 1.18 s off.
-The argument above covers only errors over four ticks, so a fix for the 1 s case may exist. A tighter bound was not tried.
+
+The third had a tighter bound. In each row one builder of four is dead, and ticks are 500 ms. First a builder restarts fast, by 350 ms to 1.1 s.
+Then two builders and all relays restart wrong alike, in steps of 50 ms, and a third follows whose clock is right, or off by 250 ms the same way. The error is the largest with which all three were ready.
+
+| bound | cures a clock that is fast by up to | a quorum's error | if the third is off by 250 ms |
+| --- | --- | --- | --- |
+| none, as now | | 300 ms | 550 ms |
+| 450 ms | 450 ms | 450 ms | 700 ms |
+| 750 ms | 750 ms | 750 ms | 1 s |
+| 950 ms | 950 ms | 950 ms | 1.2 s |
+| 1 s | 1 s | 1 s | 1.25 s |
+
+So whatever error a bound cures, it lets a quorum have. Promise 1 allows 1 s, half of which is for the seal. No bound cures the 1 s case within that, and none was kept.
+These runs measured the builders' times, and not batches' dates. In the simulator the same faults neither halted the chain nor misdated a batch, with a bound or without, so it could not judge them.
+The argument above covers only errors over four ticks. A rule by which both sides move, and meet halfway, was not tried.

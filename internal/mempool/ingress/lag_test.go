@@ -3,6 +3,7 @@ package ingress
 import (
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -63,4 +64,19 @@ func TestOldNewsInACutIsNoLag(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The same cut heals six ticks after the old news, and the segment has its vouchers two ticks later.
+func TestACutThatHealsSoonAfterOldNewsIsNoLag(t *testing.T) {
+	const tick = set.Cadence(set.DefaultTick)
+	var l lag
+	for at := range uint64(15) {
+		now := tick.Of(set.Ticks(at))
+		v := Vouching{Waited: now}
+		if at >= 13 {
+			v.LateAt = tick.Of(13) // for an earlier segment
+		}
+		l.note(v, tip{height: min(1, at/7), age: now + tick.Length()}, now, tick)
+	}
+	knownbug.Expect(t, 962, l.until > 0, "short lives are refused until %v", l.until)
 }
