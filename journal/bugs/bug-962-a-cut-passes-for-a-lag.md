@@ -9,6 +9,8 @@
 
 **Fix, in part.** A block that was sealed before the waiting segment left is a sign only if a newer block or a late voucher follows within 7 ticks.
 In 427 simulated cuts of 3 to 12 s, such refusals fell from 2,489 to 32.
+In two runs of `exit-queue-in-churn` on real processes, with a build that logged both rules, the old rule saw six lags and the new rule none. Row 23 held in both.
+One of them failed row 14: the leaving builder did not cover 8 items in the seconds after its key had left the roster, before the script had noted that. The judge seems wrong there, [as it was for fates](bug-801-one-item-fails-a-call-for-fates.md), and was not changed.
 
 **Cost.** A relay in a cut accepts short lives again, as it must, and a cut can outlast them. In those runs 164 items expired where 150 had.
 With builders on lines of 3 and 4 Mbit/s, each of 20 simulated runs had as many expiries as before.
