@@ -285,6 +285,7 @@ def an_item_undecided_for_over_twelve_ticks(record, facts):
     item = _calm_item(facts)._replace(id="00" * 32, expiry=record.end)
     item = item._replace(answer=item.answer | {"id": item.id, "expiry_ms": item.expiry, "state": "undecided"})
     record.submissions.append(item)
+    record.lives = sorted([*record.lives, facts.life(item.relay, item.sent)._replace(start=item.sent)])  # only a relay that has just started may doubt a new item
     record.faults, record.stalls, record.tap_stalls = [], [], []
     _tell(record, item, after=12 * TICK + 1)
 

@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 from acks import SUCCESS
 from record import NEVER, now
 from rig.nodes import API_PORT, PEER_PORT, TAP_PORT
+from rig.roster import until_able_to_hand_on
 from spec.codec import Reader
 
 from .play import play, sleep, together
@@ -93,6 +94,7 @@ async def roster_changes(n):
 
 async def hand_on(n, relay):
     """Drains a relay and stops it, as docs/operations.md says. It is not ready meanwhile."""
+    await until_able_to_hand_on([relay])
     fault = n.begin("drain", [relay])
     relay.process.send_signal(signal.SIGUSR1)
     while "handed on" not in (await relay.api.call("/v1/status")).json().get("not_ready", ""):

@@ -13,6 +13,7 @@ from .clients import Clients, Prover
 from .network import LAYOUT
 from .nodes import API_PORT
 from .observers import Observers
+from .roster import until_able_to_hand_on
 from .stalls import watch_stalls
 from .tricks import TRICKS
 from .wire import Decoder
@@ -68,6 +69,7 @@ class _Run:
                             for job in (watch_stalls(self.record.stalls), *self.observers.for_ever())]
                 await asyncio.wait_for(self.net.ready(founders, NEVER), START_PATIENCE_S)
                 await asyncio.wait_for(self.net.launched(founders), START_PATIENCE_S)
+                await until_able_to_hand_on(self.nodes[number] for number in scenario.struck_by("rekey", "leave"))
                 self.record.start = now()
                 await asyncio.gather(self.clients.play(scenario), self._send_bundles(scenario), *map(self._apply, scenario.steps))
                 await self._settle()

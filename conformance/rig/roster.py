@@ -4,6 +4,16 @@ import asyncio
 import signal
 from contextlib import asynccontextmanager
 
+from record import now
+
+HAND_ON_AFTER_S = 120  # from a relay's start
+
+
+async def until_able_to_hand_on(relays):
+    """A relay that is drained sooner stays idle, and not ready, for the rest of that time."""
+    for relay in relays:
+        await asyncio.sleep(HAND_ON_AFTER_S + (relay.life.start - now()) / 1000)
+
 
 @asynccontextmanager
 async def join(run, nodes):

@@ -12,4 +12,4 @@
 
 **Tests.** `TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas` and `TestARelayOnAnOldCopyHasNotHandedOnWhatItsOwnFolderHas` fail without the fix. The first case was not run again on real processes.
 
-The first case was not rerun by the author of the fix. `conformance/run roster` broke no promise in two runs, but each time its checker missed one doctored record. That was not traced.
+The outside check drained its relays too early for this fix: see [bug 1085](bug-1085-the-outside-check-drains-too-early.md).
