@@ -11,6 +11,7 @@ HALT = "41: the chain stands still"
 EXPIRES = "41: an item expires as the chain stands still"
 GONE = "28: no builder has a final batch"
 UNTOLD = "31: not yet sure of an included item that it was sent again"
+ONLY_A_TAG = "32: in doubt, of an item of a lost batch"
 
 # Each of these must show.
 KNOWN_BUGS = {
@@ -40,8 +41,8 @@ BY_CHANCE = {
     "builders-disks": {19: {"32: doubts_end": 100}},
     "a-slow-survivor": {820: {"14: not told as replicated, after a fault": 60, "23: too many `unconfirmed` in all": 70}, 19: {UNTOLD: Grave(10)}},
     "most-disks-lost": {19: {UNTOLD: Grave(10), "23: `not_ready`": 10}},
-    "only-tags-are-left": {19: {UNTOLD: Grave(200), "32: undecided for over 12 ticks": 10, "23: `not_ready`": 10}, 842: {**ALL_EMPTY}},
-    "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": 10, "32: undecided for over 12 ticks": 10}, 842: {**ALL_EMPTY}},
+    "only-tags-are-left": {19: {UNTOLD: Grave(200), "32: undecided for over 12 ticks": 10, "23: `not_ready`": 10}, 576: {ONLY_A_TAG: Grave(10)}, 842: {**ALL_EMPTY}},
+    "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": 10, "32: undecided for over 12 ticks": 10}, 576: {ONLY_A_TAG: Grave(10)}, 842: {**ALL_EMPTY}},
     "wiped-witness-first": {19: {UNTOLD: Grave(10), "32: undecided for over 12 ticks": 10}, 842: {**ALL_EMPTY}},
     "stale-relay-first": {842: {**ALL_EMPTY}},
     "delay-as-a-cut-heals": {76: {"23: `not_ready`": 10}},
@@ -51,7 +52,7 @@ BY_CHANCE = {
     "all-wake-ahead": {13: {"40: the chain stands still": 2, "23: `not_ready`": 200, "15: not ready, 10 s after every fault: it is catching up": 25, "14: not told as replicated, after a fault": 40}},
     "most-builders-forget": {13: {"33: ended late, still `undecided`": 315, "33: never ended, still `undecided`": 4}, 55: {EXPIRES: Grave(500), "14: not told as replicated, with no fault": 30, "14: not told as replicated, after a fault": 500, "23: too many `unconfirmed` in all": 200}},
     "most-builders-forget-a-decision": {94: {"14: late, after a cut": 200}},
-    "one-witness-wiped": {13: {"33: ended late, still `undecided`": 400, "33: never ended, still `undecided`": 200}, 576: {"32: in doubt, of an item of a lost batch": Grave(20), "11: probably in a lost batch": Grave(5)}, 100: {EXPIRES: Grave(10)}},
+    "one-witness-wiped": {13: {"33: ended late, still `undecided`": 400, "33: never ended, still `undecided`": 200}, 576: {ONLY_A_TAG: Grave(20), "11: probably in a lost batch": Grave(5)}, 100: {EXPIRES: Grave(10)}},
     "one-witness-rolled-back": {94: GOING_OVER},
     "bundles-over-the-rating": {360: {"22: under": 1}},
     "removed-and-declined": {648: {"11: tried directly": Grave(1)}},

@@ -77,7 +77,8 @@ def stories(j):
             over = state == "expired" or state == "undecided" and not doubt
             if doubt and doubt < (first := a.sent - FIND_OUT) and a.answered + SLACK < ack.expiry and j.could_ask(relay, first, a.sent):
                 long = doubt < a.sent - LONG_DOUBT and j.could_ask(relay, a.sent - LONG_DOUBT, a.sent)
-                lost = key and key[0] <= j.lost_height and doubt >= j.life(relay, doubt).start + HORIZON  # no start explains it
+                # Bug 576, and not bug 19: no search could end the doubt, or no start explains it.
+                lost = key and (key[0] in gone or key[0] <= j.lost_height and doubt >= j.life(relay, doubt).start + HORIZON)
                 kind = "in doubt, of an item of a lost batch" if lost else f"undecided for over {40 if long else 12} ticks"
                 yield Miss(32, kind, f"{what}, since {j.t(doubt)}", j.starved(first, a.sent))
             if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or over and a.answered + SLACK < ack.expiry):

@@ -7,7 +7,9 @@ The first relay told three as included. It never answered for the other two, but
 
 **Cause.** Builders leave out an item whose tag is in a lost batch, so as not to repeat it. The second relay used to say `included` by that tag, and no longer does, since a tag can be forged.
 
-**The mark.** The judges of promises 11 and 32 still count these as broken. They name them apart only if every builder had the item before a batch that was given up unread, and only that script may have them.
+**The mark.** The judges of promises 11 and 32 still count these as broken. They name them apart only if the item is in a batch that was given up, or every builder had it before one that was given up unread.
+A doubt that began within 130 s of the relay's start counts as bug 19, unless no builder serves the item's batch at the end.
+Three scripts may have such misses, each up to a cap: `one-witness-wiped`, `only-tags-are-left` and `every-copy-of-a-batch-is-lost`. `test_marks.py` shows that a long doubt of any other item still fails the last two.
 
 **Why no answer can be better.** Take two worlds. In one, the lost batch had this item. In the other, it had another item with the same tag, which anybody can bring about ([bug 469](bug-469-a-tag-matched-across-two.md)).
 The second relay and every builder hold the same bytes in both. `included` is false in the second, and `expired` in the first. `covered` promises a batch that neither will have. So `undecided` or a 503 is all that is left. Fates don't help, since builders are in the same doubt.
@@ -15,4 +17,5 @@ The second relay and every builder hold the same bytes in both. `included` is fa
 Only the first relay's memory differs, and it may be hostile. It could prove its word with the item's path under the head, but it never has that. Fetching one for every item would cost a commit and a leaf for each relay and batch.
 The second relay could also look for its items in others' segments as they are settled. But in this script it is cut off while that happens. Neither was built.
 
-`only-tags-are-left` shows the same by chance, and has no mark for it. In one run on real processes, a relay took a copy of a lost batch's item 2 s after its start, and said `undecided` for over 40 ticks.
+**Seen on real processes.** In one run of three of `only-tags-are-left`, a relay took a copy of a lost batch's item just after its start, and said `undecided` to the end. That made 3 misses.
+With the clients' habits set to `resends`, two runs had seven such items. Each was in a batch that no builder served, and no other doubt was seen to last 8 s. With those habits `every-copy-of-a-batch-is-lost` had 7 misses in one run.
