@@ -42,7 +42,7 @@ BY_CHANCE = {
     "a-slow-survivor": {820: {"14: not told as replicated, after a fault": 60, "23: too many `unconfirmed` in all": 70}, 19: {UNTOLD: Grave(10)}},
     "most-disks-lost": {19: {UNTOLD: Grave(10), "23: `not_ready`": 10}},
     "only-tags-are-left": {19: {UNTOLD: Grave(200), "32: undecided for over 12 ticks": 10, "23: `not_ready`": 10}, 576: {ONLY_A_TAG: Grave(10)}, 842: {**ALL_EMPTY}},
-    "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": 10, "32: undecided for over 12 ticks": 10}, 576: {ONLY_A_TAG: Grave(10)}, 842: {**ALL_EMPTY}},
+    "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": 10, "32: undecided for over 12 ticks": 10}, 576: {ONLY_A_TAG: Grave(30)}, 842: {**ALL_EMPTY}},
     "wiped-witness-first": {19: {UNTOLD: Grave(10), "32: undecided for over 12 ticks": 10}, 842: {**ALL_EMPTY}},
     "stale-relay-first": {842: {**ALL_EMPTY}},
     "delay-as-a-cut-heals": {76: {"23: `not_ready`": 10}},

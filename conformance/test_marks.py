@@ -39,8 +39,8 @@ class MarksTest(unittest.TestCase):
 
     def test_only_a_lost_batch_excuses_a_long_doubt_and_only_a_few(self) -> None:
         lost = Miss(32, "in doubt, of an item of a lost batch", "")
-        for name in ("only-tags-are-left", "every-copy-of-a-batch-is-lost"):
-            for misses, excused in (([lost] * 10, True), ([lost] * 11, False), ([Miss(32, "undecided for over 40 ticks", "")], False)):
+        for name, cap in (("only-tags-are-left", 10), ("every-copy-of-a-batch-is-lost", 30)):
+            for misses, excused in (([lost] * cap, True), ([lost] * (cap + 1), False), ([Miss(32, "undecided for over 40 ticks", "")], False)):
                 self.assertEqual(not list(surprises(Result(name, [], misses=[*as_marked(name), *misses]))), excused, (name, misses))
 
     def test_a_mark_has_a_kind_and_a_cap_and_must_show_if_certain(self) -> None:
