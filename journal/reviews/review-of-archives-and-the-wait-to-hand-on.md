@@ -16,7 +16,7 @@ Three networks of four builders ran until they had pruned. An *archive* has `kee
 | A builder that has pruned becomes an archive, and fetches every batch. While it is down, the last copies of the oldest go. | **passes**, in both runs | passes |
 
 The two that fail for good are the cost that [the bug's page](../bugs/bug-982-a-wiped-archive-passes-syncz.md) admits. `deploy/roll.sh` then waits for ever, even with `--keeps-disks`.
-The changelog's cure, a `keep_batches` of no more than the network has, passes at once. But that builder is then no archive, and will delete its oldest batches. No document says so.
+The changelog's cure, a `keep_batches` of no more than the network has, passes at once. But that builder is then no archive: within 24 minutes it had deleted 1,413 of its batches. No document says so. Set to 0 again after that, it took them back from the other archive, and passed.
 
 **The last case is what is left of the bug.** The builder answers 404, "has been pruned", for a batch that it served a minute before, and `/syncz` passes. One that never pruned fails `/syncz`, and answers 503.
 `prunedBefore` is never lowered when the backfill goes below it. `roll.sh` tells operators to make just such an archive.
