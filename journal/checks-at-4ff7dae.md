@@ -4,7 +4,7 @@ Short independent tests of the clients and of the operator's tools found bugs 10
 
 ## New seeds, simulated
 
-Of 10,000, 30 failed, and 68 more met only bug 240 ([the list](results/search-at-4ff7dae.txt)). None was traced, or run at 594437d. Some have false dates, rejected valid items, or expiries.
+Of 10,000, 30 failed, and 68 more met only bug 240 ([the list](results/search-at-4ff7dae.txt)). [All are traced](fifth-search.md).
 
 ## The earlier finds' scripts, on real processes
 

@@ -144,3 +144,7 @@ So after an error of over about 11 minutes, pending items still end as `expired`
 **Left to try.** A head could name the run's heights, and builders keep and fetch only those beside the last horizon. That would end the bound, but the keeper and the backfill all assume one unbroken run.
 An item that a busy relay had bundled, and not yet closed into a segment, when its clock was set back was at first still `lost`, if it then expired over 4 minutes ahead. `TestBundledItemsOutliveTheSettingBackOfTheirRelaysClock` confirmed that.
 Keeping the bundle would hold the whole log for as long, and keeping its items' own proofs would take 128 KB of memory for each. So the relay closes the bundle under a name that is yet to come (`outbox/ahead.go`), and its checkpoint keeps the segment.
+
+## Clocks that jump under running nodes
+
+[Twelve seeds of the search](../fifth-search.md#clocks-that-jump-alike) show the same with no restart.
