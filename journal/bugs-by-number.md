@@ -515,3 +515,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1061](bugs/bug-1061-refused-as-a-relay-turns-ready.md) | a relay can refuse new items just as it turns ready | open |
 | [1062](bugs/bug-1062-no-voucher-after-a-missed-batch.md) | a builder that missed a batch vouches for none of the items that follow it | open |
 | [1085](bugs/bug-1085-the-outside-check-drains-too-early.md) | the outside check drained relays that could not hand on yet | closed |
+| [1053](bugs/bug-1053-the-page-pays-twice.md) | the example page paid twice, in three ways | closed |
+| [1054](bugs/bug-1054-one-client-shuts-nginx.md) | one client's bad requests made nginx refuse everybody | closed |

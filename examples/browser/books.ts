@@ -5,25 +5,35 @@ export type Entry = { name: string; fee: string; items: string[]; reopened?: boo
 
 const prefix = "unsettled ";
 
+/** A payment is the same in whatever order its recipients are typed. */
+export function plain(which: string): string {
+  const [targets, amount] = which.split(" ");
+  return `${targets.split(",").sort()} ${amount}`;
+}
+
+const whichAt = (key: string): string => plain(key.slice(prefix.length));
+const keys = (): string[] => Object.keys(localStorage).filter((key) => key.startsWith(prefix));
+const keyOf = (which: string): string => keys().find((key) => whichAt(key) === which) ?? prefix + which;
+
 export function find(which: string): Entry | null {
-  return JSON.parse(localStorage.getItem(prefix + which) ?? "null");
+  return JSON.parse(localStorage.getItem(keyOf(which)) ?? "null");
 }
 
 /** This throws if the browser has no room, so call it before anything is sent. */
 export function enter(which: string, entry: Entry): Entry {
-  localStorage.setItem(prefix + which, JSON.stringify(entry));
+  localStorage.setItem(keyOf(which), JSON.stringify(entry));
   return entry;
 }
 
 /** Returns once no crash can make the browser forget a payment, or the key that signs it. */
-export const secure = (which: string): Promise<void> => save(prefix + which, "seed", "nonce");
+export const secure = (which: string): Promise<void> => save(keyOf(which), "seed", "nonce");
 
 /** Takes up what another page has signed. If that page is still open, it can then no longer tell that no relay has the items. */
 export function reopen(which: string): Entry | null {
   const entry = find(which);
   if (!entry) return null;
   const reopened = enter(which, { ...entry, reopened: true });
-  void save(prefix + which);
+  void save(keyOf(which));
   return reopened;
 }
 
@@ -32,12 +42,16 @@ export const has = (which: string, entry: Entry): boolean => find(which)?.items[
 /** Another page may have ended this payment too, and begun the next one like it. That one stays. */
 export function close(which: string, entry: Entry): void {
   if (!has(which, entry)) return;
-  localStorage.removeItem(prefix + which);
-  void save(prefix + which);
+  const key = keyOf(which);
+  localStorage.removeItem(key);
+  void save(key);
 }
 
 export function all(): [which: string, entry: Entry][] {
-  return Object.entries<string>(localStorage)
-    .filter(([key]) => key.startsWith(prefix))
-    .map(([key, entry]) => [key.slice(prefix.length), JSON.parse(entry)]);
+  return keys().map((key) => [whichAt(key), JSON.parse(localStorage[key])]);
+}
+
+/** Reports what other pages enter, even if they have struck it out again by then. */
+export function watch(entered: (which: string, entry: Entry) => unknown): void {
+  addEventListener("storage", ({ key, newValue }) => key?.startsWith(prefix) && newValue && entered(whichAt(key), JSON.parse(newValue)));
 }

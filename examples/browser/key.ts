@@ -37,6 +37,9 @@ export function draft(network: string, { targets, amount, fee }: Payment): strin
   });
 }
 
+/** Only an amount and an empty payload come after it. */
+export const targetOf = (item: string): string => item.slice(-2 * (32 + 8 + 2), -2 * (8 + 2));
+
 /** An ID is of the item alone. So however often an item is signed, it is included once. */
 export const idOf = (item: string) => bytesToHex(sha256(hexToBytes(item)));
 

@@ -2,7 +2,7 @@
 // api.d.ts is generated from the OpenAPI document: see README.md.
 import type { components } from "./api.js";
 import * as books from "./books.js";
-import { draft, idOf, sender, sign, type Payment } from "./key.js";
+import { draft, idOf, sender, sign, targetOf, type Payment } from "./key.js";
 
 type Story = components["schemas"]["Story"];
 type Stories = components["schemas"]["Stories"];
@@ -119,14 +119,18 @@ async function prove(prover: string, signed: Blob, items: number): Promise<Blob>
 /** What this page is sending, by payment. To sign it again could pay twice: it may be at the prover, or at a relay that gave no answer. */
 const unsettled = new Map<string, Signed>();
 
-const whichOf = ({ targets, amount }: Payment) => `${targets} ${amount}`;
+const whichOf = ({ targets, amount }: Payment) => books.plain(`${targets} ${amount}`);
 const nameOf = ({ targets, amount }: Payment) => `${amount} to ${targets.map((target) => `${target.slice(0, 8)}…${target.slice(-4)}`).join(" and ")}`;
 
 /** Call this before saying that a resend is safe. Another page may end the payment and strike it from the books, and this page must then still send the same items. */
-function adopt(which: string): void {
-  const entry = !unsettled.get(which)?.entry && books.reopen(which);
-  if (entry) unsettled.set(which, { fee: BigInt(entry.fee), entry, senders: 0, taken: 1 });
+function adopt(which: string, struckOut?: books.Entry): void {
+  const waiting = unsettled.get(which);
+  const entry = !waiting?.entry && (books.reopen(which) ?? struckOut);
+  if (entry) unsettled.set(which, Object.assign(waiting ?? { senders: 0 }, { fee: BigInt(entry.fee), entry, proven: undefined, taken: 1 }));
 }
+
+// A click that has yet to sign takes up what another page signs meanwhile, however soon that ends.
+books.watch((which, entry) => unsettled.has(which) && adopt(which, entry));
 
 /** This comes before any await. A click that waited even for the relay's status could find the payment ended, and sign another. */
 function takeUp(payment: Payment): Signed {
@@ -140,7 +144,7 @@ async function signAndProve({ relay, prover }: Nodes, payment: Payment, signed: 
   if (!signed.entry) {
     // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
     const { network } = await call<Status>(new URL("/v1/status", relay));
-    if (books.find(whichOf(payment))) throw new Error("another page has just signed this payment");
+    if (signed.entry || books.find(whichOf(payment))) throw new Error("another page has just signed this payment");
     signed.entry = books.enter(whichOf(payment), { name: nameOf(payment), fee: `${payment.fee}`, items: draft(network, payment) });
   }
   await books.secure(whichOf(payment));
@@ -176,8 +180,8 @@ async function send(nodes: Nodes, ack: string, payment: Payment, signed: Signed,
   }
 
   const endings: Ending[] = [];
-  for (const [i, item] of items.entries()) {
-    const subject = items.length === 1 ? "It" : `The item for ${payment.targets[i]}`;
+  for (const item of items) {
+    const subject = items.length === 1 ? "It" : `The item for ${targetOf(item)}`;
     endings.push(await follow(nodes, item, (story) => say(`${subject} is ${story.state}${story.final ? ", and that is final" : ""}.`)));
   }
   // With no chain, every story ends so.
@@ -222,7 +226,8 @@ form.addEventListener("submit", (event) => {
   send({ relay, builder, prover }, ack, payment, signed, say).catch((error) => {
     say(`Failed: ${error}`);
     adopt(whichOf(payment));
-    if (signed.taken + signed.senders > 0 || books.find(whichOf(payment))) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
+    if (unsettled.has(whichOf(payment))) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
+    else if (signed.taken > 0) say("This page has since said how it ended, or been told to forget it. Sending it again would make a new payment.");
     else say("Nothing was paid.");
   });
 });

@@ -199,3 +199,28 @@ def test_a_stream_leaves_a_builder_that_is_not_ready(kind: str, tmp_path: Path, 
         front = Node(stack.enter_context(proxying(kind, [f"127.0.0.1:{b.server_port}" for b in builders * 2])).builder, timeout=2 * PATIENCE_S)
         assert front.download("/v1/stream").endswith(b"end") == (kind == "nginx")
         assert front.download("/v1/stream").endswith(b"end")
+
+
+def test_nginx_takes_no_node_away_for_a_request_that_broke_its_connection(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    class Fussy(BaseHTTPRequestHandler):
+        """It hangs up on a submission, as a node can on a bad header and a long body."""
+
+        def do_POST(self) -> None:
+            self.close_connection = True
+
+        def do_GET(self) -> None:
+            self.send_response_only(200)
+            self.end_headers()
+            self.wfile.write(b'{"ready": true}')
+
+    monkeypatch.chdir(tmp_path)
+    with ExitStack() as stack:
+        nodes = [stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Fussy)) for _ in range(4)]
+        for node in nodes:
+            Thread(target=node.serve_forever).start()
+            stack.callback(node.shutdown)
+        proxy = stack.enter_context(proxying("nginx", [f"127.0.0.1:{node.server_port}" for node in nodes * 2]))
+        for front in proxy.relay, proxy.builder:
+            with httpx.Client(base_url=f"http://{front}", timeout=PATIENCE_S, trust_env=False) as client:
+                assert [client.post("/v1/items").status_code for _ in nodes] == [502] * len(nodes)
+                assert client.get("/v1/status").status_code == 200
