@@ -430,6 +430,35 @@ func TestABuilderThatStartsLateIsAskedForItsSecretAtOnce(t *testing.T) {
 	confirm(t, j.Stage, 0, j.Body(1))
 }
 
+func TestABuilderAnswersAPullThatCameBeforeItHadDerivedItsKeys(t *testing.T) {
+	j := newJury()
+	late := j.others[0]
+	j.Kill(late)
+	j.wipe(0)
+	j.Ticks(60)
+	var derive *core.Task
+	j.Intercept = func(n int, e core.Effect) core.Effect {
+		switch e := e.(type) {
+		case core.Send:
+			if n == 0 && e.Message.Kind() == wire.KindSecretPull { // so only the pull that stands can bring the secret
+				return nil
+			}
+		case core.Task:
+			if n == late && e.Lane == core.LaneSpare && derive == nil {
+				derive = &e
+				return nil
+			}
+		}
+		return e
+	}
+	j.onlySync(j.own[0], j.own[1], late)
+	j.Start(late)
+	j.Ticks(6)
+	j.Post(late, derive.Run(nil).(vouch.Derived))
+	j.Ticks(6)
+	confirm(t, j.Stage, 0, j.Body(1))
+}
+
 func TestAFloodOfPullsOrOfSecretsCostsNoMoreThanAFew(t *testing.T) {
 	j := newJury()
 	pull, secret := sentBy[*wire.SecretPull](j.Nodes[0])[0], sentBy[*wire.Secret](j.Nodes[j.others[0]])[0]

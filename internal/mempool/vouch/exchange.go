@@ -52,6 +52,13 @@ type Exchange struct {
 	lacked  set.Bitmap
 
 	sealed map[genesis.Node]Sealed // a builder's: one for each relay at most
+	early  []question              // those that came before it had derived its keys
+}
+
+// A question is a pull that a builder has passed on, perhaps to itself. Nobody asks it again while the link lasts.
+type question struct {
+	asker genesis.Node
+	pull  *wire.SecretPull
 }
 
 // An errand is a pull that waits for answers.
@@ -128,6 +135,11 @@ func (x *Exchange) Wake() {
 	if x.isRelay() {
 		x.ask()
 		return
+	}
+	early := x.early
+	x.early = nil
+	for _, q := range early {
+		x.answer(q.asker, q.pull)
 	}
 	for _, e := range x.errands {
 		if e.standing() { // one that a peer has brought does not queue, since its relay goes on to another peer
@@ -262,7 +274,9 @@ func (x *Exchange) fanOut(e *errand) {
 // answer seals this builder's secret for a builder that has passed a pull on, which may be itself.
 func (x *Exchange) answer(asker genesis.Node, pull *wire.SecretPull) {
 	member, keyring := x.keys.MemberKey(pull.Relay), x.cfg.Keyring
-	if s, ok := x.sealed[pull.Relay]; ok && s.member == member {
+	if x.keys.keys == nil {
+		x.early = append(x.early, question{asker, pull})
+	} else if s, ok := x.sealed[pull.Relay]; ok && s.member == member {
 		x.reply(asker, s.secret)
 	} else if member != (item.Hash{}) {
 		x.emit(core.Task{Lane: core.LaneSpare, Run: func(proof.System) core.Event {
