@@ -511,9 +511,11 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1050](bugs/bug-1050-a-blob-is-printed-as-a-payment.md) | the follower printed a blob's root as a payment | closed |
 | [1051](bugs/bug-1051-an-empty-file-blocks-the-retry.md) | an interrupted `keygen` or `genesis` left an empty file | closed |
 | [1052](bugs/bug-1052-ruled-out-and-then-included.md) | a relay rejected an expiry that the next batch could still include | closed |
-| [1060](bugs/bug-1060-a-pull-before-the-keys.md) | a builder that has just started drops relays' pulls for their secrets | open |
+| [1053](bugs/bug-1053-the-page-pays-twice.md) | the example page paid twice, in three ways | closed |
+| [1054](bugs/bug-1054-one-client-shuts-nginx.md) | one client's bad requests made nginx refuse everybody | closed |
+| [1055](bugs/bug-1055-nginx-stays-with-a-paused-relay.md) | nginx keeps a client with a relay that is paused or cut off | open |
+| [1056](bugs/bug-1056-unfinished-uploads-fill-nginx.md) | one client's unfinished uploads fill nginx | open |
+| [1060](bugs/bug-1060-a-pull-before-the-keys.md) | a builder that had just started dropped relays' pulls for their secrets | closed |
 | [1061](bugs/bug-1061-refused-as-a-relay-turns-ready.md) | a relay can refuse new items just as it turns ready | open |
 | [1062](bugs/bug-1062-no-voucher-after-a-missed-batch.md) | a builder that missed a batch vouches for none of the items that follow it | open |
 | [1085](bugs/bug-1085-the-outside-check-drains-too-early.md) | the outside check drained relays that could not hand on yet | closed |
-| [1053](bugs/bug-1053-the-page-pays-twice.md) | the example page paid twice, in three ways | closed |
-| [1054](bugs/bug-1054-one-client-shuts-nginx.md) | one client's bad requests made nginx refuse everybody | closed |

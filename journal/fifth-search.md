@@ -7,7 +7,7 @@ Each seed draws the same scenario at 594437d. There 27 fail too: all but 2701102
 | --- | --- |
 | 12 | Every builder's clock and most relays' jump alike: [bug 13](bugs/bug-13-all-clocks-ahead.md), beyond the fault model. |
 | 15 | Other listed bugs: 15, 76, 84, 86, 646, 700, 840 and 906. |
-| 3 | New bugs: [1060](bugs/bug-1060-a-pull-before-the-keys.md), [1061](bugs/bug-1061-refused-as-a-relay-turns-ready.md) and [1062](bugs/bug-1062-no-voucher-after-a-missed-batch.md). All are open. |
+| 3 | New bugs: [1060](bugs/bug-1060-a-pull-before-the-keys.md), which is fixed, [1061](bugs/bug-1061-refused-as-a-relay-turns-ready.md) and [1062](bugs/bug-1062-no-voucher-after-a-missed-batch.md). |
 
 No audit was shown to be wrong, and no check was changed.
 
@@ -39,6 +39,7 @@ Running nodes [follow such a jump](bugs/bug-14-all-machines-sleep.md) after 3 s,
 The controls count no miss of bug 240. In 270119865 most of the uncovered items were accepted under the false time, and wait for it to come. With load until 45 s, 63 such pairs become 3, of two items that a builder lacked when it was wiped.
 
 At 594437d the audit did not tell a late item that expires from one that does not, so those seeds show there as late items or halts.
+`scenarios/open/seed-270113374-all-clocks-jump.toml` is now an expected failure of bug 13, whose README row had named neither expiries nor rejections.
 The search still draws such jumps, and excuses none.
 
 ## The others

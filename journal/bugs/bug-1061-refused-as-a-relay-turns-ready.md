@@ -11,4 +11,4 @@ and waits for a search, as in [bug 19](bug-19-expired-of-an-included-item.md). I
 
 **Left to try.** `Ingress.Resume` could weigh such a submission again once the relay is no longer blank.
 
-**Test.** It has no expected failure yet. `tidewater search --family members --seed 270129839 --count 1` shows it.
+**Test.** `scenarios/open/seed-270129839-refused-as-a-relay-turns-ready.toml` is expected to fail.

@@ -12,4 +12,4 @@ The simulator's engine delivers a missed batch only to a builder that reaches a 
 
 **Left to try.** No fix was attempted. Play the case on real processes first. If it shows, let a verified notice release the vouchers.
 
-**Test.** It has no expected failure yet. `tidewater search --family basic --seed 270113279 --count 1` shows it.
+**Test.** `scenarios/open/seed-270113279-no-voucher-after-a-missed-batch.toml` is expected to fail.

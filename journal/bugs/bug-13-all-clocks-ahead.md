@@ -147,4 +147,4 @@ Keeping the bundle would hold the whole log for as long, and keeping its items' 
 
 ## Clocks that jump under running nodes
 
-[Twelve seeds of the search](../fifth-search.md#clocks-that-jump-alike) show the same with no restart.
+[Twelve seeds of the search](../fifth-search.md#clocks-that-jump-alike) show the same with no restart. `scenarios/open/seed-270113374-all-clocks-jump.toml` is expected to fail.

@@ -7,7 +7,7 @@
 **Cause.** A relay's window goes by its own builder's receipts and its peers' word. Neither shows that the other builders are behind.
 
 **Fix.** `ingress/lag.go`. The builders lag if a segment lacks the vouchers of over a third for 7 ticks, counted from a block or a voucher that shows them to be in reach.
-For the next 20 ticks the relay answers `relay_busy` to an item that would not outlive a shortage's 20 ticks and two blocks. Now none expires with those seeds.
+For the next 20 ticks the relay answers `relay_busy` to an item that would not outlive a shortage's 20 ticks and two blocks. Then none expired with those seeds. At 73a4f2b, 5 expire with seed 4, and 2 with seed 7 (bug 73).
 A network that keeps promise 3 shows no lag, and it takes two thirds of the builders to feign one. A cut should show none, but can: see [bug 962](bug-962-a-cut-passes-for-a-lag.md).
 
 **Tried first, and failed.** Counting from when the segment left refused items that were owed acceptance, in six of the regressions. Counting only while vouchers kept coming hardly ever refused, and 75 and 59 expired.

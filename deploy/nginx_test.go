@@ -1,0 +1,103 @@
+//go:build realtime
+
+package deploy
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+)
+
+// connections stands in for the file's 4,096, so that a test can soon take them all.
+const connections = 64
+
+// startNginx runs the shipped file in front of eight nodes with one handler, and returns the relays' address.
+func startNginx(t *testing.T, node http.HandlerFunc) string {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip("nginx is not installed")
+	}
+	places := map[string]string{}
+	config := regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(string(fixture.Must(os.ReadFile("nginx.conf"))), func(place string) string {
+		if places[place] == "" {
+			server := httptest.NewServer(node)
+			t.Cleanup(server.Close)
+			places[place] = server.Listener.Addr().String()
+			if strings.Contains(place, ":73") { // the port is nginx's own
+				defer server.Close()
+			}
+		}
+		return places[place]
+	})
+	file := filepath.Join(t.TempDir(), "nginx.conf")
+	if err := os.WriteFile(file, []byte(strings.Replace(config, "worker_connections 4096", fmt.Sprint("worker_connections ", connections), 1)), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	nginx := exec.Command("nginx", "-p", filepath.Dir(file), "-g", "daemon off; master_process off;", "-c", file)
+	if err := nginx.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = nginx.Process.Kill(), nginx.Wait() })
+	front := places["127.0.0.1:7300"]
+	for end := time.Now().Add(time.Minute); status(http.MethodGet, front, "/") != http.StatusNotFound; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("nginx does not answer")
+		}
+	}
+	return front
+}
+
+// status asks from 127.0.0.2, on a new connection. It is 0 if no answer comes.
+func status(method, front, path string) int {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	client := http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	response, err := client.Do(fixture.Must(http.NewRequest(method, "http://"+front+path, nil)))
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func TestNginxTakesAClientAwayFromARelayThatIsNotReady(t *testing.T) {
+	var first sync.Once
+	var cutOff any
+	front := startNginx(t, func(w http.ResponseWriter, r *http.Request) {
+		relay := r.Context().Value(http.ServerContextKey)
+		if first.Do(func() { cutOff = relay }); relay == cutOff {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	refused := 0
+	for refused < 10 && status(http.MethodPost, front, "/v1/items") == http.StatusServiceUnavailable {
+		refused++
+	}
+	knownbug.Expect(t, 1055, refused == 10, "ten tries went to the one relay of four that is not ready")
+}
+
+func TestOneClientsUnfinishedUploadsLeaveRoomAtNginx(t *testing.T) {
+	front := startNginx(t, func(http.ResponseWriter, *http.Request) {})
+	if got := status(http.MethodPost, front, "/v1/items"); got != http.StatusOK {
+		t.Fatalf("an idle nginx answers %d", got)
+	}
+	for range connections {
+		upload := fixture.Must(net.Dial("tcp", front))
+		defer upload.Close()
+		fmt.Fprint(upload, "POST /v1/items HTTP/1.1\r\nHost: relay\r\nContent-Length: 1000\r\nExpect: 100-continue\r\n\r\n")
+		_, _ = bufio.NewReader(upload).ReadString('\n') // nginx waits for the body now, or has hung up
+	}
+	got := status(http.MethodPost, front, "/v1/items")
+	knownbug.Expect(t, 1056, got != http.StatusOK, "another client gets the status %d", got)
+}
