@@ -10,6 +10,6 @@
 
 **Cost.** No relay hands on within 120 s of its start, or of the setting of its clock. Items that only the absent folder has still expire, as after the loss of a disk, unless the relay returns to that folder in time. But its key can't sign its leave while they live.
 
-**Tests.** `TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas` and `TestARelayOnAnOldCopyHasNotHandedOnWhatItsOwnFolderHas` fail without the fix. The first case was not run again on real processes.
+**Tests.** `TestARelayOnAnEmptyFolderHasNotHandedOnWhatItsOwnHas` and `TestARelayOnAnOldCopyHasNotHandedOnWhatItsOwnFolderHas` fail without the fix. [An independent test](../reviews/review-of-archives-and-the-wait-to-hand-on.md) ran the first case again.
 
 The outside check drained its relays too early for this fix: see [bug 1085](bug-1085-the-outside-check-drains-too-early.md).
