@@ -518,4 +518,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1060](bugs/bug-1060-a-pull-before-the-keys.md) | a builder that had just started dropped relays' pulls for their secrets | closed |
 | [1061](bugs/bug-1061-refused-as-a-relay-turns-ready.md) | a relay can refuse new items just as it turns ready | open |
 | [1062](bugs/bug-1062-no-voucher-after-a-missed-batch.md) | a builder that missed a batch vouches for none of the items that follow it | open |
+| [1070](bugs/bug-1070-a-halt-after-the-cure-for-a-fork.md) | the steps for a fork could end in a halt | closed |
 | [1085](bugs/bug-1085-the-outside-check-drains-too-early.md) | the outside check drained relays that could not hand on yet | closed |
