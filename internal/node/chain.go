@@ -88,6 +88,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		b.log.Warn("cannot open the folder of censuses, so they are made again from the batches when needed", "err", err)
 	}
 	b.builder.Tally().Recall(b.firm.saved.Load().Height)
+	b.builder.Tally().RecallWitnessed(*b.firm.saved.Load())
 	b.builder.Tally().NoteDealt(0)
 	b.builder.Tally().NoteForgetful(true) // until its engine has said
 	c.startedEmpty = b.firm.saved.Load().Height == 0

@@ -2,17 +2,16 @@
 
 **Found by** the rerun of [bug 983](bug-983-an-even-fork-is-silent.md), on real processes.
 
-**How it showed.** The four nodes that had kept running stayed ready, and served their own chain. When both sides had restarted, and the earlier chain was the longer, none of the eight nodes had the alarm. By the code, an alarm that says `neither is witnessed` is gone for 60 ticks after a restart.
+**How it showed.** Two of four builders and two of four relays came back on the disks of an earlier chain. The four nodes that had kept running stayed ready, and served their own chain. If all eight had restarted, and the earlier chain was the longer, none had the alarm.
 
-**Cause.** A builder names a batch as witnessed only once a quorum of relays has pledged to this life of it. A rival's commit alone looks like that of a batch which was replaced in the ordinary way.
+**Cause.** The alarm takes a rival's commit, and the word of over a third of the builders. A builder named a batch only once a quorum of relays had pledged to this life of it, and made no pledges once it had the alarm.
 
-**What was tried.** A builder went on pledging after the alarm, and from 24 ticks after its start named the witnessed batch on its disk. What an alarm takes was unchanged. On real processes:
+**Fixed in part.** A builder goes on pledging after the alarm. From 24 ticks after its start it names the witnessed batch on its disk, so a start that finds its relays is as before. What an alarm takes has not changed. On real processes, with the earlier chain the longer, all eight nodes had the alarm in four runs of four, and the cure worked for either chain.
 
-- With the earlier chain the longer, all eight nodes had the alarm in four runs of four, and the cure worked for either chain.
-- With the earlier chain the shorter, the later chain's nodes stayed ready. The earlier chain's nodes take the later tip before they can tell, and stop offering their own, so the others seldom see a rival's commit. With or without the change, a builder of the earlier chain sometimes had no alarm either.
+**Cost.** Both sides of such a fork now stop. A quorum of restarted builders can tell a relay that a batch is final while most relays are away, but only one that each had already taken as witnessed.
 
-**Why it is open.** That change is not in this code. It passed the tests of finality, the machines and the node, but was not run through the simulated scenarios or `tidewater forks`, and a builder's word also makes batches final. An alarm on the commit alone would let one hostile peer stop a node.
+**What is left.** If the earlier chain is the shorter, its nodes take the later chain's tip before they can tell, and stop offering their own. So nodes of the later chain seldom see a rival's commit, and after a restart they can't tie one to their witnessed batch. They stay ready, though a restarted relay may say `neither is witnessed`. A builder of the earlier chain may have no alarm either, since it waits for the later one to be witnessed. In every run on real processes, at least one relay of the earlier chain had the alarm.
 
-**Test.** The last case of `TestAForkThatLeavesNeitherSideAQuorumRaisesTheAlarm` is expected to fail.
+An alarm on the builders' word alone would let former builders stop a node, and one on the commit alone would let any peer. A node could ask for the notice that the builders name, but relays keep notices for only 130 s. That was not built.
 
-By reading, there is a second cause: `Tally.Beat` makes no pledges once it has the alarm, so such builders never tell the other side.
+**Tests.** `TestBothSidesOfAnEvenForkHaveTheAlarmThoughAllHaveRestarted` and `TestBuildersTellTheOtherSideOfAForkThoughTheyHaveRestartedOrHaveTheAlarm` fail without the fix. `TestAnEvenForkRaisesEveryAlarmThoughItsEarlierChainIsTheShorter` is expected to fail.

@@ -272,5 +272,7 @@ func TestAForkThatLeavesNeitherSideAQuorumRaisesTheAlarm(t *testing.T) {
 	if relay := meet(3, 5); relay.Forked() != "" || relay.Astray() != "" {
 		t.Errorf("its own branch is not witnessed, and without a quorum it says %q and %q", relay.Forked(), relay.Astray())
 	}
-	knownbug.Expect(t, 984, meet(6, 0).Alarm() == "", "the other side's builders have restarted and name no batch, and the relay has no alarm")
+	if relay := meet(6, 0); relay.Alarm() != "" {
+		t.Errorf("no builder names the rival, whose commit any peer may have kept, and it says %q", relay.Alarm())
+	}
 }

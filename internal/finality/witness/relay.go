@@ -29,8 +29,6 @@ type saving struct {
 	asking         bool   // the builders, for the time
 	gap            gap
 	watchdog       watchdog
-
-	remembered chain.Checkpoint // see RecallWitnessed
 }
 
 // past is what a relay may have forgotten of its pledges.
@@ -41,7 +39,7 @@ type past struct {
 	wasSure     bool   // by its disk, at its start
 }
 
-// RecallWitnessed takes from a relay's disk the batch that an earlier life took as witnessed. It names that to
+// RecallWitnessed takes from a node's disk the batch that an earlier life took as witnessed: see names. A relay names that to
 // builders, which may have forgotten that older juries have done their part (see byJurors). It serves for FirmEpoch too.
 func (t *Tally) RecallWitnessed(c chain.Checkpoint) { t.remembered = c }
 

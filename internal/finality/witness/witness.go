@@ -65,6 +65,8 @@ type Tally struct {
 	witnessed *chain.Notice
 	firm      map[*chain.Notice]bool
 
+	remembered chain.Checkpoint // see RecallWitnessed
+
 	counting // a builder's
 	saving   // a relay's
 }
@@ -227,7 +229,7 @@ func (t *Tally) raise(height uint64) {
 // Beat adds to one that is about to go to a peer.
 func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	l := t.link(peer)
-	b.Witnessed, b.Surveying = t.mark(t.witnessed), !t.informed && !t.g.IsRelay(t.self) && !t.g.IsRelay(peer)
+	b.Witnessed, b.Surveying = t.names(peer), !t.informed && !t.g.IsRelay(t.self) && !t.g.IsRelay(peer)
 	if !t.g.IsRelay(t.self) && !t.g.IsRelay(peer) {
 		b.Applied = t.applied()
 	}
@@ -236,17 +238,27 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	}
 	clear(l.passing)
 	switch relay := t.g.IsRelay(t.self); {
-	case t.chain.Fork() != "", relay && t.chain.Short() != "": // its pledge would say that it knows of nothing higher
+	case relay && (t.chain.Fork() != "" || t.chain.Short() != ""): // its pledge would say that it knows of nothing higher
 	case relay && !t.g.IsRelay(peer):
-		if t.remembered.Height > b.Witnessed.Height {
-			b.Witnessed = t.rememberedMark()
-		}
 		b.Pledges = t.pledge(l, t.mark(t.pledged), t.audience(), func(builder genesis.Node) (life, clock uint64) { return l.echoes[builder].asOf(t.ticks) })
 	case !relay && t.g.IsRelay(peer):
 		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, []genesis.Node{peer}, t.ownDate)...)
 	case !relay:
 		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, l.feeds, t.ownDate)...)
 	}
+}
+
+// names is what a node tells a peer is witnessed. That stays true through a restart, and through a fork, in which it is all that can warn the other side.
+// A builder first gives its relays time to say as much again, which they do unless they are away or on another branch.
+func (t *Tally) names(peer genesis.Node) wire.Mark {
+	recalls := t.ticks > stuckTicks
+	if t.g.IsRelay(t.self) {
+		recalls = !t.g.IsRelay(peer) && t.chain.Fork() == ""
+	}
+	if recalls && t.remembered.Height > t.witnessed.Height() && t.chain.Short() == "" {
+		return t.rememberedMark()
+	}
+	return t.mark(t.witnessed)
 }
 
 // pledge names a notice to some nodes by way of a link, if that is due. A builder's new feeds don't wait for the rest, and nor does a starting relay for the time.
