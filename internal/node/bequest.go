@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -19,8 +21,13 @@ import (
 // bequeath makes one call to a builder, and tells the machine how that went.
 func (n *node) bequeath(offer bequest.Offer) {
 	give := func(call func([]byte) ([]byte, error)) {
-		outcome := offer.Make(call)
-		n.log.Debug("offered segments to a builder", "heir", n.opts.Genesis.Describe(offer.Heir), "segments", len(offer.Assets), "bytes", outcome.Bytes, "failed", outcome.Failed)
+		var err error
+		outcome := offer.Make(func(request []byte) (answer []byte, _ error) {
+			answer, err = call(request)
+			return answer, err
+		})
+		outcome.Stalled = errors.Is(err, p2p.ErrStalled)
+		n.log.Debug("offered segments to a builder", "heir", n.opts.Genesis.Describe(offer.Heir), "segments", len(offer.Assets), "bytes", outcome.Bytes, "failed", outcome.Failed, "err", err)
 		n.post(outcome)
 	}
 	if offer.Appeal > 0 {

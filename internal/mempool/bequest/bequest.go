@@ -118,8 +118,10 @@ type (
 	Offered struct {
 		Offer
 		Failed bool
-		Bytes  int // of the bequest
-		Answer     // as it would be after the bequest
+		// Stalled says that an appeal was ended early, since its builder had stopped taking it.
+		Stalled bool
+		Bytes   int // of the bequest
+		Answer      // as it would be after the bequest
 
 		unpaced int // those of the bytes that the heir had room for
 		backlog int // the bytes of pressing assets that it has room for, and still lacks

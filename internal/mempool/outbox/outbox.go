@@ -90,7 +90,7 @@ func (o *Outbox) Handle(event core.Event) bool {
 		if e.Appeal == 0 {
 			return false
 		}
-		o.mesh.Peers().Appealed()
+		o.mesh.Peers().Appealed(e.Stalled)
 	case bundled:
 		o.bundled(e)
 	case fold.Prefolded:

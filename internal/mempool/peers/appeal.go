@@ -12,10 +12,11 @@ import (
 //
 // Invariant: a relay appeals only after a builder has turned it away, or a proof was lost that had a thin line to itself.
 // It makes one appeal at a time, with tryEvery between them, and goes round the builders in its secret order.
-// If one runs out of time on a choked line, the next follows at once and has twice as long.
+// If one runs out of time on a choked line, the next follows at once and has twice as long. If its builder stalls there, the next follows at once and has as long.
 type appeals struct {
 	calling      bool
-	timeouts     int // in a row, on a choked line
+	again        bool // the next follows at once
+	timeouts     int  // in a row but for stalls, on a choked line
 	beganAt      time.Duration
 	endedAt      time.Duration
 	turnedAwayAt time.Duration
@@ -26,10 +27,10 @@ type appeals struct {
 func (t *Table) Appeal() (builder genesis.Node, due bool) {
 	x, lane := &t.appeals, t.lanes[len(t.lanes)-1]
 	if !t.Choked() {
-		x.timeouts = 0
+		x.again, x.timeouts = false, 0
 	}
 	needed := t.within(x.turnedAwayAt, doubtFor) || t.tooThin(x.endedAt)
-	if x.calling || x.timeouts == 0 && (!needed || t.within(x.endedAt, tryEvery)) {
+	if x.calling || !x.again && (!needed || t.within(x.endedAt, tryEvery)) {
 		return 0, false
 	}
 	for range lane.Length {
@@ -49,12 +50,13 @@ func (t *Table) AppealTime() time.Duration {
 }
 
 // Appealed ends an appeal, however it went.
-func (t *Table) Appealed() {
+func (t *Table) Appealed(stalled bool) {
 	x := &t.appeals
-	if t.appealHasLine() && t.now-x.beganAt >= t.AppealTime() {
-		x.timeouts++
-	} else {
+	timedOut := t.now-x.beganAt >= t.AppealTime()
+	if x.again = t.appealHasLine() && (timedOut || stalled); !x.again {
 		x.timeouts = 0
+	} else if timedOut {
+		x.timeouts++
 	}
 	x.calling, x.endedAt = false, t.now
 }

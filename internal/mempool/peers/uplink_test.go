@@ -171,7 +171,7 @@ func TestALineThatLosesALoneProofIsLeftToAnAppeal(t *testing.T) {
 			t.Fatalf("during the appeal choked is %v, and %d proofs are sent in a tick", s.Choked(), sent)
 		}
 		called[builder] = true
-		s.Appealed()
+		s.Appealed(false)
 	}
 }
 
@@ -183,21 +183,37 @@ func TestAnAppealThatRunsOutOfTimeOnAChokedLineIsFollowedAtOnceByALongerOne(t *t
 			t.Fatalf("an appeal is due: %v, for %v; want %d s", due, s.AppealTime(), seconds)
 		}
 		s.run(int(s.AppealTime()/set.DefaultTick), everywhere)
-		s.Appealed()
+		s.Appealed(false)
 	}
 	s.Appeal()
-	s.Appealed()
+	s.Appealed(false)
 	if _, due := s.Appeal(); due {
 		t.Error("an appeal that ended in time is followed at once by another")
 	}
 }
 
+func TestAnAppealThatStallsOnAChokedLineIsFollowedAtOnceByOneAsLong(t *testing.T) {
+	s := newSender()
+	s.run(40, everywhere)
+	for _, seconds := range []time.Duration{16, 32} {
+		stopped, _ := s.Appeal()
+		s.run(8, everywhere)
+		s.Appealed(true)
+		if next, due := s.Appeal(); !due || next == stopped || s.AppealTime() != seconds*time.Second {
+			t.Fatalf("after builder %d an appeal is due: %v, to %d, for %v; want %d s", stopped, due, next, s.AppealTime(), seconds)
+		}
+		s.run(int(s.AppealTime()/set.DefaultTick), everywhere)
+		s.Appealed(false)
+	}
+}
+
+// No stall is reported here, as when a proxy has taken the bytes, or the builder's machine has died.
 func TestALineThatRecoversIsNotLeftToAnAppealWhoseBuilderHasStopped(t *testing.T) {
 	s := newSender()
 	s.run(40, everywhere)
 	s.Appeal()
 	s.run(int(s.AppealTime()/set.DefaultTick), everywhere)
-	s.Appealed()
+	s.Appealed(false)
 	if _, due := s.Appeal(); !due {
 		t.Fatal("no second appeal is due")
 	}

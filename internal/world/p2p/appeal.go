@@ -23,7 +23,7 @@ const (
 	appealRequests = 2
 )
 
-// Appeal is Bequeath for a relay that has its seat.
+// Appeal is Bequeath for a relay that has its seat. A request may fail early, with ErrStalled.
 func (h *Host) Appeal(heir genesis.Node, patience time.Duration, give func(call func(request []byte) ([]byte, error))) {
 	h.giveBy(appealService, heir, patience, give)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -55,10 +56,20 @@ func (h *Host) giveBy(service string, heir genesis.Node, patience time.Duration,
 		give(func([]byte) ([]byte, error) { return nil, err })
 		return
 	}
+	var stalled atomic.Bool
+	if service == appealService {
+		go func() {
+			stalled.Store(stalls(ctx, func() flow { return flowOf(c.socket.raw) }))
+			cancel()
+		}()
+	}
 	inTime := context.AfterFunc(ctx, c.close)
 	give(func(request []byte) (answer []byte, _ error) {
 		if err = writeSized(c.stream, request); err == nil {
 			answer, err = readSized(c.stream, maxBequestAnswer)
+		}
+		if err != nil && stalled.Load() {
+			err = ErrStalled
 		}
 		return answer, err
 	})

@@ -20,7 +20,8 @@ func (h *Host) Pace(peer genesis.Node) (p Pace) {
 	link := h.links[peer]
 	h.mu.Unlock()
 	if link != nil {
-		p.RoundTrip, p.LeastRoundTrip = roundTrips(link.conn.socket.raw)
+		f := flowOf(link.conn.socket.raw)
+		p.RoundTrip, p.LeastRoundTrip = f.recent, f.least
 		p.QueueBytes = link.queue.bytes()
 	}
 	return p

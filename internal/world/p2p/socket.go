@@ -65,7 +65,7 @@ type socket struct {
 func newSocket(raw net.Conn, meter *Meter) *socket {
 	KeepUnsentSmall(raw)
 	s := &socket{Conn: quiet.Conn(raw), raw: raw}
-	_, s.roundTrip = roundTrips(raw)
+	s.roundTrip = flowOf(raw).least
 	s.ration = io.LimitedReader{R: s.Conn, N: maxHandshakeBytes}
 	s.source = &s.ration
 	s.meter.Store(meter)
