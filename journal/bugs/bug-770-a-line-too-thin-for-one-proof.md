@@ -52,5 +52,6 @@ The simulator now drops a closed link's unsent bytes too. That alone makes `a-li
 
 **No refusal can end the rest.** An item that is logged in the instant before the line falls meets a healthy relay, which must accept it. It reaches a builder only under a proof of 128 KB. If the line can't carry that within the item's life, the item expires, as in a cut.
 Between that bound and today's 20 to 30 s there is still room: a relay could appeal without first losing a lone proof, and close its other links.
+Under `tc` at 120 kbit/s with a queue of 16 KB, an appeal got only about 45 kbit/s on real processes, and links still came up meanwhile. The relay dials nobody, so its peers' dials may be what takes the rest. That was not traced.
 
 **Expected failure:** `open/a-thin-line-outlasts-short-lives`.

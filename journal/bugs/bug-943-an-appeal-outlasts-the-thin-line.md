@@ -9,6 +9,28 @@ Before 770's fix that took 13 and 10.5 s, and 0 and 5 expired.
 
 **Why 770's fix stays.** Without it, that line alone cost 12 of 15 items. This also takes a builder that stops, or is hostile, within one call.
 
-**Left to try.** End a call in which the kernel has had no byte acknowledged for a few seconds. A timer on writes won't do, since a proxy or the peer's buffers can take a whole request at once. Nothing was built.
+**Fix, in part.** The relay asks its kernel how the call fares (`p2p/stall.go`). If for 4 s no byte has been acknowledged, received or in flight, the builder's machine has all that was sent, and the builder has stopped.
+The call ends, and on a choked line the next builder is called at once, with no more time. That call finds out whether the line is well.
+Silence counts only if the call's own round trips have varied by 100 ms, which shows that its acknowledgements come from beyond a queue.
 
-**Test.** `TestALineThatRecoversIsNotLeftToAnAppealWhoseBuilderHasStopped` is expected to fail.
+Real processes: three relays and four builders. `tc` holds one relay's uplink to 120 kbit/s, and lives are 55 s. After an appeal has run out of time, the next one's builder is paused in the middle of the call, and the line recovers.
+
+| | runs | `replicated` again after | expired, of those that had 12 s to live at the recovery |
+| --- | --- | --- | --- |
+| before | 2 | 23 and 24 s | 16 and 9 |
+| now | 3 | 8 s in each | 0 in each |
+
+In one run of each kind other items expired too, which were older. With no pause, no call was ended: at 60, 120 and 250 kbit/s under `tc`, and at 80 and 120 behind a proxy.
+
+**Tried, and not kept:** ending any call in which no byte has moved for 4 s. A TCP proxy before the thin line acknowledges most of a proof at once, and then seems silent for longer than that.
+Behind one, at 80 and 120 kbit/s, it ended two or three healthy calls in each of three runs.
+
+**Cost.** A builder that takes over 4 s to answer such a call's list is passed over, where it had 16 s.
+
+**Still open.** The relay waits out the call as before if a proxy hides the line (31 to 33 s in three runs, with an earlier form of the fix or none), if the builder's machine is dead, so that bytes stay in flight, if a hostile builder reads slowly, and on macOS.
+If the line stays thin, the stopped builder's kernel goes on taking bytes, and the fix did not act in two such runs. The simulator has no kernel, and reports no stall.
+
+**Left to try.** Have the builder tell of its progress in the call, which needs a new protocol version.
+
+**Tests.** `TestAnAppealStallsOnlyIfItLeavesItsThinLineIdle`, `TestAFlowCountsTheBytesOfBothDirections` and `TestAnAppealThatStallsOnAChokedLineIsFollowedAtOnceByOneAsLong`. Only the runs above join those parts.
+`TestALineThatRecoversIsNotLeftToAnAppealWhoseBuilderHasStopped` is still expected to fail.
