@@ -150,7 +150,7 @@ func (c *chainSeat) wantedFeeds() (relays []genesis.Node) {
 // follow tells the engine, from the loop, what the mesh knows: the chain, and the
 // machine's time, which peers have confirmed and the wall clock may contradict.
 func (c *chainSeat) follow(f *follower.Follower) {
-	if fork := c.app.Fork(); fork != "" && f.Forked() == "" && c.builder.Tally().Witnessed().Height() > c.firm.saved.Load().Height { // so both are witnessed
+	if fork := c.app.Fork(); fork != "" && f.Forked() == "" && c.rivalWitnessed() {
 		f.Halt(fork)
 	}
 	now, tally := c.now(), c.builder.Tally()
@@ -175,6 +175,13 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	at := c.builder.Time(now)
 	age := at.Sub(max(tally.CurrentAsOf(at), at.Add(-time.Hour)))
 	c.currentUntil.Store(int64(now.Steady - age + c.opts.Genesis.Tick().Of(currentFor)))
+}
+
+// rivalWitnessed reports whether the branch that the builder has leapt to is witnessed, as the firm batch is.
+// The builders' word is needed too, since a keeper that spares its own batches gives the tally no notice of that branch.
+func (c *chainSeat) rivalWitnessed() bool {
+	tally := c.builder.Tally()
+	return tally.Witnessed().Height() > c.firm.saved.Load().Height || tally.Attest(c.app.Rival)
 }
 
 // servable is how far a witnessed chain may be served. One that may be of another branch than the firm batch has to wait.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -32,7 +33,17 @@ func (v *Validator) forks(height uint64, hash item.Hash) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.ancestry.fork = fmt.Sprintf("%v: batch %d is witnessed as %v, and batch %d comes after %v", chain.ErrForked, height, firm, height+1, hash)
+	v.ancestry.rival = true
 	return true
+}
+
+// Rival reports whether a mark names a batch that hashes show to be of another branch than the firm batch.
+func (v *Validator) Rival(m wire.Mark) bool {
+	head, linked := v.Head(m.Height)
+	hash := head.Hash()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.ancestry.rival && linked && m.Hash == [wire.MarkBytes]byte(hash[:])
 }
 
 // foresee follows a trail down to the firm batch before any of its heads displaces the builder's own.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -225,6 +226,13 @@ func meetAFork(t *testing.T, setAside bool) {
 		fixture.Must(0, r.v.Finalize(r.notice(r.chain[tipHeight])))
 		defer r.run(t)()
 		time.Sleep(time.Minute)
+		rival := func(head chain.Head) bool {
+			hash := head.Hash()
+			return r.v.Rival(wire.Mark{Height: head.Height, Time: head.Time, Hash: [wire.MarkBytes]byte(hash[:])})
+		}
+		if !rival(r.chain[tipHeight].Head) || rival(own[len(own)-1].Head) || rival(r.chain[1].Head) {
+			t.Error("it can't tell the other branch's tip from its own batches, or from one that both have")
+		}
 		for _, d := range own {
 			if setAside && d.Head.Height > forkHeight { // as the keeper does if its ledger is already at the firm batch
 				_, _ = r.v.keep(t.Context(), r.chain[d.Head.Height].Head)

@@ -40,6 +40,7 @@ type ancestry struct {
 	// severedAt is a height whose head a quorum of the builders lack, and no relay has given; or 0.
 	severedAt uint64
 	fork      string // see Fork
+	rival     bool   // the evidence is of this stretch: the builder has not leapt since
 
 	walking  sync.Mutex    // for one step down
 	fetching chan struct{} // holds a token during a search
@@ -60,7 +61,7 @@ func (v *Validator) crown(n *chain.Notice) {
 	if a.earlier == (stretch{}) {
 		a.earlier = a.stretch
 	}
-	a.stretch = stretch{n.Head, n.Head}
+	a.stretch, a.rival = stretch{n.Head, n.Head}, false
 	select {
 	case a.leapt <- struct{}{}:
 	default:
