@@ -276,3 +276,31 @@ func TestAForkThatLeavesNeitherSideAQuorumRaisesTheAlarm(t *testing.T) {
 		t.Errorf("no builder names the rival, whose commit any peer may have kept, and it says %q", relay.Alarm())
 	}
 }
+
+func TestAnEvenForkRaisesTheAlarmThoughTheShorterBranchHasAnAmendment(t *testing.T) {
+	meet := func(witnessed, named uint64) *node {
+		town, own, other := newTown([2]int{builder, victim}), history(0, 8), history(time.Minute, 5, 3)
+		for _, n := range other.Notices[1:] {
+			town.nodes[builder].Finalized(core.Finalized{Notice: n})
+		}
+		town.nodes[builder].Adopt(other.Trust)
+		n := town.nodes[victim]
+		n.Follower = follower.New(core.Config{Genesis: network.Genesis, Self: victim, Commits: byRoster{}}, func(e core.Effect) {
+			town.queue = append(town.queue, func() { town.perform(victim, e) })
+		})
+		n.Recall(own.Notices[8])
+		if witnessed > 0 {
+			n.Rely(own.Notices[witnessed].Head.Checkpoint())
+		}
+		n.Heed(splitJury{&jury{builder: town.nodes[builder], named: named}})
+		town.now = other.Time
+		town.tick(2 * stallTicks)
+		return n
+	}
+	if meet(8, 5).Forked() == "" {
+		t.Error("both branches are witnessed, and the relay raises no alarm")
+	}
+	if meet(8, 0).Forked() != "" || meet(0, 5).Forked() != "" {
+		t.Error("only one branch is witnessed, and the relay says that the chain has forked")
+	}
+}

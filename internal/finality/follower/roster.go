@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
@@ -163,6 +164,7 @@ func (h *Follower) amendmentChecked(c Checked) Outcome {
 	}
 	var amended chain.Trust
 	if amended, c.err = h.trust.Amended(c.roster, h.now); c.err != nil {
+		h.noteRivalAmendment(c.roster)
 		if c.from.unread = nil; h.suspect(c.from) && h.compareAmendment(c.from, c.roster) {
 			return Outcome{}
 		}
@@ -171,4 +173,13 @@ func (h *Follower) amendmentChecked(c Checked) Outcome {
 	h.trust = amended.After(h.tip).Dated(h.now)
 	h.pullAmendment()
 	return Outcome{}
+}
+
+// noteRivalAmendment treats the block of a refused amendment as it would that block's notice, whose commit is the same.
+// No later notice of its branch can be checked, so the node may meet no other rival.
+func (h *Follower) noteRivalAmendment(r *roster.Roster) {
+	if encoded, err := r.Amendments()[r.Number()-1].Certificate.Read(); err == nil {
+		certificate := codec.NewReader(encoded)
+		h.refuses(chain.ReadHead(&certificate))
+	}
 }
