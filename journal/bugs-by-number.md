@@ -520,3 +520,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1062](bugs/bug-1062-no-voucher-after-a-missed-batch.md) | a builder that missed a batch vouches for none of the items that follow it | open |
 | [1070](bugs/bug-1070-a-halt-after-the-cure-for-a-fork.md) | the steps for a fork could end in a halt | closed |
 | [1085](bugs/bug-1085-the-outside-check-drains-too-early.md) | the outside check drained relays that could not hand on yet | closed |
+| [1090](bugs/bug-1090-a-forked-builder-is-ready.md) | a builder that had found a fork was ready for two minutes | closed |
+| [1091](bugs/bug-1091-an-even-fork-with-an-amendment.md) | an even fork raised no alarm if the shorter chain had an amendment | closed |
