@@ -6,7 +6,7 @@
 
 **Cause.** The alarm waited for the builder's tally to have a witnessed notice of the other branch. Since the fix of [bug 985](bug-985-a-fork-costs-the-last-decided-batches.md), the keeper stops before it overwrites the builder's own batches, so the tally got no such notice.
 
-**Fix.** The alarm also comes when a quorum of the builders name as witnessed a head that hashes show not to descend from the builder's own witnessed batch. The keeper is unchanged. On real processes the alarm came within 1 s in three runs of three.
+**Fix.** The alarm also comes when a quorum of the builders name as witnessed a head that hashes show not to descend from the builder's own witnessed batch. The keeper is unchanged. On real processes the alarm came in about 1 s in five runs of five.
 
 **Cost.** None known. Without a quorum on the other branch, this rule raises no alarm.
 
