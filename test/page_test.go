@@ -82,6 +82,7 @@ func TestAVisitorKillsAndRestartsNodes(t *testing.T) {
 		click(`#mode [value=power]`), click(`.node.relay`), click(`.node.builder`),
 		`all(".node.down").length == 2 && !all("#halted")[0].hidden && all("#pending-title")[0].textContent.includes("no builder")`,
 		// The other relays go on accepting, with no builder to pass anything to.
+		`(window.before = ` + fates + `[0]) > 0`, fates + `[0] >= window.before + 8`,
 		fates + `[2] >= 8 && (window.accepted = ` + fates + `[0]) > 0`,
 		click(`#down button`), `all(".node.down").length == 1`, click(`.node.down`),
 		`all(".node.unready").length == 0`,

@@ -87,7 +87,7 @@ func (p *Page) probe(ctx context.Context, relay genesis.Node) {
 
 	patience, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
-	if _, err := p.nodes[relay].Submit(patience, s.Body, s.Proof); err != nil {
+	if _, err := p.nodes[relay].Submit(patience, s.Body, s.Proof); !accepted(err) {
 		return
 	}
 	p.update(func(s *state) { s.Fates.Accepted++ })
@@ -100,6 +100,12 @@ func (p *Page) probe(ctx context.Context, relay genesis.Node) {
 			pending.end(s, builder)
 		}
 	})
+}
+
+// accepted reports whether an answer says that the relay has logged the item, and carries it.
+func accepted(err error) bool {
+	problem := client.AsProblem(err)
+	return err == nil || problem != nil && problem.Code == "unconfirmed"
 }
 
 // trace counts an accepted item's fate.
