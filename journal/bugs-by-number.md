@@ -523,3 +523,6 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1085](bugs/bug-1085-the-outside-check-drains-too-early.md) | the outside check drained relays that could not hand on yet | closed |
 | [1090](bugs/bug-1090-a-forked-builder-is-ready.md) | a builder that had found a fork was ready for two minutes | closed |
 | [1091](bugs/bug-1091-an-even-fork-with-an-amendment.md) | an even fork raised no alarm if the shorter chain had an amendment | closed |
+| [1092](bugs/bug-1092-an-idle-builder-replays-old-items.md) | an idle builder replayed old items to a subscriber that came from another | closed |
+| [1093](bugs/bug-1093-an-archive-that-once-pruned.md) | an archive that had once pruned took a later loss for pruning | closed |
+| [1094](bugs/bug-1094-the-follower-misses-a-sealed-payment.md) | with no chain, the follower misses a payment that was sealed during a gap | open |

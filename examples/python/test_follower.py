@@ -51,3 +51,28 @@ def test_it_prints_what_was_pending_and_what_the_stream_missed(monkeypatch: pyte
     monkeypatch.setattr(sys, "argv", ["follow_pool.py", "builder", SHOP])
     with pytest.raises(InterruptedError):
         runpy.run_path(str(Path(__file__).with_name("follow_pool.py")), run_name="__main__")
+
+
+@pytest.mark.xfail(reason="bug 1094", raises=AssertionError, strict=True)
+def test_with_no_chain_it_prints_what_was_sealed_during_a_gap(monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]) -> None:
+    def stream() -> Iterator[bytes]:
+        yield frame(b"alive")
+        sealed.append(item("missed", 1))
+        yield frame(b"gap", b'{"reason": "restart", "missed": 0}')
+        yield frame(b"alive")
+        raise InterruptedError
+
+    def builder(request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/v1/stream/bodies":
+            return httpx.Response(200, headers={"Content-Type": "application/vnd.tidewater.frames"}, content=stream())
+        included = {"items": sealed, "searched": {"from_height": 1, "to_height": len(sealed)}}
+        return httpx.Response(200, json={"/v1/status": {"ready": True, "height": len(sealed)}, "/v1/pool": {"items": []}, "/v1/items": included}[request.url.path])
+
+    sealed: list[dict[str, object]] = []
+    http = httpx.Client(transport=httpx.MockTransport(builder))
+    monkeypatch.setattr(httpx, "Client", lambda: http)
+    monkeypatch.setattr("time.monotonic", lambda: 1.0)
+    monkeypatch.setattr(sys, "argv", ["follow_pool.py", "builder", SHOP])
+    with pytest.raises(InterruptedError):
+        runpy.run_path(str(Path(__file__).with_name("follow_pool.py")), run_name="__main__")
+    assert capsys.readouterr().out.startswith("missed")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"sync"
@@ -265,10 +266,12 @@ func (f *Feed) read(p *place) ([]*event, <-chan struct{}) {
 	var out []*event
 	if p.restarted || p.after < f.dropped {
 		gap := client.Gap{Reason: "slow", Missed: f.dropped - p.after}
-		if p.restarted {
+		stale := 0
+		if p.restarted { // it may have had the same items elsewhere, and forgotten them. An idle feed has dropped nothing
 			gap = client.Gap{Reason: "restart"}
+			stale = sort.Search(len(f.events), func(i int) bool { return time.Since(f.events[i].born) <= feedAge })
 		}
-		*p = place{after: f.dropped}
+		*p = place{after: f.dropped + uint64(stale)}
 		e := plainEvent("gap", gap)
 		e.feed, e.number = f, p.after
 		out = append(out, e)

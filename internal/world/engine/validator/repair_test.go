@@ -299,3 +299,23 @@ func TestBatchesAreKeptFromWhenTheyWereServedThoughThatIsNotOnTheDisk(t *testing
 		}
 	})
 }
+
+func TestAnArchiveThatHasFetchedWhatItOncePrunedWouldMissThatAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		for height := 1; height <= tipHeight; height++ {
+			r.store(t, r.chain[height])
+		}
+		r.restart()
+		r.v.applied, r.v.keeper.base = tipHeight, tipHeight-1
+		r.v.retention.pruned = tipHeight
+		r.v.saveServings()
+		r.v.retention.pruned = 0
+		stop := r.run(t)
+		time.Sleep(5 * time.Minute)
+		stop()
+		if r.v.loadServings(); r.v.unmissed() > 1 {
+			t.Errorf("it has %v, and its next life would take a loss below %d for pruning", r.v.Batches.Heights(), r.v.unmissed())
+		}
+	})
+}

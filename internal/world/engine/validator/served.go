@@ -45,8 +45,12 @@ func (v *Validator) tendServings() {
 	for len(s.lately) > 0 && time.Since(s.lately[0].since) >= core.StoryRetention {
 		s.long, s.lately = s.lately[0].height, s.lately[1:]
 	}
+	stored := v.Batches.Heights()
 	v.mu.Lock()
 	v.retention.servedLong = s.long
+	if v.Keep == 0 && len(stored) > 0 { // what an archive has fetched again is no longer pruned
+		v.retention.prunedBefore = min(v.retention.prunedBefore, stored[0])
+	}
 	v.mu.Unlock()
 	if tip := v.Tip(); tip != nil {
 		v.prune(tip.Head)
