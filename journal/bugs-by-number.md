@@ -516,6 +516,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1055](bugs/bug-1055-nginx-stays-with-a-paused-relay.md) | nginx keeps a client with a relay that is paused or cut off | open |
 | [1056](bugs/bug-1056-unfinished-uploads-fill-nginx.md) | one client's unfinished uploads fill nginx | open |
 | [1057](bugs/bug-1057-the-page-stops-counting.md) | the live page counted nothing that was accepted during a halt | closed |
+| [1058](bugs/bug-1058-the-gate-did-not-wait-for-its-tools.md) | the gate began its tests before their tools were installed | closed |
 | [1060](bugs/bug-1060-a-pull-before-the-keys.md) | a builder that had just started dropped relays' pulls for their secrets | closed |
 | [1061](bugs/bug-1061-refused-as-a-relay-turns-ready.md) | a relay can refuse new items just as it turns ready | open |
 | [1062](bugs/bug-1062-no-voucher-after-a-missed-batch.md) | a builder that missed a batch vouches for none of the items that follow it | open |

@@ -8,4 +8,4 @@
 
 **Fix.** A reader whose cursor is from another process is told of the gap as before, and then gets only the events of the last two minutes.
 
-**Test.** `TestAReaderFromAnotherBuilderIsReplayedNothingOldByAnIdleOne` fails without the fix.
+**Test.** `TestAReaderFromAnotherBuilderIsReplayedNothingOldByAnIdleOne` fails without the fix. The first case now prints the payment once.
