@@ -132,6 +132,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
+| [checks-at-1ab9455](checks-at-1ab9455.md) | What did the last independent tests find, and why did the gate fail by chance? |
 | [checks-at-d87160f](checks-at-d87160f.md) | What did three more independent tests find, and what did the fixes from 910 up cost? |
 | [checks-at-2a9c06a](checks-at-2a9c06a.md) | Why did two steps of the long tier fail, and what did three independent tests find? |
 | [checks-at-37165cf](checks-at-37165cf.md) | What did the fixes of the bugs from 600 up cost the main job, and what is not traced? |

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,11 +12,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -37,15 +40,33 @@ func newDyingRelay(t *testing.T, answers bool) *dyingRelay {
 			submission := fixture.Must(io.ReadAll(r.Body))
 			r.Body = io.NopCloser(bytes.NewReader(submission))
 			d.sent <- submission[:len(submission)-proof.Size]
-			if d.dead.Store(len(d.sent) == 1); d.dead.Load() && !answers {
-				proxy.ServeHTTP(httptest.NewRecorder(), r)
-				panic(http.ErrAbortHandler)
+			if d.dead.Store(len(d.sent) == 1); d.dead.Load() {
+				answer := outlastRefusals(proxy, r, submission)
+				if !answers {
+					panic(http.ErrAbortHandler)
+				}
+				maps.Copy(w.Header(), answer.Header())
+				w.WriteHeader(answer.Code)
+				_, _ = answer.Body.WriteTo(w)
+				return
 			}
 		}
 		proxy.ServeHTTP(w, r)
 	}))
 	t.Cleanup(d.Close)
 	return d
+}
+
+// outlastRefusals sends a submission until the relay has room for it, since a relay that is short of cores may rightly refuse.
+func outlastRefusals(relay http.Handler, r *http.Request, submission []byte) *httptest.ResponseRecorder {
+	for {
+		answer := httptest.NewRecorder()
+		r.Body = io.NopCloser(bytes.NewReader(submission))
+		relay.ServeHTTP(answer, r)
+		if answer.Code != http.StatusTooManyRequests && answer.Code != http.StatusServiceUnavailable || !wait.For(r.Context(), 200*time.Millisecond) {
+			return answer
+		}
+	}
 }
 
 func fillIn(ctx context.Context, t *testing.T, relay, prover string) {

@@ -1,0 +1,33 @@
+# Checks at 73a4f2b and 1ab9455
+
+## Independent tests of 73a4f2b, on real processes
+
+Those of the clients and of the operator's tools found bugs 1053 to 1056 and 1090 to 1094. They also upgraded networks of 594437d and dc2b026 under load, went back, and wiped and restored each kind of node, with no loss.
+
+A third checked its own record of eleven runs against the promises, under kills, pauses, cuts, wipes, restores, damage and full disks. It ended without a report. Its table, which covers six of those runs, has 67 rows kept, 4 flagged and 80 not judged. No run's checker reported a lost item.
+
+## Seen, and not traced
+
+- With a full disk, a relay once called an item `covered` 3 s after its batch was final, and once refused a submission `after` an item that it had replicated.
+- In three runs, 26 submissions of about 40,000 were answered late or not at all. In two, 13 were refused with no fault, and 48 fates were not told with no fault. The runs shared five cores.
+- Four early runs had hundreds of fates flagged as open. The checker took `unknown` for open, and the runs after its correction had none.
+- With `keep_batches = 10`, a builder that passed `/syncz` said 404 for batches over 300 heights back. Those that were read look like ordinary pruning.
+- After the cure for a fork, a relay said 404 for one or two items of the chosen chain, in two runs of four.
+- With no chain, `send_bulk.py` sends only its first bundle, and goes on advising a rerun.
+- A follower that started while its builder was out of reach once skipped payments that were included before it got through.
+- Since the fix of bug 990, no test fails if `MayBeAlive` loses its clause for clocks. The clause may be needless now.
+
+## Tests that failed by chance in the gate
+
+| test | cause |
+| --- | --- |
+| a property of far dates | Bug 1052. After its fix that property passed 150,000 cases. The other 48 in the main module passed 10,000 each, and one 3,417. |
+| killing nodes on the live page | Bug 1057. |
+| loading the example page | Bug 1058. |
+| a relay that dies after its answer | At a load of 350 the page never said that the relay had its item. By reading, the stand-in died after the first answer even if that was a refusal. It now sends until the real relay has accepted. The assertions are unchanged. |
+
+## Cost
+
+`bench --for 20s` on real processes, alternately, three times each. The p99 of a tick's work was 108.7, 113.1 and 110.0 ms at 594437d, and 115.9, 114.6 and 111.2 at 1ab9455. The medians differ by 4%.
+
+Simulated at 632a5fd, `sharded.toml` passes with a p99 wait of 2.72 ticks.
