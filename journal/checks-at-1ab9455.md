@@ -4,15 +4,16 @@
 
 Those of the clients and of the operator's tools found bugs 1053 to 1056 and 1090 to 1094. They also upgraded networks of 594437d and dc2b026 under load, went back, and wiped and restored each kind of node, with no loss.
 
-A third checked its own record of eleven runs against the promises, under kills, pauses, cuts, wipes, restores, damage and full disks. It ended without a report. Its table, which covers six of those runs, has 67 rows kept, 4 flagged and 80 not judged. No run's checker reported a lost item.
+A third checked its own record of eleven runs against the promises, under kills, pauses, cuts, wipes, restores, damage and full disks. In about 437,000 items and 1,182 faults, no confirmed item was lost and no final answer was false. It found 56 rows kept, 19 kept in part, one with a lead, and one broken once. It did not judge 74, nor play hostile nodes, wrong clocks, power cuts or the rated load.
 
 ## Seen, and not traced
 
 - With a full disk, a relay once called an item `covered` 3 s after its batch was final, and once refused a submission `after` an item that it had replicated.
-- In three runs, 26 submissions of about 40,000 were answered late or not at all. In two, 13 were refused with no fault, and 48 fates were not told with no fault. The runs shared five cores.
+- In three runs, 26 submissions of about 40,000 were answered late or not at all. In two, 13 were refused with no fault, and 48 fates were not told with no fault. The late answers, refusals and fates came on a starved machine with syncs of 155 ms, and not on tmpfs. The unanswered ones were at a relay that was joining.
 - Four early runs had hundreds of fates flagged as open. The checker took `unknown` for open, and the runs after its correction had none.
 - With `keep_batches = 10`, a builder that passed `/syncz` said 404 for batches over 300 heights back. Those that were read look like ordinary pruning.
 - After the cure for a fork, a relay said 404 for one or two items of the chosen chain, in two runs of four.
+- After the cure for an even fork, items of the losing chain's relays [can wait for over 50 s](reviews/review-of-fork-alarms-and-recalled-words.md#what-did-not), and be included out of order. The same page has chance failures of the step `forks`.
 - With no chain, `send_bulk.py` sends only its first bundle, and goes on advising a rerun.
 - A follower that started while its builder was out of reach once skipped payments that were included before it got through.
 - Since the fix of bug 990, no test fails if `MayBeAlive` loses its clause for clocks. The clause may be needless now.

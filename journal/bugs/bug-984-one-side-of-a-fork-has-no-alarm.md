@@ -9,6 +9,8 @@
 **Fixed in part.** A builder goes on pledging after the alarm. From 24 ticks after its start it names the witnessed batch on its disk, so a start that finds its relays is as before. What an alarm takes has not changed. On real processes, with the earlier chain the longer, all eight nodes had the alarm in four runs of four, and the cure worked for either chain.
 
 **Cost.** Both sides of such a fork now stop. A quorum of restarted builders can tell a relay that a batch is final while most relays are away, but only one that each had already taken as witnessed.
+After a fork that may be the abandoned chain's batch. [An independent test](../reviews/review-of-fork-alarms-and-recalled-words.md#what-did-not) restored three builders of four to such a chain, and wiped every relay. Relays then gave final answers from it, where before they had the alarm. No test in the repository shows that yet.
+The fix stays, since that case takes a fork, a quorum of wrong disks and the loss of every relay's, and one builder still has the alarm. Without the fix an even fork could leave every node serving, with no alarm at all.
 
 **What is left.** If the earlier chain is the shorter, its nodes take the later chain's tip before they can tell, and stop offering their own. So nodes of the later chain seldom see a rival's commit, and after a restart they can't tie one to their witnessed batch. They stay ready, though a restarted relay may say `neither is witnessed`. A builder of the earlier chain may have no alarm either, since it waits for the later one to be witnessed. In every run on real processes, at least one relay of the earlier chain had the alarm.
 
