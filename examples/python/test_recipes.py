@@ -203,15 +203,16 @@ def test_a_stream_leaves_a_builder_that_is_not_ready(kind: str, tmp_path: Path, 
 
 def test_nginx_takes_no_node_away_for_a_request_that_broke_its_connection(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     class Fussy(BaseHTTPRequestHandler):
-        """It hangs up on a submission, as a node can on a bad header and a long body."""
+        """It hangs up on a submission, as a node can on a bad header and a long body, and on a path that a node would redirect."""
 
         def do_POST(self) -> None:
             self.close_connection = True
 
         def do_GET(self) -> None:
-            self.send_response_only(200)
-            self.end_headers()
-            self.wfile.write(b'{"ready": true}')
+            if "//" not in self.path:
+                self.send_response_only(200)
+                self.end_headers()
+                self.wfile.write(b'{"ready": true}')
 
     monkeypatch.chdir(tmp_path)
     with ExitStack() as stack:
@@ -224,3 +225,5 @@ def test_nginx_takes_no_node_away_for_a_request_that_broke_its_connection(tmp_pa
             with httpx.Client(base_url=f"http://{front}", timeout=PATIENCE_S, trust_env=False) as client:
                 assert [client.post("/v1/items").status_code for _ in nodes] == [502] * len(nodes)
                 assert client.get("/v1/status").status_code == 200
+        for path in "/v1//stream", "/v1/stream":
+            assert httpx.get(f"http://{proxy.builder}{path}", timeout=PATIENCE_S, trust_env=False).status_code == 200

@@ -7,6 +7,7 @@
 **Cause.** A node answers such a request with 400, and closes with the body unread, which resets the connection. By default nginx takes a node away from all clients for 10 s after one failure. The sender then moves to the next node.
 
 **Fix.** `max_fails=0` for relays and builders, so a failure affects only its own request. Streams still count failures, since they must get past silent builders, so there nginx refuses a body.
+[A test of that fix](../reviews/bugs-1051-1053-1054.md) still shut out streams: a builder's redirect of `/v1//stream` with a long query overflowed nginx's buffer. nginx now passes on the cleaned path, which needs no redirect.
 
 **Cost.** While a node's machine is silent, each request of its clients waits 2 s for a connection before it goes to the next node.
 
