@@ -29,45 +29,22 @@ type Vouching struct {
 //
 // Invariant: a network that keeps promise 3 shows no lag, and builders short of two thirds can't feign one, however slow or hostile.
 // Nor is a cut one, since each side must go on accepting. So a segment's wait counts only from the first sign of the builders after it left.
-// A block that was sealed before the segment left may be old news, from the relay's own side of a cut. It is a sign only if fresh news follows within the wait.
 type lag struct {
-	lateAt  time.Duration
-	height  uint64
-	signs   []time.Duration // the ticks that had one, while the oldest segment has waited
-	freshAt time.Duration   // the last of those that was no old news
-	until   time.Duration
-}
-
-// tip is the last block that the relay has heard of.
-type tip struct {
+	lateAt time.Duration
 	height uint64
-	age    time.Duration
+	signs  []time.Duration // the ticks that had one, while the oldest segment has waited
+	until  time.Duration
 }
 
-// note is for each tick. A relay that refuses has no segments to measure by, so a lag is remembered for a shortage's delivery.
-func (l *lag) note(v Vouching, last tip, now time.Duration, tick set.Cadence) {
-	voucher, block := v.LateAt != l.lateAt, last.height != l.height
-	if voucher || block {
-		l.lateAt, l.height, l.signs = v.LateAt, last.height, append(l.signs, now)
+// note is for each tick, and is told the chain's height. A relay that refuses has no segments to measure by, so a lag is remembered for a shortage's delivery.
+func (l *lag) note(v Vouching, height uint64, now time.Duration, tick set.Cadence) {
+	if v.LateAt != l.lateAt || height != l.height {
+		l.lateAt, l.height, l.signs = v.LateAt, height, append(l.signs, now)
 	}
-	if voucher || block && last.age < v.Waited {
-		l.freshAt = now
-	}
-	overdue := func(sign time.Duration) bool { return now-sign >= tick.Of(vouchedWithin) }
-	l.signs = slices.DeleteFunc(l.signs, func(at time.Duration) bool {
-		return at <= now-v.Waited+tick.Of(signOnItsWay) || at > l.freshAt && overdue(at)
-	})
-	if len(l.signs) > 0 && overdue(l.signs[0]) {
+	l.signs = slices.DeleteFunc(l.signs, func(at time.Duration) bool { return at <= now-v.Waited+tick.Of(signOnItsWay) })
+	if len(l.signs) > 0 && now-l.signs[0] >= tick.Of(vouchedWithin) {
 		l.until = now + tick.Of(shortageDelivery)
 	}
-}
-
-func (in *Ingress) tip() tip {
-	n := in.mesh.Chain().Tip()
-	if n == nil {
-		return tip{}
-	}
-	return tip{height: n.Height(), age: in.mesh.Time().Sub(n.Head.Date())}
 }
 
 // judgeLag refuses, while the builders are behind, an item that would not outlive a shortage's delivery and the two blocks in which it is then owed.
