@@ -14,6 +14,7 @@ A third checked its own record of eleven runs against the promises, under kills,
 - With `keep_batches = 10`, a builder that passed `/syncz` said 404 for batches over 300 heights back. Those that were read look like ordinary pruning.
 - After the cure for a fork, a relay said 404 for one or two items of the chosen chain, in two runs of four.
 - After the cure for an even fork, items of the losing chain's relays [can wait for over 50 s](reviews/review-of-fork-alarms-and-recalled-words.md#what-did-not), and be included out of order. The same page has chance failures of the step `forks`.
+- At d6910f5, `conformance/run chained-with-after` broke row 23 with one `not_ready` in 531 requests, while a relay searched for an item. That is the symptom of bug 1061. Other tests were running.
 - With no chain, `send_bulk.py` sends only its first bundle, and goes on advising a rerun.
 - A follower that started while its builder was out of reach once skipped payments that were included before it got through.
 - Since the fix of bug 990, no test fails if `MayBeAlive` loses its clause for clocks. The clause may be needless now.
