@@ -75,7 +75,7 @@ Someone else ran the ledger's random tests of leaps, gaps and censuses with only
 
 **Attacked** by a tester who did not write it. The recount in ranges was only read, since it takes over four million items. No fault was found.
 
-**Left to try.** Trace the 3, in `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. Then: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes.
+**Left to try.** Trace the 3, in `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. Then: inputs for what is about to expire in place of others, and not beside them. [Two other ideas](#a-backlog-ahead-of-fresh-segments) are below.
 
 **Attacked** by a tester who did not write it. On real processes three relays of six were cut off twice, for 85 and 90 s, under a load of a few dozen items a second; the second time all builders and the cut-off relays also restarted just after the heal. Every acknowledged long-lived item was included, and no answer was wrong. That is far below full size, and lateness and memory were not measured.
 
@@ -109,3 +109,22 @@ But the relays refused 45,000 of 61,000 items, nearly all of which would have be
 
 **A cap by an item's life is kept,** as [bug 960](bug-960-short-lives-are-taken-while-builders-lag.md): short lives are refused while new segments are late, whatever holds those up.
 No cap reaches the backlog's own expiries at full size. Those are of its oldest rows, which were accepted before any relay could know of the cut.
+
+## A backlog ahead of fresh segments
+
+**Tried, and not kept.** If an origin had a late segment that would not live until the next block, the proposer put that origin's fresh segments last, unless they were overdue or could not wait either. It saved no item.
+
+| simulated, one run each | accepted | expired without it | with it |
+| --- | --- | --- | --- |
+| 56 of 64 relays cut off for 50 s, at 11,000 items/s, with lives of 62 to 68 s | 725,064 | 0 | 0 |
+| the same, with lives of 57 to 60 s | 725,064 | 0 | 0 |
+| `sharded-long-cut` with 200 relays, 7 builders, 2 shards, a twentieth of the load and rating, seed 1, and lives of 40 to 50 s | 47,372 | 244 | 244 |
+
+With its own seed and lives, and without the trial, that smaller network had no late pair and lost nothing. The full size was not played, since [a quarter of it passed 35 GB](../builders-under-siege.md#what-to-try-next).
+
+**The 244 were traced.** Every builder had covered them all within 0.7 s of the heal, at 38 s. The next block was dated 45.8 s, and its fold reached every segment with an item that could not wait.
+
+- 228 expired before that date. Only an earlier block could save those, and at such intervals [bug 41](bug-41-items-that-no-block-can-include.md) says why there is none: hostile turns would come faster than a builder's memory allows.
+- 16 expired in the 0.9 s until the following block. They were of six relays that had turned squatter since they accepted them, and the proposer had left their segments out when it shared the block.
+
+Neither kind lived for two blocks after the heal. This does not tell what the 3 at full size were.
