@@ -33,3 +33,7 @@ A third checked its own record of eleven runs against the promises, under kills,
 `bench --for 20s` on real processes, alternately, three times each. The p99 of a tick's work was 108.7, 113.1 and 110.0 ms at 594437d, and 115.9, 114.6 and 111.2 at 1ab9455. The medians differ by 4%.
 
 Simulated at 632a5fd, `sharded.toml` passes with a p99 wait of 2.72 ticks.
+
+## The long tier, in part
+
+At d7853ba, with nothing else computing, its first 12 minutes passed: twelve scripts of the outside check, `chained-with-after` among them, and eight scenarios on real processes. It was stopped there.
