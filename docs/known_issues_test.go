@@ -45,7 +45,7 @@ func markedBugs(t *testing.T) map[string]string {
 }
 
 func TestTheKnownIssuesAreTheBugsThatAreExpectedToFail(t *testing.T) {
-	page, err := os.ReadFile("../README.md")
+	page, err := os.ReadFile("known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,7 +56,7 @@ func TestTheKnownIssuesAreTheBugsThatAreExpectedToFail(t *testing.T) {
 			t.Errorf("bug %s has no expected failure", bug)
 		}
 		delete(unlisted, bug)
-		if _, err := os.Stat(filepath.Join("..", journal)); err != nil {
+		if _, err := os.Stat(journal); err != nil {
 			t.Errorf("bug %s: %v", bug, err)
 		}
 	}

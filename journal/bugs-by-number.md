@@ -1,7 +1,7 @@
 # The bugs, by number
 
 A review at 2efa78f found the first 89, and numbered them worst first. The rest were found while those were mended.
-[The known issues](../README.md#known-issues) say what is left of each that is open.
+[The known issues](../docs/known-issues.md) say what is left of each that is open.
 
 | bug | | |
 | --- | --- | --- |

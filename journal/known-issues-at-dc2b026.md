@@ -1,6 +1,6 @@
 # The open bugs at dc2b026, in full
 
-The README had this list until it became three quarters of the page. [The README's end](../README.md#known-issues) has today's, one line each.
+The README had this list until it became three quarters of the page. [The README's end](../docs/known-issues.md) has today's, one line each.
 This copy keeps the cases and figures that those lines leave out. It is not kept up to date.
 
 | bug | lost data and wrong answers |
