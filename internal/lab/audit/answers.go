@@ -148,6 +148,7 @@ func (a *audit) countFate(item int32, e *entry) {
 		a.result.Undecided++
 	default:
 		a.result.Expired++
+		a.countExpiry(e)
 	}
 	if e.included == never && !a.owedByAnHonestRelay(item, e) {
 		a.result.Betrayed++

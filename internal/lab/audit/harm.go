@@ -37,6 +37,7 @@ var (
 		"an item was gone after its relay restarted",
 		"a relay forgot an item that it had accepted",
 		replicasLost,
+		passedOver,
 		"max_expired",
 	}
 )

@@ -11,7 +11,11 @@ import (
 // blocksToInclude is how many blocks after an item's deadline may pass before it is in one.
 const blocksToInclude = 2
 
-const missedTwoBlocks = "an item was not included within two blocks of its deadline"
+const (
+	missedTwoBlocks = "an item was not included within two blocks of its deadline"
+	// passedOver rests on what proposers were seen to hold, and on no deadline. So it fails a run on any machines.
+	passedOver = "a replicated item expired although two honest blocks followed its delivery"
+)
 
 // inclusionAudit checks that no honest item is given up. A block counts against an
 // item if its proposer's deadline under promise 3 had passed when it was sealed.
@@ -29,9 +33,11 @@ func (a *audit) checkNothingGivenUp(chain []*record.Batch) {
 			if s.outcome != record.Accepted || e.defect != scenario.Valid {
 				continue
 			}
-			if b := in.lastChanceMissed(e, &s); b != nil {
+			if b := in.lastChanceMissed(e, &s, in.owes); b != nil {
 				what := missedTwoBlocks
-				if a.expired(e) {
+				if in.lastChanceMissed(e, &s, in.passesOver) != nil {
+					what = passedOver
+				} else if a.expired(e) {
 					what += andExpired
 				}
 				a.found.add(Inclusion, what,
@@ -43,14 +49,14 @@ func (a *audit) checkNothingGivenUp(chain []*record.Batch) {
 }
 
 // lastChanceMissed returns the block by which an item was owed, if it was not in by then.
-func (in inclusionAudit) lastChanceMissed(e *entry, s *send) *record.Batch {
+func (in inclusionAudit) lastChanceMissed(e *entry, s *send, owes func(*record.Batch, *entry, *send) bool) *record.Batch {
 	first, _ := slices.BinarySearchFunc(in.chain, s.answered+in.coverWithin, func(b *record.Batch, t record.Time) int { return cmp.Compare(b.Timestamp, t) })
 	missed := 0
 	for _, b := range in.chain[first:] {
 		if e.included != never && e.height <= b.Height || e.expiry <= b.Timestamp {
 			break
 		}
-		if !in.owes(b, e, s) {
+		if !owes(b, e, s) {
 			continue
 		}
 		if missed++; missed == blocksToInclude {
@@ -69,16 +75,28 @@ func (in inclusionAudit) owes(b *record.Batch, e *entry, s *send) bool {
 		in.obstacles[pair] = obstacles
 	}
 	life := proposer.lifeAt(sealed)
-	if life < 0 || proposer.hostile <= max(b.Timestamp, min(b.Sealed, b.Seen)) {
+	if life < 0 || !in.honestlyProposed(b) {
 		return false
 	}
 	relay, within, covered := &in.world.nodes[s.relay], in.world.termsOf(s, b.Proposer).within, proposer.covered(s.item, sealed)
-	if s.replicated() && in.expired(e) && relay.hostile > e.expiry && after(covered, within) <= sealed && proposer.serving(covered, sealed) {
+	if in.passesOver(b, e, s) {
 		return true // though its relay may never be in reach again
 	}
 	deadline := obstacles.run(max(s.answered, proposer.lives[life].Started), within).deadline
 	// Whether a lost disk excuses an item that the proposer lacks is for promise 2 to say.
 	return deadline <= sealed && (relay.diskLoss(s, deadline) == nil || covered <= deadline && !in.onlyAHostileCopy(e, s, deadline))
+}
+
+func (in inclusionAudit) honestlyProposed(b *record.Batch) bool {
+	return in.world.nodes[b.Proposer].hostile > max(b.Timestamp, min(b.Sealed, b.Seen))
+}
+
+// passesOver reports whether an honest proposer had held, for as long as promise 3 allows, a replicated item that then expired.
+func (in inclusionAudit) passesOver(b *record.Batch, e *entry, s *send) bool {
+	sealed, proposer := min(b.Sealed, b.Timestamp), &in.world.nodes[b.Proposer]
+	covered := proposer.covered(s.item, sealed)
+	return s.replicated() && in.expired(e) && in.world.nodes[s.relay].hostile > e.expiry && in.honestlyProposed(b) &&
+		after(covered, in.world.termsOf(s, b.Proposer).within) <= sealed && proposer.serving(covered, sealed)
 }
 
 // onlyAHostileCopy reports whether all that builders have of a logged item, whose relay has lost its disk, can be a hostile relay's copy.

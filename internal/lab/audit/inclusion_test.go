@@ -23,7 +23,11 @@ func TestAReplicatedItemThatProposersHoldIsOwedThoughItsRelayStaysDead(t *testin
 	r, _ := dead()
 	r.blocks(2*second, 46*second).passes()
 	r, s := dead()
-	r.blocks(2*second, 46*second, s).breaks(Inclusion, missedTwoBlocks+andExpired)
+	r.blocks(2*second, 46*second, s).breaks(Inclusion, passedOver)
+	result, err := CheckSafety([]*record.Record{r.Record})
+	if err != nil || !slices.ContainsFunc(result.Violations, func(v Violation) bool { return v.What == passedOver && failsAVoidRun(v) }) {
+		t.Errorf("with no deadlines, or in a void run: %v, %v", result.Violations, err)
+	}
 }
 
 func TestAHostileRelaysCopyMakesNoLostItemOwed(t *testing.T) {

@@ -61,6 +61,8 @@ type Result struct {
 	// Betrayed is those of the last two that only hostile relays had accepted. No network
 	// can carry what its relay keeps to itself, so max_expired leaves them out.
 	Betrayed int `json:"accepted_by_hostile_and_not_included"`
+	// Expiries splits Expired, in a run with a chain.
+	Expiries Expiries `json:"expiries,omitempty"`
 
 	InvalidSent int            `json:"invalid_sent"`
 	Refusals    map[string]int `json:"refusals"` // of valid submissions, by code
@@ -210,7 +212,7 @@ func (a *audit) newResult() *Result {
 		Scenario: plan.Name, Seed: plan.Seed, Commit: seen.Run.Commit, Mode: seen.Run.Mode, Measured: seen.Run.Measured, Machines: seen.Run.Machines,
 		Prover: n.Prover, TickMs: int(a.tick), Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Chain: n.HasChain(), Rated: n.RatedItemsPerS,
 		Target: plan.Expect.Target, RelayInBound: a.target.relayIn, Disturbances: a.disturbances(), KnownBug: plan.KnownBug, RosterChanges: len(plan.Changes),
-		Warnings: []string{}, Refusals: map[string]int{}, Excuses: map[string]int{},
+		Warnings: []string{}, Refusals: map[string]int{}, Excuses: map[string]int{}, Expiries: Expiries{},
 	}
 	t := &r.Timeline
 	for _, series := range []*[]float64{

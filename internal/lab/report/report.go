@@ -130,6 +130,11 @@ func figures(r *audit.Result) []figure {
 		{"links", fmt.Sprintf("at most %d relays and %d builders a relay", links.RelayToRelays, links.RelayToBuilders)},
 		{"sets", fmt.Sprintf("at most %.1f KB a link and tick%s", float64(r.SetBytesMax)/1000, wholeSets(r))},
 	}
+	for _, told := range slices.Backward(audit.Told) {
+		if counts := r.Expiries[told]; len(counts) > 0 {
+			list = append(list, figure{"expired", breakdown(told+": ", counts)})
+		}
+	}
 	if b := r.Bundles; b.Sent > 0 {
 		list = append(list, figure{"bundles", fmt.Sprintf("%s items came in %s; before any wait, a client's core folds one for p50 %s, worst %s",
 			count(b.Items), count(b.Sent), ms(b.FoldMs.P50), ms(b.FoldMs.Max))})
