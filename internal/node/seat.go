@@ -172,12 +172,12 @@ func (n *node) listen(r *roster.Roster) (listeners []net.Listener, failures erro
 
 // guard spares the members' addresses, whose dials no flood from beside them may stop.
 func (n *node) guard(listener net.Listener) net.Listener {
-	return edge.Guard(listener, func(host netip.Prefix) bool {
+	return edge.Guard(listener, n.opts.Cores, func(host netip.Prefix) bool {
 		return slices.ContainsFunc(n.opts.Gateway.Proxies, host.Overlaps) || slices.ContainsFunc(n.currentRoster().Members(n.epoch()), func(m genesis.Member) bool {
 			address, err := netip.ParseAddrPort(m.Address)
 			return err == nil && host.Contains(address.Addr().Unmap())
 		})
-	})
+	}, n.log)
 }
 
 // address is the newest that the node's key has been given.

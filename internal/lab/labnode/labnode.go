@@ -14,7 +14,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"net"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -28,6 +27,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
 	"github.com/tidewater-chain/tidewater/internal/lab/tap"
 	"github.com/tidewater-chain/tidewater/internal/node"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -97,7 +97,7 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 	if spec.ProverAt != "" {
 		return serveProver(ctx, spec, g, prover, out)
 	}
-	clients, err := net.Listen("tcp", spec.API)
+	clients, err := edge.Listen(spec.API)
 	if err != nil {
 		return err
 	}
