@@ -9,12 +9,8 @@ import (
 	"sync"
 )
 
-// The versions of the protocol between peers that this build speaks. Two nodes
-// use the newest that both do. docs/protocol/links.md says when each must rise.
-const (
-	OldestProtocol = 7 // version 6 has other messages for searches, so the two can't share a network
-	Protocol       = 8
-)
+// Protocol is the one version of the protocol between peers that this build speaks. docs/protocol/links.md says when it must rise.
+const Protocol = 9
 
 // stamp is the commit as '.ci/run build' gives it to the linker. The toolchain's own
 // record is missing in a linked worktree, and wherever -buildvcs is off.

@@ -83,7 +83,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 	}
 	s := &handshaker{
 		genesis:  cfg.Genesis,
-		preamble: preamble{cmp.Or(cfg.Versions, Versions{version.OldestProtocol, version.Protocol}), cfg.Genesis.Network()},
+		preamble: preamble{cmp.Or(cfg.Versions, Versions{version.Protocol, version.Protocol}), cfg.Genesis.Network()},
 		signer:   cfg.Key.Signer(),
 		knocks:   &knocks{self: cfg.Self, key: cfg.Key.DialKey(), pairs: make(map[genesis.Node]*pair)},
 		twins:    &twins{self: cfg.Self, peers: make(map[genesis.Node]*runs)},

@@ -113,7 +113,7 @@ func (v *Validator) callForBatch(ctx context.Context, builder int, q query, requ
 			return nil, nil
 		case err == nil:
 			return all, nil
-		case rests, refused && had > 0: // an older release takes no offset
+		case rests, refused && had > 0: // what came so far may be a liar's, and longer than the batch, so it begins again
 		default:
 			return nil, err
 		}
