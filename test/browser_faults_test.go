@@ -69,9 +69,12 @@ func outlastRefusals(relay http.Handler, r *http.Request, submission []byte) *ht
 	}
 }
 
-func fillIn(ctx context.Context, t *testing.T, relay, prover string) {
+// noBuilder is a port that browsers never dial. With it, a payment whose relay has died stays open for as long as a test needs.
+const noBuilder = "http://127.0.0.1:9"
+
+func fillIn(ctx context.Context, t *testing.T, relay, builder, prover string) {
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
-		chromedp.SendKeys("[name=relay]", relay), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
+		chromedp.SendKeys("[name=relay]", relay), chromedp.SendKeys("[name=builder]", builder),
 		chromedp.SendKeys("[name=prover]", prover), chromedp.SendKeys("[name=target]", strings.Repeat("0a", 32)),
 		chromedp.SendKeys("[name=amount]", "6"), chromedp.SendKeys("[name=fee]", "3")))
 	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
@@ -80,7 +83,7 @@ func fillIn(ctx context.Context, t *testing.T, relay, prover string) {
 const sendLogged = `(all("[name=ack]")[0].value = "logged", all("button")[0].click(), true)`
 
 func pay(ctx context.Context, t *testing.T, relay, prover string) {
-	fillIn(ctx, t, relay, prover)
+	fillIn(ctx, t, relay, noBuilder, prover)
 	await(ctx, t, sendLogged)
 }
 
@@ -114,7 +117,8 @@ func TestAPageOnAnAllowedOriginTellsEachPaymentsOwnEndWhenItsRelayDies(t *testin
 	needExample(t)
 	relay := newDyingRelay(t, true)
 	ctx := openBrowser(t)
-	pay(ctx, t, relay.URL, serveProofs(ctx, t))
+	fillIn(ctx, t, relay.URL, devnet.Builders[1], serveProofs(ctx, t))
+	await(ctx, t, sendLogged)
 	await(ctx, t, `all("ol")[0].textContent.includes("has item")`)
 	await(ctx, t, `(all("[name=target]")[0].value = "0b".repeat(32), all("button")[0].click(), true)`)
 	await(ctx, t, `all("ol")[0].textContent.includes("Nothing was paid. (6 to 0b0b") && `+finalForA)
@@ -144,11 +148,11 @@ func TestAPageOnAnAllowedOriginKeepsItsWordThoughAnotherTabEndsThePayment(t *tes
 		}
 	}
 
-	fillIn(ctx, t, relay.URL, prover)
+	fillIn(ctx, t, relay.URL, noBuilder, prover)
 	sendAsTold("An earlier payment")
 
 	await(ctx, t, `delete `+entry)
-	fillIn(ctx, t, relay.URL, prover)
+	fillIn(ctx, t, relay.URL, noBuilder, prover)
 	await(ctx, t, sendLogged+` && Boolean(`+entry+` = sessionStorage.entry)`) // while this page asks its dead relay for the network
 	sendAsTold("sending it again is safe")
 }

@@ -71,7 +71,7 @@ func TestAPageOnAnAllowedOriginCallsNoResendSafeOnceThePaymentHasEnded(t *testin
 	sendWith(ctx, t, "document", "relay", relay)
 	await(ctx, t, `all("ol")[0].textContent.includes("that is final")`)
 	letGo()
-	wantSaid(t, afterFailure(ctx, t, 1), "would make a new payment")
+	wantSaid(t, afterFailure(ctx, t, 1), "You have already paid this")
 }
 
 func TestAPageOnAnAllowedOriginSignsNothingThatAnotherPagePaidWhileItWaited(t *testing.T) {
@@ -87,7 +87,7 @@ func TestAPageOnAnAllowedOriginSignsNothingThatAnotherPagePaidWhileItWaited(t *t
 	await(ctx, t, `frames[0].document.querySelector("ol").textContent.includes("that is final")`)
 
 	letGo()
-	if wantSaid(t, afterFailure(ctx, t, 1), "sends the same item"); len(sent) > 0 {
+	if wantSaid(t, afterFailure(ctx, t, 1), "You have already paid this"); len(sent) > 0 {
 		t.Error("the click that waited signed a second payment")
 	}
 }

@@ -128,7 +128,7 @@ func TestAPageOnAnAllowedOriginPaysOnceForADoubleClickAndNeedsNoBuilder(t *testi
 	needExample(t)
 	ctx := openBrowser(t)
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
-		chromedp.SendKeys("[name=relay]", devnet.Relays[2]), chromedp.SendKeys("[name=builder]", "http://127.0.0.1:9"),
+		chromedp.SendKeys("[name=relay]", devnet.Relays[2]), chromedp.SendKeys("[name=builder]", noBuilder),
 		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
 		chromedp.SendKeys("[name=amount]", "2"), chromedp.SendKeys("[name=fee]", "3")))
 	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
@@ -162,7 +162,7 @@ func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
 	defer relay.Close()
 	ctx := openBrowser(t)
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
-		chromedp.SendKeys("[name=relay]", relay.URL), chromedp.SendKeys("[name=builder]", relay.URL),
+		chromedp.SendKeys("[name=relay]", relay.URL), chromedp.SendKeys("[name=builder]", noBuilder),
 		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)), chromedp.SendKeys("[name=amount]", "2")))
 	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
 	for _, code := range []string{"bad_proof", "unconfirmed", "declined", "expired", "declined"} {
@@ -212,7 +212,7 @@ func openOnAnEnding(t *testing.T, state string, end <-chan struct{}) (context.Co
 	t.Cleanup(relay.Close)
 	ctx := openBrowser(t)
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
-		chromedp.SendKeys("[name=relay]", relay.URL), chromedp.SendKeys("[name=builder]", relay.URL),
+		chromedp.SendKeys("[name=relay]", relay.URL), chromedp.SendKeys("[name=builder]", noBuilder),
 		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
 		chromedp.SendKeys("[name=amount]", "2"), chromedp.SendKeys("[name=fee]", "3")))
 	await(ctx, t, `all("#sender")[0].textContent.length == 64`)

@@ -1,7 +1,8 @@
-// The payments that have been signed and have not ended. They outlast the page, since to sign one again could pay twice.
+// The payments that have been signed, and have not expired. They outlast the page, since to sign one again could pay twice.
 import { save } from "./durable.js";
 
-export type Entry = { name: string; fee: string; items: string[]; reopened?: boolean };
+/** paidIn is the height of a batch that has one of the items. */
+export type Entry = { name: string; fee: string; items: string[]; reopened?: boolean; paidIn?: number };
 
 const prefix = "unsettled ";
 
@@ -45,6 +46,13 @@ export function close(which: string, entry: Entry): void {
   const key = keyOf(which);
   localStorage.removeItem(key);
   void save(key);
+}
+
+/** A payment that was made stays in the books, so that only the user's explicit choice makes an equal one. */
+export function markPaid(which: string, entry: Entry, paidIn: number): void {
+  if (find(which) && !has(which, entry)) return;
+  enter(which, { ...entry, paidIn });
+  void save(keyOf(which));
 }
 
 export function all(): [which: string, entry: Entry][] {

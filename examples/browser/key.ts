@@ -7,7 +7,7 @@ import { save } from "./durable.js"; // which first puts back what a crash has u
 export type Payment = { targets: string[]; amount: bigint; fee: bigint };
 
 const transaction = 1;
-const lifetimeMs = 60_000;
+const lifetimeMs = 110_000;
 
 // Any script of this origin can read the seed here. A wallet for real money would encrypt it, and have it backed up.
 localStorage.seed ??= bytesToHex(randomBytes(32));

@@ -3,6 +3,7 @@
 import type { components } from "./api.js";
 import * as books from "./books.js";
 import { draft, idOf, sender, sign, targetOf, type Payment } from "./key.js";
+import { addButton, addLine, advise, showingWork, withdrawAdvice } from "./lines.js";
 
 type Story = components["schemas"]["Story"];
 type Stories = components["schemas"]["Stories"];
@@ -29,7 +30,7 @@ class Refusal extends Error {
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** A payment, with how many clicks are still sending it, and how many of its submissions a relay may have taken. */
-type Signed = { fee: bigint; entry: books.Entry | null; proven?: Promise<Blob>; senders: number; taken: number };
+type Signed = { fee: bigint; entry: books.Entry | null; proven?: Promise<Blob>; senders: number; taken: number; pursued?: boolean };
 type Ending = Pick<Story, "state" | "final" | "height">;
 type Nodes = { relay: string; builder: string; prover: string };
 type Say = (text: string) => void;
@@ -38,7 +39,7 @@ type Say = (text: string) => void;
 async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503], signed = { taken: 0 }): Promise<Answer> {
   for (let attempt = 1; ; attempt++) {
     signed.taken++;
-    const response = await fetch(url, request);
+    const response = await fetch(url, { ...request, signal: AbortSignal.timeout(silenceMs) });
     if (response.ok) return response.json();
     const problem: Problem = await response.json();
     if (problem?.type !== `urn:tidewater:problem:${problem?.code}`) throw new Error(`${url.host} answered ${response.status}, and not as a node does`);
@@ -97,7 +98,7 @@ function follow({ relay, builder }: Nodes, item: string, changed: (story: Ending
 /** Any node can tell an item's fate, whichever relay took it, or if none did. Given the item itself, a node of another network says nothing. */
 async function fateOf(node: string, item: string, hear: (ending: Ending) => void): Promise<"told" | "later" | "never told"> {
   const body = JSON.stringify({ items: [{ body: item }] });
-  const request = { method: "POST", headers: { "Content-Type": "application/json" }, body, signal: AbortSignal.timeout(silenceMs) };
+  const request = { method: "POST", headers: { "Content-Type": "application/json" }, body };
   try {
     const [fate] = (await call<{ items: Fate[] }>(new URL("/v1/fates", node), request, [])).items;
     if (fate.id !== idOf(item) || fate.state === "pruned") return "never told";
@@ -130,7 +131,10 @@ function adopt(which: string, struckOut?: books.Entry): void {
 }
 
 // A click that has yet to sign takes up what another page signs meanwhile, however soon that ends.
-books.watch((which, entry) => unsettled.has(which) && adopt(which, entry));
+books.watch((which, entry) => {
+  if (unsettled.has(which)) adopt(which, entry);
+  if (entry.paidIn !== undefined) withdrawAdvice(entry);
+});
 
 /** This comes before any await. A click that waited even for the relay's status could find the payment ended, and sign another. */
 function takeUp(payment: Payment): Signed {
@@ -154,10 +158,6 @@ async function signAndProve({ relay, prover }: Nodes, payment: Payment, signed: 
 async function send(nodes: Nodes, ack: string, payment: Payment, signed: Signed, say: Say): Promise<void> {
   const which = whichOf(payment);
   if (signed.fee !== payment.fee) throw new Error(`this payment has been sent with a fee of ${signed.fee}; send it with that fee again, to learn how it ends`);
-  const forget = () => {
-    if (unsettled.get(which) === signed) unsettled.delete(which);
-    if (signed.entry) books.close(which, signed.entry);
-  };
   let items: string[] = [];
   try {
     signed.senders++;
@@ -170,24 +170,59 @@ async function send(nodes: Nodes, ack: string, payment: Payment, signed: Signed,
     const code = error instanceof Refusal && error.problem.code;
     if (code === "expired" && items.length === 1) {
       signed.taken = 0; // it has ended, at every relay. Of a bundle, that may be true of only one item
-      forget();
+      end(which, signed);
     }
     if (signed.taken === 0 || !(code === "expires_too_soon" || (code === "expired" && items.length > 1))) throw error;
     say("It is too late to send it again, but an earlier copy may be included.");
   } finally {
     if (signed.entry && unsettled.get(which) === signed && !books.has(which, signed.entry)) signed.taken++; // another page has ended it
-    if (--signed.senders === 0 && signed.taken === 0 && !books.find(which)?.reopened) forget();
+    if (--signed.senders === 0 && signed.taken === 0 && !books.find(which)?.reopened) end(which, signed);
   }
 
+  await conclude(nodes.builder, which, signed, (item, changed) => follow(nodes, item, changed), say);
+}
+
+/** Awaits the end of each item of a payment, and enters that in the books. */
+async function conclude(builder: string, which: string, signed: Signed, endingOf: (item: string, changed: (story: Ending) => void) => Promise<Ending>, say: Say): Promise<void> {
+  const items = signed.entry!.items;
   const endings: Ending[] = [];
   for (const item of items) {
     const subject = items.length === 1 ? "It" : `The item for ${targetOf(item)}`;
-    endings.push(await follow(nodes, item, (story) => say(`${subject} is ${story.state}${story.final ? ", and that is final" : ""}.`)));
+    endings.push(await endingOf(item, (story) => say(`${subject} is ${story.state}${story.final ? ", and that is final" : ""}.`)));
   }
   // With no chain, every story ends so.
   if (endings.some((ending) => ending.state === "undecided")) return say("A builder may have sealed it: look in their batches. To sign that payment again, reload this page and forget it.");
-  forget();
-  for (const [i, ending] of endings.entries()) if (ending.state === "included") await describe(nodes.builder, idOf(items[i]), ending, say);
+  end(which, signed, endings.find((ending) => ending.state === "included"));
+  for (const [i, ending] of endings.entries()) if (ending.state === "included") await describe(builder, idOf(items[i]), ending, say);
+}
+
+/** The relay has failed, and may have taken the payment all the same. So this asks the builder, until the payment has ended one way or another. */
+async function pursue(builder: string, which: string, signed: Signed, say: Say): Promise<void> {
+  const endingOf = async (item: string, changed: (story: Ending) => void): Promise<Ending> => {
+    for (let ending: Ending | undefined; unsettled.get(which) === signed; await pause(500)) {
+      if ((await fateOf(builder, item, (told) => (ending = told))) === "never told") break;
+      if (ending && unsettled.get(which) === signed) return changed(ending), ending;
+    }
+    throw new Error("the builder has nothing to add");
+  };
+  if (signed.pursued) return;
+  signed.pursued = true;
+  await conclude(builder, which, signed, endingOf, say).catch(() => (signed.pursued = false));
+}
+
+function end(which: string, signed: Signed, included?: Ending): void {
+  if (unsettled.get(which) === signed) unsettled.delete(which);
+  if (!signed.entry) return;
+  if (included) books.markPaid(which, signed.entry, included.height ?? 0);
+  else books.close(which, signed.entry);
+  withdrawAdvice(signed.entry);
+}
+
+/** On the user's word, the next click for this payment signs a new one. */
+function strike(which: string, entry: books.Entry): void {
+  if (unsettled.get(which)?.entry?.items[0] === entry.items[0]) unsettled.delete(which);
+  books.close(which, entry);
+  withdrawAdvice(entry);
 }
 
 async function describe(builder: string, id: string, ending: Ending, say: Say): Promise<void> {
@@ -200,35 +235,44 @@ async function describe(builder: string, id: string, ending: Ending, say: Say): 
   }
 }
 
-/** Each line names its payment, since several may be under way. */
-function addLine(name: string, text: string): HTMLLIElement {
-  return document.querySelector("ol")!.appendChild(Object.assign(document.createElement("li"), { textContent: `${text} (${name})` }));
+/** Sends a payment, or sends it again. It signs no equal of one that was made, unless the user asks for just that. */
+async function pay(nodes: Nodes, ack: string, payment: Payment): Promise<void> {
+  const which = whichOf(payment);
+  const say = (text: string) => addLine(nameOf(payment), text);
+  const wasPaid = (): boolean => {
+    const entry = books.find(which);
+    if (entry?.paidIn === undefined) return false;
+    const line = say(`You have already paid this, in batch ${entry.paidIn}. No new payment was made.`);
+    addButton(line, "Pay the same a second time", () => (strike(which, entry), pay(nodes, ack, payment)));
+    return true;
+  };
+  if (wasPaid()) return;
+  const signed = takeUp(payment);
+  try {
+    await showingWork(send(nodes, ack, payment, signed, say));
+  } catch (error) {
+    say(`Failed: ${error}`);
+    if (wasPaid()) return;
+    adopt(which);
+    const open = unsettled.get(which);
+    if (open) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
+    else if (signed.taken > 0) say("This page has since said how it ended, or been told to forget it. Sending it again would make a new payment.");
+    else say("Nothing was paid.");
+    if (open?.entry) await pursue(nodes.builder, which, open, say);
+  }
 }
 
-document.querySelector("#sender")!.textContent = sender;
 for (const [which, entry] of books.all()) {
+  if (entry.paidIn !== undefined) continue;
   adopt(which);
-  const line = addLine(entry.name, `An earlier payment may have been made. Send it again, with its fee of ${entry.fee}, to learn how it ended: that sends the same item.`);
-  const button = line.appendChild(Object.assign(document.createElement("button"), { textContent: "Forget it, and risk paying twice" }));
-  button.addEventListener("click", () => {
-    if (unsettled.get(which)?.entry?.items[0] === entry.items[0]) unsettled.delete(which);
-    books.close(which, entry);
-    line.remove();
-  });
+  const line = advise(entry, `An earlier payment may have been made. Send it again, with its fee of ${entry.fee}, to learn how it ended: that sends the same item.`);
+  addButton(line, "Forget it, and risk paying twice", () => strike(which, entry));
 }
+document.querySelector("#sender")!.textContent = sender;
 const form = document.querySelector("form")!;
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   const { relay, builder, prover, ack, target, amount, fee } = Object.fromEntries(new FormData(form)) as Record<string, string>;
-  const payment = { targets: target.split(" "), amount: BigInt(amount), fee: BigInt(fee) };
-  const say = (text: string) => addLine(nameOf(payment), text);
-  const signed = takeUp(payment);
-  send({ relay, builder, prover }, ack, payment, signed, say).catch((error) => {
-    say(`Failed: ${error}`);
-    adopt(whichOf(payment));
-    if (unsettled.has(whichOf(payment))) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
-    else if (signed.taken > 0) say("This page has since said how it ended, or been told to forget it. Sending it again would make a new payment.");
-    else say("Nothing was paid.");
-  });
+  void pay({ relay, builder, prover }, ack, { targets: target.split(" "), amount: BigInt(amount), fee: BigInt(fee) });
 });
 form.hidden = false; // until now a click would only have reloaded the page
