@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"slices"
-
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 )
@@ -41,19 +39,17 @@ func (a *audit) countExpiry(e *entry) {
 	a.result.Expiries[told][a.fateOfRelay(best, e.expiry)]++
 }
 
-// fateOfRelay says what became of an item's relay before it had been up for the six ticks in which it must deliver the item.
+// fateOfRelay says what became of a relay from its taking an item until the item's expiry.
 func (a *audit) fateOfRelay(s *send, expiry record.Time) string {
-	relay := &a.world.nodes[s.relay]
-	delivery := slices.Clone(relay.down).sorted().run(s.answered, a.coverWithin)
-	switch by := min(delivery.deadline, expiry); {
-	case relay.hostile <= by:
+	switch relay := &a.world.nodes[s.relay]; {
+	case relay.hostile <= expiry:
 		return "its relay turned hostile"
-	case relay.diskLoss(s, by) != nil:
+	case relay.diskLoss(s, expiry) != nil:
 		return "its relay's disk was lost"
-	case !relay.down.touch(s.answered, by):
-		return "its relay stayed up"
-	case relay.down.touch(by, by):
+	case relay.down.touch(expiry, expiry):
 		return "its relay was down until its expiry"
+	case relay.down.touch(s.answered, expiry):
+		return "its relay was down and came back"
 	}
-	return "its relay was down and came back"
+	return "its relay stayed up"
 }
