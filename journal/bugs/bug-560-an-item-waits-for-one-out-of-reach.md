@@ -70,3 +70,52 @@ A busy relay is past it at once. So the bug stays wherever builders are away for
 The other two ways were not built. One changes only a word, and the other refuses nearly every item of a steady client.
 
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The two runs stand, and the attempt was a real one. Its limit of 64 items is not what defeats it: B's segment must hold all that B waits for, which grows without bound in a halt. So repeats end in refusals or in links.
+
+## It needs no hostile node
+
+After a cut, a builder fetches each relay's backlog from the oldest segment, but its fresh segments first, as promise 3 demands. So for a moment it has B and lacks A.
+In [a simulated run](../results/bug-560-holders-go-as-a-cut-heals.toml), three relays and two builders of four are cut off for 20 s. Just after the cut heals, those relays die and those builders lose their disks. Every item lives for 40 s.
+
+| from the healing to the deaths, ms | 50 | 100 | 150 | 200 | 250 to 400 | 500 |
+| --- | --- | --- | --- | --- | --- | --- |
+| items that expired, of 15,044 | 6,077 | 5,968 | 3,811 | 424 | 12 | 0 |
+| of those, `replicated` and held by two honest proposers | 0 | 11 | 124 | 64 | 0 | 0 |
+
+The second row is this bug. With `unordered = true` and 150 ms that row is 0, and 3,543 expire, so links cost 268 items. The other items had reached no builder that kept its disk.
+The window is only as long as the backlog's transfer, and any change to a message moves it. So the scenario carries no mark, and the test in virtual time stays the bug's.
+
+## What a cure must do
+
+A halt may begin after any block. So if B ever waits through two honest blocks, it can expire after them, however long it lives. That rules out every design that only ends the wait in time:
+a link that ends just before A's expiry, a last call that bars A, or a longer life for B. Three kinds of design are left.
+
+| design | price |
+| --- | --- |
+| B never waits. | The order. |
+| B is not accepted while it might have to wait. | Refusals: the first attempt below. |
+| B is never delivered without A. | The repeats above, or the second attempt below. |
+
+The relay's own copy of A is no way out. It offers A for as long as it runs, and the bug needs it to be away. Nor are the builders that vouched for B. Each honest one has A too, so the bug needs those to be away or wiped as well.
+
+## Two more attempts
+
+**Refuse what would wait** ([the patch](../results/bug-560-refuse-what-would-wait.patch)). A relay refuses an item that would not outlive, by two blocks, each linked segment that lacks a quorum's vouchers.
+This is the mildest form, and no whole cure: a quorum's disks can be lost too, and a halt can still follow.
+
+**Cover only what is whole** ([the patch](../results/bug-560-covered-only-whole.patch)). A builder calls B covered, to subscribers and in stories, only once it holds all that B waits for.
+
+| simulated, one run each | unchanged | refuse | cover whole |
+| --- | --- | --- | --- |
+| the run above at 150 ms: accepted | 15,044 | 3,619 | 15,044 |
+| expired | 3,811 | 0 | **3,811** |
+| `replicated`, and expired after two honest blocks | 124 | 0 | 0 |
+| `inclusion`, which is healthy: refused of 30,159 | 0 | **14,497** | 0 |
+| `busy-side-of-a-cut`: refused of 25,027 | 0 | **21,069** | 0 |
+| `a-backlog-is-late-after-a-long-cut`: the wait's p99, in ticks | 2.04 | 1.95, of the 3% that were accepted | 2.04 |
+
+**Neither was kept.** The first refuses half of a healthy load, and leaves each side of a cut far below its 90%. A patch that let items wait for a quorum's vouchers might mend the healthy case, but not the cut, where no quorum comes.
+
+The second was expected to make new items late behind a backlog, and in these runs it did not. It ends the audit's verdict, and **saves no item:** exactly as many expire, and they only no longer count as delivered.
+A builder would also deny holding a body that it holds, which three tests of the relay forbid. To call that a fix would change a word and hide the loss.
+
+So the order is kept, and the bug stays open and listed.
