@@ -68,6 +68,26 @@ The table's first way was built: a relay refused every item once its newest bloc
 
 **It was not kept.** It adds that halt to every long outage, and still leaves the loss open: the unheard block may come early, and end the term up to an interval before the relay stops. To stop at 12 ticks would refuse items between any two blocks that are over 6 s apart.
 
-**Left to try,** by reading. A thief can already [date a segment within its term](../removed-keys.md#what-cant-be-taken-away), unjudged, if the items expire within 121 s of the term's end. So for those items the two runs need not end differently.
+## An attempt: sign the items again, under a date within the term
+
+A thief can already [date a segment within its term](../removed-keys.md#what-cant-be-taken-away), unjudged, if the items expire within 121 s of the term's end. So for those items the two runs need not end differently.
 The honest relay could sign them again under such a date, and need refuse only items that expire over 127 s after its newest block. No builder's rule would change.
-It was not built, since the stock program would then do for a thief what now takes a changed one. `TestAFormerKeyGetsNothingCarriedThatIsDeclined` and `retired-and-revoked` forbid that.
+
+[The patch](../results/bug-648-redate.patch) has both halves. Once it hears of its removal, the relay proves each void segment's items again under an unused tick of its term, and bequeaths that segment.
+
+| one run each | unchanged | with the patch |
+| --- | --- | --- |
+| in virtual time: a declined item with a life of 110 s, which is the bug's test with that life | expires | **is carried** |
+| in virtual time: `TestAFormerKeyGetsNothingCarriedThatIsDeclined` | passes | **fails** |
+| simulated `busy-side-of-a-cut`, with its lives of 80 to 100 s: refused of 25,027 | 0 | 1,164 |
+| the same with lives of 110 s | 0 | **9,721** |
+| the same, evenly at three times a rating of 400: accepted | 37,159 | 20,896, and **under 90% of the rating** 54 times |
+
+**It was not kept,** for two reasons, of which either would do.
+
+- An item that lives for 110 s is refused from 17 s after the newest block, in every cut and every halt. The side of a cut then accepts nothing.
+- Without that refusal each side would keep its 90%, and items from the first seconds of a cut would still be saved. But the stock program then does for a thief what now takes a changed one.
+  The thief's test and the bug's test play the same run, and ask for opposite ends.
+
+The patch is unfinished in ways that would not change this. A relay that has used every late tick of its term has no name left, and would have to sign a rival. A relay that has heard of no block at all refuses nothing, so the bug's own test, whose item lives for 120 s, still shows the bug.
+Two more of the relay's tests of removals fail: `TestARemovalHasNoClientRefusedWithinTheRating` and `TestARelayThatHearsLateOfItsRemovalSaysThatItsItemsAreLost`. It was not run on real processes.
