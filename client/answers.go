@@ -216,6 +216,7 @@ type Chain struct {
 	TooFarBehind string `json:"too_far_behind,omitempty"` // why the node needs a checkpoint
 	Checkpoint   string `json:"checkpoint,omitempty"`     // of the newest head that it knows to be witnessed
 	Unwitnessed  string `json:"unwitnessed"`              // the same of the newest that it believes, which may yet be replaced
+	Renewable    string `json:"renewable"`                // that one, naming the builders' starts; `checkpoint --renew` only sets its AsOf
 	NotVoting    string `json:"not_voting,omitempty"`     // why a builder is silent
 	Unsure       string `json:"unsure,omitempty"`         // why finality may wait for every node
 	NotFinal     string `json:"not_final,omitempty"`      // what an overdue batch waits for, and what an operator can do

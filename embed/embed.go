@@ -66,12 +66,14 @@ type Config struct {
 
 	// KeyFile is a path outside Dir, such as that of the key. It is not read: a builder makes an empty file beside it once a batch is final.
 	// A builder that has none can't tell a launch from the loss of every node's Dir, so it launches only on a renewed Checkpoint.
+	// So does any builder that starts over an hour after Genesis.TimeMs.
 	KeyFile string
 	// Listen is the host:port for peers, if not the one in Genesis.
 	Listen string
 	// Join lists the API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one.
 	Join []string
 	// Checkpoint is the operator's word on the chain, for a node that has been away for longer than the trusting period.
+	// A builder that asks for a renewed one takes what `tidewater checkpoint --renew` prints, or client.Status.Chain.Renewable.
 	Checkpoint verify.Checkpoint
 	// GiveUpOn and GiveUpOnRelays are the seats of nodes whose disks are gone for good, and for which a builder is not to wait. See docs/operations.md.
 	GiveUpOn, GiveUpOnRelays []int

@@ -24,7 +24,7 @@ type checkpointCmd struct {
 	API string `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"The node's API address (${default})."`
 	// Renew lets a chain start again after a whole trusting period; there is no gain to measure. It is off since no node can
 	// check that word. Give it only once the operators agree that no block was made. See journal/light-client.md.
-	Renew bool `help:"Vouch yourself that the chain has made no block since the node's last. This is for a network that has stood still for a whole trusting period, or has lost or restored most of its disks."`
+	Renew bool `help:"Vouch yourself that the chain has made no block since the node's last. This is for a network that has stood still for a whole trusting period, has lost or restored most of its disks, or launches over an hour after genesis was made. It counts only for the builders that have started by now."`
 }
 
 func (checkpointCmd) Help() string {
@@ -45,8 +45,10 @@ func (c *checkpointCmd) Run(ctx context.Context, k *kong.Context) error {
 		err = errors.New(status.Chain.Fork)
 	case status.Chain.TooFarBehind != "" && !c.Renew:
 		err = fmt.Errorf("%s; ask another node, or if the whole network has stood still, use --renew", status.Chain.TooFarBehind)
+	case c.Renew && status.Chain.Renewable == "":
+		err = errors.New("it is of an older release, so run that release's command")
 	case c.Renew:
-		err = checkpoint.UnmarshalText([]byte(status.Chain.Unwitnessed))
+		err = checkpoint.UnmarshalText([]byte(status.Chain.Renewable))
 	case !status.Ready:
 		err = fmt.Errorf("it is not ready, and so may be behind: %s", status.NotReady)
 	case status.Chain.Checkpoint == "":
@@ -62,24 +64,38 @@ func (c *checkpointCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	// A node that is behind gives one that is true, but less safe.
 	fmt.Fprintf(k.Stderr, "Height %d, after %d amendments, as of %s.\n", checkpoint.Height, checkpoint.Amendments, utc(checkpoint.AsOf))
+	if c.Renew {
+		fmt.Fprintf(k.Stderr, "It is your word to the builders whose starts the node has heard of: %d. Any other that asks for a word needs a new one.\n", len(checkpoint.Starts()))
+	}
 	_, err = fmt.Fprintln(k.Stdout, checkpoint)
 	return err
 }
 
-// await gives a node a while to hear that the batches which it has are witnessed, and returns its last status.
+// startHeardTicks is how long a builder's start takes to reach a node: a builder pledges every four ticks, by way of another.
+const startHeardTicks = 6
+
+// await gives a node a while to hear what the checkpoint needs, and returns its last status.
 func (c *checkpointCmd) await(ctx context.Context) (client.Status, error) {
 	node := client.NewNode(c.API, nil)
 	status, err := node.Status(ctx)
-	for decided := status.Height; err == nil && !c.Renew && status.Ready && status.Chain != nil; {
-		var witnessed chain.Checkpoint
-		if witnessed.UnmarshalText([]byte(status.Chain.Checkpoint)) == nil && witnessed.Height >= decided || !wait.For(ctx, askPause) {
-			break
-		}
+	for first := status; err == nil && !c.heard(first, status) && wait.For(ctx, askPause); {
 		if next, err := node.Status(ctx); err == nil {
 			status = next
 		}
 	}
 	return status, err
+}
+
+// heard reports whether a node has caught up with how things were at its first status: who had started, or else that its batches were witnessed.
+func (c *checkpointCmd) heard(first, now client.Status) bool {
+	switch {
+	case now.Chain == nil:
+		return true
+	case c.Renew:
+		return now.Ticks >= first.Ticks+startHeardTicks
+	}
+	var witnessed chain.Checkpoint
+	return !now.Ready || witnessed.UnmarshalText([]byte(now.Chain.Checkpoint)) == nil && witnessed.Height >= first.Height
 }
 
 // withRemedy says what to do about an error that leaves the truth open.

@@ -99,8 +99,11 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		ProofSystem: c.ProofSystem, MaxProofBytes: cmp.Or(c.MaxProofBytes, profile.ProofBytes), MinProofBytes: c.MinProofBytes,
 		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn, Engine: c.Engine, NoExitQueue: c.NoExitQueue,
 	}
+	if c.BlockInterval > 0 {
+		g.TimeMs = time.Now().UnixMilli()
+	}
 	if c.BlockInterval > 0 && c.Engine == "" {
-		g.TimeMs, g.TrustingPeriodMs = time.Now().UnixMilli(), c.TrustingPeriod.Milliseconds()
+		g.TrustingPeriodMs = c.TrustingPeriod.Milliseconds()
 	}
 	g.SegmentItems = g.AmpleCeiling()
 	rand.Read(g.SetupSecret[:])

@@ -53,6 +53,7 @@ type ChainStatus struct {
 	TooFarBehind string `json:"too_far_behind,omitempty"` // why the node needs a checkpoint
 	Checkpoint   string `json:"checkpoint,omitempty"`     // of the newest head that is witnessed
 	Unwitnessed  string `json:"unwitnessed"`              // of the newest that is believed
+	Renewable    string `json:"renewable"`                // the same, naming the builders' starts: an operator's word
 	NotVoting    string `json:"not_voting,omitempty"`     // why a builder is silent
 	Unsure       string `json:"unsure,omitempty"`         // why finality may wait for every node
 	NotFinal     string `json:"not_final,omitempty"`      // what an overdue batch waits for, and what an operator can do

@@ -80,7 +80,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	if c.heads, err = b.openHeads("chain"); err != nil {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
 	}
-	if c.memory, err = openMemory(b.node, c.signed, c.notices); err != nil {
+	if c.memory, err = openMemory(b.node, c.signed, c.notices, b.builder.Tally().Life()); err != nil {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close(), c.heads.Close())
 	}
 	c.censuses.unsaved = make(chan unsavedCensus, maxUnsavedCensuses)
@@ -163,10 +163,7 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	c.outlived = c.outlived || c.sealedSinceStart(f.Tip())
 	doubted := tells && doubtful.Forgetful()
 	tally.NoteForgetful(!c.outlived && (c.startedEmpty || doubted))
-	if tip := f.Tip(); tip.Height() > 0 {
-		c.memory.noteDate(tip.Head.Date())
-	}
-	tally.NoteMemory(c.memory.review(c.outlived, doubted))
+	tally.NoteMemory(c.memory.review(c.outlived, doubted, tally.Latest(0)))
 	tally.NoteUnlinked(c.app.Severed(c.firm.saved.Load().Height))
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
 	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed(), StartedBy: cmp.Or(c.opts.StartedBy, tally.Latest(0))})

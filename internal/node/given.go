@@ -12,14 +12,14 @@ func (n *node) openGiven() error {
 		return err
 	}
 	if saved := *n.given.saved.Load(); n.opts.Checkpoint.AsOf < saved.AsOf && saved.Height > n.firm.saved.Load().Height {
-		n.opts.Checkpoint = saved
+		n.opts.Checkpoint = saved.Naming(n.opts.Checkpoint.Starts()...)
 	}
 	return nil
 }
 
-// saveGiven is called on the loop, again and again, and starts a write if one is due.
+// saveGiven is called on the loop, again and again, and starts a write if one is due. Only the settings can name a start.
 func (n *node) saveGiven() {
-	if c := n.opts.Checkpoint; c.AsOf != 0 && c != *n.given.saved.Load() {
+	if c := n.opts.Checkpoint.Naming(); c.AsOf != 0 && c != *n.given.saved.Load() {
 		n.given.save(n, c)
 	}
 }

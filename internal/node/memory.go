@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,7 +21,8 @@ import (
 
 // memoryFile is how a builder tells that its folder is a copy or was wiped, and whether its operator has spoken since.
 //
-// Invariant: an operator's word works once. It is a checkpoint that is dated after the start which met the loss, so none that stays in the settings excuses the next.
+// Invariant: an operator's word works once. It is a checkpoint that names a start which the builder has made in this folder since
+// it last saw the chain go on. Nobody knew that start's life before the loss, so no earlier word can name it, whatever the clocks say.
 type memoryFile struct {
 	*node
 	cell    *store.Cell
@@ -31,17 +35,43 @@ type memoryFile struct {
 	birth     uint64
 	voteless  bool // it started with no record of votes, and none of a witnessed batch
 	shownCopy bool // it is copied, and not just an older release's
-	dating    bool // this is the start that found.startedAt dates
+	vouched   bool // its checkpoint names one of found.starts
 	launched  bool // see launchMark
 	unmarked  bool // it has no such mark, and could make none
 }
 
-// An origin is the folder in which a builder last saw the chain go on, and its first start since then in the folder that it has now.
+// An origin is the folder in which a builder last saw the chain go on, and its starts since then in the folder that it has now.
 type origin struct {
 	sureIn    uint64   // see store.Birth
 	term      set.Term // of the key that the record of votes was then for
 	startedIn uint64
-	startedAt item.Time
+	starts    [startsKept]uint64 // their lives, newest first
+}
+
+// startsKept lets a word outlast a few restarts, before or after it is put in the settings.
+const startsKept = 16
+
+// launchWindow is how long a new genesis stands for its operators' word to launch. A launch mark can be lost with its disk.
+const launchWindow = time.Hour
+
+// Older releases keep a start's date after startedIn. They take this for none, and read no further.
+const noDate = 0
+
+func (o origin) bytes() []byte {
+	fields := []any{o.sureIn, o.term, o.startedIn, noDate}
+	for _, life := range o.starts {
+		fields = append(fields, life)
+	}
+	return fmt.Append(nil, fields...)
+}
+
+func parseOrigin(text string) (o origin, err error) {
+	r := strings.NewReader(text)
+	_, err = fmt.Fscan(r, &o.sureIn, &o.term, &o.startedIn, new(item.Time))
+	for i := 0; i < startsKept && r.Len() > 0 && err == nil; i++ {
+		_, err = fmt.Fscan(r, &o.starts[i])
+	}
+	return o, err
 }
 
 // These are no folder's.
@@ -51,7 +81,7 @@ const (
 	unmarkedBirth = 3 // the folder was empty when the key could have no launch mark, so a key's folder that is writable since shows nothing
 )
 
-func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFile, error) {
+func openMemory(n *node, signed *store.Cell, notices *store.Batches, life uint64) (*memoryFile, error) {
 	path := filepath.Join(n.opts.Dir, "chain", "origin")
 	cell, err := store.OpenCell(n.opts.FS, path)
 	if err != nil {
@@ -61,7 +91,7 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 	f := &memoryFile{node: n, cell: cell, birth: store.Birth(n.opts.FS, path), voteless: votes == nil && n.firm.saved.Load().Height == 0}
 	text, err := cell.Load()
 	if f.found = (origin{sureIn: f.birth, term: n.term}); text != nil {
-		_, err = fmt.Sscan(string(text), &f.found.sureIn, &f.found.term, &f.found.startedIn, &f.found.startedAt)
+		f.found, err = parseOrigin(string(text))
 	}
 	if err != nil {
 		n.noteDamage("the folder's origin", err)
@@ -77,10 +107,11 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 	case text == nil && (votes != nil || len(notices.SharedHeights()) > 0): // after a restore the guide has the votes deleted
 		f.found.sureIn = unnotedBirth
 	}
-	if f.dating = f.found.startedAt == 0 || cell.Restored() || f.found.startedIn != f.birth; f.dating {
-		f.found.startedIn, f.found.startedAt = f.birth, item.TimeOf(n.opts.Wall())
-		f.noteDate(max(n.opts.Checkpoint.AsOf, n.firm.saved.Load().AsOf))
+	if cell.Restored() || f.found.startedIn != f.birth {
+		f.found.startedIn, f.found.starts = f.birth, [startsKept]uint64{}
 	}
+	f.vouched = slices.ContainsFunc(n.opts.Checkpoint.Starts(), func(named uint64) bool { return named != 0 && slices.Contains(f.found.starts[:], named) })
+	copy(f.found.starts[:], append([]uint64{life}, f.found.starts[:]...))
 	if f.shownCopy = f.copied() && f.found.sureIn != unnotedBirth; f.shownCopy {
 		n.log.Warn("this builder's folder may be a copy, so it may have forgotten final batches")
 	}
@@ -94,13 +125,6 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches) (*memoryFil
 	}
 	f.unmarked = f.unmarked || f.found.sureIn == unmarkedBirth
 	return f, nil
-}
-
-// noteDate is told of a date that an old checkpoint may have. The start is dated no earlier, since the clock may be slow.
-func (f *memoryFile) noteDate(date item.Time) {
-	if f.dating {
-		f.found.startedAt = max(f.found.startedAt, date)
-	}
 }
 
 func (f *memoryFile) copied() bool {
@@ -120,8 +144,8 @@ func (f *memoryFile) canMark() bool {
 }
 
 // review is called on the loop, again and again, and starts the writes that are due. It is told whether the chain has gone on
-// since the builder's start, and whether the engine doubts its record of votes.
-func (f *memoryFile) review(outlived, doubted bool) witness.Memory {
+// since the builder's start, whether the engine doubts its record of votes, and the latest that a quorum's time lets that start be, or 0.
+func (f *memoryFile) review(outlived, doubted bool, startedBy item.Time) witness.Memory {
 	if !f.launched && f.opts.KeyFile != "" && f.firm.saved.Load().Height > 0 {
 		f.launched = true
 		f.writer.Go(f.markLaunch)
@@ -131,7 +155,7 @@ func (f *memoryFile) review(outlived, doubted bool) witness.Memory {
 		return witness.Intact
 	}
 	switch f.save(f.found); {
-	case f.opts.Checkpoint.AsOf > f.found.startedAt:
+	case f.vouched:
 		return witness.Intact
 	case f.copied():
 		return witness.Copied
@@ -141,6 +165,11 @@ func (f *memoryFile) review(outlived, doubted bool) witness.Memory {
 		return witness.Wiped
 	case f.unmarked:
 		return witness.Unmarked
+	case f.opts.Genesis.TimeMs == 0, f.opts.Disposable && f.opts.KeyFile == "":
+	case startedBy == 0:
+		return witness.Undated
+	case startedBy.Sub(item.Time(f.opts.Genesis.TimeMs)) > launchWindow:
+		return witness.Late
 	}
 	return witness.Empty
 }
@@ -149,7 +178,7 @@ func (f *memoryFile) save(o origin) {
 	if o != *f.saved.Load() && !f.writing.Swap(true) {
 		f.writer.Go(func() {
 			defer f.writing.Store(false)
-			if f.noteWrite(f.cell.Save(fmt.Append(nil, o.sureIn, o.term, o.startedIn, int64(o.startedAt)))) == nil {
+			if f.noteWrite(f.cell.Save(o.bytes())) == nil {
 				f.saved.Store(&o)
 			}
 		})

@@ -45,8 +45,7 @@ func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *tes
 				if s.Chain.NotVoting == "" {
 					t.Fatalf("it votes after height %d, with the checkpoint %+v", s.Height, word)
 				}
-				fixture.Must(0, word.UnmarshalText([]byte(s.Chain.Unwitnessed)))
-				word.AsOf = item.TimeOf(time.Now())
+				word = renew(s)
 				j.down(juryBuilder)
 			}
 		})
@@ -67,8 +66,7 @@ func TestABuilderThatCannotNoteALaunchTakesNoLossForOne(t *testing.T) {
 	if !strings.Contains(s.Chain.NotVoting, "beside its key") {
 		t.Fatalf("it begins the chain again, or doesn't say why not: %+v", s.Chain)
 	}
-	fixture.Must(0, word.UnmarshalText([]byte(s.Chain.Unwitnessed)))
-	word.AsOf = item.TimeOf(time.Now())
+	word = renew(s)
 	stop()
 	builder, _ = j.start(juryBuilder, vfs.Default, settings)
 	j.awaitFile(builder, 1)
@@ -197,7 +195,9 @@ func TestASlowFirstStartMakesNoEarlierWordWorkAgain(t *testing.T) {
 	stop()
 	j.up(0, 1, 2)
 	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, launch })
-	knownbug.Expect(t, 995, j.awaitStatus("the survey", builder, votesOrAsksForAWord).Chain.NotVoting == "", "it begins the chain again, on the word for the launch")
+	if j.awaitStatus("the survey", builder, votesOrAsksForAWord).Chain.NotVoting == "" {
+		t.Fatal("it begins the chain again, on the word for the launch")
+	}
 }
 
 // Builder 3 may have the only copy of a vote that builder 0 has forgotten. A start in a halt sees no block, which would end all doubt.
@@ -258,9 +258,15 @@ func (j *jury) vouch() {
 	})
 	j.down(juryBuilder)
 	j.apis[juryBuilder], j.stops[juryBuilder] = j.start(juryBuilder, vfs.Default, func(o *Options) {
-		fixture.Must(0, o.Checkpoint.UnmarshalText([]byte(s.Chain.Unwitnessed)))
-		o.Checkpoint.AsOf = item.TimeOf(time.Now())
+		o.Checkpoint = renew(s)
 	})
+}
+
+// renew does what `tidewater checkpoint --renew` does.
+func renew(s client.Status) (word chain.Checkpoint) {
+	fixture.Must(0, word.UnmarshalText([]byte(s.Chain.Renewable)))
+	word.AsOf = item.TimeOf(time.Now())
+	return word
 }
 
 func votesOrAsksForAWord(s client.Status) bool {

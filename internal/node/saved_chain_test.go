@@ -73,9 +73,8 @@ func (w *savedNetwork) wantToWaitForAWord() *savedNetwork {
 		if s.Chain.NotVoting == "" {
 			w.t.Fatalf("%s votes after height %d, though every folder is a copy", builder.URL(), s.Height)
 		}
-		fixture.Must(0, word.UnmarshalText([]byte(s.Chain.Unwitnessed)))
+		word = renew(s)
 	}
-	word.AsOf = item.TimeOf(time.Now())
 	for n := len(w.final); n < len(w.apis); n++ {
 		w.apis[n] = w.restart[n](word)
 	}

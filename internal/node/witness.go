@@ -197,7 +197,9 @@ func (n *node) chainStatus() *core.ChainStatus {
 		return nil
 	}
 	f := n.protocol.Follower()
-	status := &core.ChainStatus{Fork: f.Alarm(), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Of(n.owner.Network).String()}
+	believed := f.Trust().Of(n.owner.Network)
+	status := &core.ChainStatus{Fork: f.Alarm(), TooFarBehind: f.TooFarBehind(), Unwitnessed: believed.String()}
+	status.Renewable = believed.Naming(n.protocol.Tally().Starts()...).String()
 	status.Unsure, status.NotFinal = n.protocol.Tally().Unsure(), n.protocol.Tally().NotFinal()
 	// After a start the first word of witnesses may be of relays that were away, and so be lower than what an earlier life knew.
 	if witnessed := n.witnessed.Load(); witnessed != nil && witnessed.Height() >= n.firm.saved.Load().Height {

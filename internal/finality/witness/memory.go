@@ -1,6 +1,12 @@
 package witness
 
-import "fmt"
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+)
 
 // That every node has answered shows only that no node has a later batch. If all of them may have forgotten one, clients may still have it as final.
 //
@@ -20,6 +26,10 @@ const (
 	Copied
 	// Unmarked is Empty, of a builder that would have had nowhere to note a final batch.
 	Unmarked
+	// Late is Empty, of a builder that started so long after genesis that the chain may well have launched.
+	Late
+	// Undated is Empty or Late: no quorum of the builders has yet agreed on the time.
+	Undated
 )
 
 // NoteMemory says what a builder's disk is worth, until the chain has gone on since its start.
@@ -42,11 +52,29 @@ func (t *Tally) unvouched(jurors int) string {
 		return ""
 	}
 	loss := "its folder has lost its record of votes"
-	if t.memory == Copied {
+	switch {
+	case t.memory == Copied:
 		loss = "its folder is a copy"
-	} else if t.memory == Unmarked && tip == 0 {
+	case tip > 0:
+	case t.memory == Unmarked:
 		loss = "it can't write beside its key, or is embedded with no KeyFile, so it can't tell a launch from the loss of its folder"
+	case t.memory == Late:
+		loss = "it started over an hour after genesis was made, so it can't tell a launch from the loss of its folder"
+	case t.memory == Undated:
+		return "it launches only once a quorum of the builders agree on the time"
 	}
 	return fmt.Sprintf("%s, and too few nodes have their own disks to rule out a final batch above %d; start a node that has the later batches, "+
-		"or if there are none, restart the builders with the --checkpoint that `tidewater checkpoint --renew` prints", loss, tip)
+		"or if there are none, restart the builders with the --checkpoint that `tidewater checkpoint --renew` now prints", loss, tip)
+}
+
+// Life is the random number by which this start of the node is known.
+func (t *Tally) Life() uint64 { return t.life }
+
+// Starts returns the life of the latest start of each builder that this node has heard of. An operator's word names them.
+func (t *Tally) Starts() []uint64 {
+	lives := map[genesis.Node]uint64{}
+	if maps.Copy(lives, t.lives); !t.g.IsRelay(t.self) {
+		lives[t.self] = t.life
+	}
+	return slices.Sorted(maps.Values(lives))
 }

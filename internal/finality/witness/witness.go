@@ -61,6 +61,7 @@ type Tally struct {
 	ticks     uint64
 	links     map[genesis.Node]*link
 	words     words
+	lives     map[genesis.Node]uint64 // see Starts
 	marks     map[*chain.Notice]wire.Mark
 	witnessed *chain.Notice
 	firm      map[*chain.Notice]bool
@@ -136,6 +137,7 @@ func New(cfg core.Config, c Chain, clock boundary.Clock, keys boundary.Keys) *Ta
 	t := &Tally{
 		g: cfg.Genesis, self: cfg.Self, term: cfg.Term, chain: c, clock: clock, keys: keys,
 		links: map[genesis.Node]*link{}, words: newWords(cfg.Genesis, cfg.Self), marks: map[*chain.Notice]wire.Mark{}, firm: map[*chain.Notice]bool{},
+		lives: map[genesis.Node]uint64{},
 	}
 	life := sha256.Sum256(append(cfg.Random[:], "life"...))
 	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.GivenUp
@@ -300,6 +302,9 @@ func (t *Tally) Heard(peer genesis.Node, b *wire.Beat) {
 		t.noteAgreement(l, b)
 	}
 	for _, p := range b.Pledges {
+		if builders && p.From == peer {
+			t.lives[peer] = p.Life
+		}
 		switch next := t.links[p.To]; {
 		case t.g.IsRelay(p.From) == t.g.IsRelay(p.To), t.g.IsRelay(peer) && p.From != peer:
 		case p.To == t.self:
@@ -323,7 +328,7 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 		if by.echoes[p.From].life != p.Life {
 			by.dueAt = 0
 		}
-		by.echoes[p.From] = echo{p.Life, p.Clock, t.ticks}
+		by.echoes[p.From], t.lives[p.From] = echo{p.Life, p.Clock, t.ticks}, p.Life
 	case p.Life == t.life:
 		if by == t.links[p.From] { // the tag doesn't cover it, so no builder may pass it on
 			w.witnessed = max(w.witnessed, t.place(by.named))

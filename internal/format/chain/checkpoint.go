@@ -30,12 +30,32 @@ type Checkpoint struct {
 	Amendment  item.Hash // the head of the last of those
 
 	Network item.Network // of the node that gave it; zero in those that a node keeps for itself
+
+	starts string // see Naming; packed, so that checkpoints can be compared
+}
+
+// startBytes is the size of a start in a checkpoint.
+const startBytes = 8
+
+// Naming returns the checkpoint as an operator's word to some starts of builders, and to no others: that the chain has no later
+// batch, whatever they have lost. A start is known by its life, the random number in its pledges.
+func (c Checkpoint) Naming(lives ...uint64) Checkpoint {
+	packed, _ := binary.Append(nil, binary.BigEndian, lives) // fails only on a type with no fixed size
+	c.starts = string(packed)
+	return c
+}
+
+// Starts returns the lives that the checkpoint names.
+func (c Checkpoint) Starts() []uint64 {
+	lives := make([]uint64, len(c.starts)/startBytes)
+	_, _ = binary.Decode([]byte(c.starts), binary.BigEndian, lives) // there are enough bytes
+	return lives
 }
 
 // Of returns the checkpoint as a node of a network gives it to others.
 func (c Checkpoint) Of(network item.Network) Checkpoint {
 	c.Network = network
-	return c
+	return c.Naming()
 }
 
 // leadsTo reports whether a higher head can come after the checkpoint's. It may count amendments that the checkpoint doesn't.
@@ -58,9 +78,18 @@ func (c Checkpoint) follows(h Head) bool {
 	return h.Height < c.Height && h.Time < c.Time && !h.Amends() && h.Roster == before
 }
 
+// fields lists those that every checkpoint's text begins with.
+func (c *Checkpoint) fields() []any {
+	return []any{&c.Height, &c.Time, &c.AsOf, &c.Head, &c.Amendments, &c.Amendment, &c.Network}
+}
+
 // String returns the height, for people, and then the whole checkpoint with a checksum.
 func (c Checkpoint) String() string {
-	b, _ := binary.Append(nil, binary.BigEndian, c) // fails only on a type with no fixed size
+	var b []byte
+	for _, field := range c.fields() {
+		b, _ = binary.Append(b, binary.BigEndian, field) // fails only on a type with no fixed size
+	}
+	b = append(b, c.starts...)
 	return fmt.Sprintf("%d:%s", c.Height, base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))))
 }
 
@@ -69,7 +98,11 @@ func (c *Checkpoint) UnmarshalText(text []byte) error {
 	var parsed Checkpoint
 	_, encoded, _ := strings.Cut(string(text), ":")
 	b, _ := base64.RawURLEncoding.DecodeString(encoded)
-	_, _ = binary.Decode(b, binary.BigEndian, &parsed) // the comparison below checks both
+	for _, field := range parsed.fields() {
+		n, _ := binary.Decode(b, binary.BigEndian, field) // the comparison below checks both
+		b = b[n:]
+	}
+	parsed.starts = string(b[:len(b)-len(b)%startBytes]) // the checksum is shorter than a start
 	if parsed.String() != string(text) {
 		return fmt.Errorf("%.40q is not a whole checkpoint, as `tidewater checkpoint` prints them", text)
 	}

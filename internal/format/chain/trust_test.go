@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,18 +130,28 @@ func TestAnAmendmentCannotBeSwappedUnderLaterOnes(t *testing.T) {
 }
 
 func TestACheckpointSurvivesCopyingOrFails(t *testing.T) {
-	want := handOver(rekey).Checkpoint
-	var got chain.Checkpoint
-	text := []byte(want.String())
-	if err := got.UnmarshalText(text); err != nil || got != want {
-		t.Fatalf("got %+v, %v", got, err)
-	}
-	for i := range text {
-		text[i] ^= 1
-		if got.UnmarshalText(text) == nil || got.UnmarshalText(text[:i]) == nil {
-			t.Errorf("it was taken with byte %d changed, or cut there", i)
+	for _, starts := range [][]uint64{nil, {1, 1<<64 - 1, 7}} {
+		want := handOver(rekey).Checkpoint.Naming(starts...)
+		var got chain.Checkpoint
+		text := []byte(want.String())
+		if err := got.UnmarshalText(text); err != nil || got != want || !slices.Equal(got.Starts(), starts) {
+			t.Fatalf("got %+v, %v", got, err)
 		}
-		text[i] ^= 1
+		for i := range text {
+			text[i] ^= 1
+			if got.UnmarshalText(text) == nil || got.UnmarshalText(text[:i]) == nil {
+				t.Errorf("it was taken with byte %d changed, or cut there", i)
+			}
+			text[i] ^= 1
+		}
+	}
+}
+
+func TestACheckpointThat5d0383a8PrintedIsReadAndNamesNoStart(t *testing.T) {
+	const saved = "5:AAAAAAAAAAUAAAGi_e_QTwAAAaL979BPkna3_IJr_hk9sVlVCNiEXtgqwBEYYypUBBztOuJABNYAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA4XZWYQwUOMg-xR2M"
+	var c chain.Checkpoint
+	if err := c.UnmarshalText([]byte(saved)); err != nil || c.Height != 5 || len(c.Starts()) > 0 || c.String() != saved {
+		t.Errorf("got %+v, %v", c, err)
 	}
 }
 

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+)
+
+// A launching is of two relays and four builders, which can write beside their keys.
+type launching struct {
+	*network
+	keys  string
+	apis  [6]*client.Node
+	stops [6]func()
+}
+
+const launchRelays = 2
+
+func newLaunch(t *testing.T, genesisAge time.Duration) *launching {
+	l := &launching{network: networkOf(t, fixture.NewChain(launchRelays, 4, 200*time.Millisecond)), keys: t.TempDir()}
+	l.Network = l.With(func(g *genesis.Genesis) { g.TimeMs = time.Now().Add(-genesisAge).UnixMilli() })
+	l.restartAll()
+	return l
+}
+
+func (l *launching) restart(n int, changes ...func(*Options)) {
+	if l.stops[n] != nil {
+		l.stops[n]()
+	}
+	l.apis[n], l.stops[n] = l.start(n, vfs.Default, append(changes, func(o *Options) { o.KeyFile = filepath.Join(l.keys, l.Genesis.Describe(n)) })...)
+}
+
+func (l *launching) restartAll(changes ...func(*Options)) {
+	for n := range l.apis {
+		l.restart(n, changes...)
+	}
+}
+
+func (l *launching) give(word chain.Checkpoint) {
+	for n := launchRelays; n < len(l.apis); n++ {
+		l.restart(n, func(o *Options) { o.Checkpoint = word })
+	}
+}
+
+// loseAll waits for a final batch, and then leaves only the keys and genesis.
+func (l *launching) loseAll() {
+	l.awaitLaunch(l.apis[:]...)
+	for n, stop := range l.stops {
+		stop()
+		fixture.Must(0, os.RemoveAll(l.folder(n)))
+	}
+	l.keys = l.t.TempDir()
+}
+
+// voters counts the builders that need no word.
+func (l *launching) voters() (count int) {
+	for _, builder := range l.apis[launchRelays:] {
+		if l.awaitStatus("the survey", builder, votesOrAsksForAWord).Chain.NotVoting == "" {
+			count++
+		}
+	}
+	return count
+}
+
+// word is renewed at a node, once every builder has asked for one.
+func (l *launching) word(at int) chain.Checkpoint {
+	if voters := l.voters(); voters > 0 {
+		l.t.Fatalf("%d builders vote with no word", voters)
+	}
+	return l.renewAt(at)
+}
+
+func (l *launching) renewAt(n int) chain.Checkpoint {
+	began := l.awaitStatus("its status", l.apis[n], func(client.Status) bool { return true }).Ticks
+	return renew(l.awaitStatus("the builders' starts", l.apis[n], func(s client.Status) bool { return s.Ticks >= began+6 }))
+}
+
+func TestAnOldGenesisLaunchesOnlyOnAWordForThoseStarts(t *testing.T) {
+	for name, at := range map[string]int{"a relay's": 0, "a builder's": launchRelays} {
+		t.Run(name, func(t *testing.T) {
+			l := newLaunch(t, launchWindow+time.Minute)
+			word := l.word(at)
+			if why := l.awaitStatus("its reason", l.apis[launchRelays], votesOrAsksForAWord).Chain.NotVoting; !strings.Contains(why, "an hour after genesis") {
+				t.Errorf("it says %q", why)
+			}
+			l.give(word)
+			l.loseAll()
+			l.restartAll(func(o *Options) { o.Checkpoint = word })
+			l.give(l.word(at))
+			l.awaitLaunch(l.apis[:]...)
+		})
+	}
+}
+
+func TestAWordFromAFastClockExcusesNoLaterLoss(t *testing.T) {
+	l := newLaunch(t, 2*launchWindow)
+	fast := l.word(0)
+	fast.AsOf = fast.AsOf.Add(24 * time.Hour)
+	l.give(fast)
+	l.loseAll()
+	// The word comes back only at the second start, so that its date is new to the first.
+	l.restartAll()
+	l.word(0)
+	l.give(fast)
+	l.give(l.word(0))
+	l.awaitLaunch(l.apis[:]...)
+}
+
+func TestAWordOutlastsRestartsAndMayBeGivenAgain(t *testing.T) {
+	l := newLaunch(t, 2*launchWindow)
+	first := l.word(0)
+	l.restartAll()
+	l.word(0)
+	l.restart(launchRelays, func(o *Options) { o.Checkpoint = first })
+	if voters := l.voters(); voters != 1 {
+		t.Fatalf("%d builders vote, and one has the word", voters)
+	}
+	l.give(l.renewAt(0))
+	if voters := l.voters(); voters != 4 {
+		t.Fatalf("%d builders vote on the second word", voters)
+	}
+}
+
+// Machines with no battery start in the past, until their clocks are set.
+func TestSlowClocksMakeNoOldGenesisNew(t *testing.T) {
+	l := newLaunch(t, 2*launchWindow)
+	setAt := time.Now().Add(20 * time.Second)
+	for n := launchRelays; n < len(l.apis); n++ {
+		l.restart(n, func(o *Options) {
+			o.Wall = func() time.Time {
+				if now := time.Now(); now.Before(setAt) {
+					return now.Add(-time.Duration(n) * launchWindow)
+				}
+				return time.Now()
+			}
+		})
+	}
+	time.Sleep(time.Until(setAt.Add(30 * time.Second)))
+	l.word(0)
+}
+
+func TestANewGenesisLaunchesWithNoWord(t *testing.T) {
+	l := newLaunch(t, launchWindow-5*time.Minute)
+	l.loseAll()
+	l.restartAll()
+	knownbug.Expect(t, 987, l.voters() > 0, "within the hour, with no mark and empty folders, they begin the chain again")
+}
+
+// The file is as 5d0383a8 writes it, while a builder waits for a word.
+func TestAnOlderReleasesOriginIsReadAndItsDateIsNoStart(t *testing.T) {
+	got, err := parseOrigin("3 7 99 1800000000000")
+	if want := (origin{sureIn: 3, term: 7, startedIn: 99}); err != nil || got != want {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	got.starts[0], got.starts[startsKept-1] = 1<<64-1, 5
+	if again, err := parseOrigin(string(got.bytes())); err != nil || again != got {
+		t.Errorf("%s is read as %+v, %v", got.bytes(), again, err)
+	}
+}
