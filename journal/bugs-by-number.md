@@ -506,7 +506,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [988](bugs/bug-988-a-restart-forgets-the-checkpoint.md) | a restart without `--checkpoint` forgot it | closed |
 | [989](bugs/bug-989-a-stale-roster-history.md) | `roster history` succeeded at a node that was behind | closed |
 | [990](bugs/bug-990-a-relay-hands-on-in-the-wrong-folder.md) | a relay hands on in an empty or old folder | closed |
-| [995](bugs/bug-995-a-slow-start-revives-an-old-word.md) | after a start with a slow clock, an old checkpoint can pass for the operator's word | open |
+| [995](bugs/bug-995-a-slow-start-revives-an-old-word.md) | after a start with a slow clock, an old checkpoint could pass for the operator's word | closed |
 | [996](bugs/bug-996-an-unready-relay-hides-a-quota.md) | a relay that was not ready kept `send_bulk.py`'s bundles too large | closed |
 | [1050](bugs/bug-1050-a-blob-is-printed-as-a-payment.md) | the follower printed a blob's root as a payment | closed |
 | [1051](bugs/bug-1051-an-empty-file-blocks-the-retry.md) | an interrupted `keygen` or `genesis` left an empty file | closed |

@@ -8,6 +8,11 @@
 
 **Fixed in part.** A builder that starts empty and can't write the mark notes that in `chain/origin`, and goes on waiting for `--renew` after the key's folder changes. So a true launch that began with a read-only folder needs `--renew` too.
 
-**What is left.** If the folders are lost, and the keys' made writable before the next start, every file is as it was at the launch. No node can tell the two apart. Only an operator's word at every launch would end that.
+**It needed no read-only folder.** Every disk was lost, and the keys came back from a safe without their marks. On real processes a final item became `never`, in 3 runs of 3.
 
-**Test.** `TestAKeysFolderThatBecomesWritableIsNoOperatorsWord` fails without the fix. Its last step is expected to fail.
+**Fixed for a genesis that is over an hour old,** which now launches only on [the operator's word](../the-operators-word.md).
+
+**What is left.** Within genesis's first hour, or with a genesis that has no date, every input is as it was at the launch. [No design can tell the two apart](../the-operators-word.md#why-the-first-hour-stays) while a launch needs no word.
+
+**Tests.** `TestAKeysFolderThatBecomesWritableIsNoOperatorsWord`, `TestAnOldGenesisLaunchesOnlyOnAWordForThoseStarts` and `TestSlowClocksMakeNoOldGenesisNew`.
+The last steps of the first, whose genesis has no date, and of `TestANewGenesisLaunchesWithNoWord` are expected to fail.
