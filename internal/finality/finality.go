@@ -79,11 +79,15 @@ func (c side) AgreedTime() (_, _ item.Time)          { return c.Tally.AgreedTime
 func (c side) BearsOutClock() bool                   { return c.Tally.BearsOutClock() }
 func (c side) RosterAsOf() item.Time                 { return c.Follower.RosterAsOf() }
 
-func (c side) Missed(ticks uint64)                { c.Tally.Missed(ticks) }
-func (c side) BeforeBeats()                       { c.Tally.Tick() }
-func (c side) AfterBeats(now item.Time)           { c.Follower.Tick(now) }
-func (c side) Wake()                              { c.Follower.Wake() }
-func (c side) Beat(to genesis.Node, b *wire.Beat) { c.Tally.Beat(to, b) }
+func (c side) Missed(ticks uint64)      { c.Tally.Missed(ticks) }
+func (c side) BeforeBeats()             { c.Tally.Tick() }
+func (c side) AfterBeats(now item.Time) { c.Follower.Tick(now) }
+func (c side) Wake()                    { c.Follower.Wake() }
+
+func (c side) Beat(to genesis.Node, b *wire.Beat) {
+	b.Height = c.Follower.Shown(to)
+	c.Tally.Beat(to, b)
+}
 
 func (c side) Heard(from genesis.Node, chosen bool, b *wire.Beat) {
 	c.Follower.Heard(from, b.Height)

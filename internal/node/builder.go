@@ -95,6 +95,7 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 		if err != nil {
 			return nil, nil, errors.Join(err, owners.Close(), batches.Close())
 		}
+		b.chain.dealer.KnowNewcomers(n.newcomer)
 		b.lookups = openLookups(b)
 	} else if err := b.own.recall(n.log, n.now().Wall, b.builder.Recall); err != nil {
 		return nil, nil, errors.Join(err, batches.Close())
@@ -182,6 +183,7 @@ func (b *builderRole) report(u unwritten, err error) {
 
 func (b *builderRole) follow(f *follower.Follower) {
 	b.chain.follow(f)
+	b.builder.Tally().NoteStored(runOf(b.chain.app.History()))
 	b.introduceAround()
 }
 

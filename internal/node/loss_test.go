@@ -133,7 +133,10 @@ func TestABatchIsNotFinalUntilRelaysCanRebuildIt(t *testing.T) {
 	body := w.liveBody(1)
 	w.awaitDenial(relay, body)
 	w.place(relay, body)
-	w.awaitHeight(relay, w.awaitHeight(builder, 0)+20)
+	w.awaitHeight(builder, w.awaitHeight(builder, 0)+20)
+	if height := w.awaitHeight(relay, 0); height > 0 {
+		t.Errorf("the relay has notice %d, and no batch is dealt", height)
+	}
 	if _, err := builder.BatchFile(t.Context(), 1); err == nil {
 		t.Error("batch 1 is served as final, and is on no disk but its builder's")
 	}
@@ -149,7 +152,7 @@ func TestRelaysHeadsLinkTheirPiecesToATipThatWasNeverDealt(t *testing.T) {
 	relay, stopRelay := w.start(0, vfs.Default)
 	_, stopPeer := w.start(1, vfs.Default)
 	var undealt atomic.Bool
-	builder, stopBuilder := w.start(theBuilder, vfs.NewMem(), withPieces(func(bool) bool { return !undealt.Load() }))
+	builder, stopBuilder := w.start(theBuilder, vfs.NewMem(), asIfDealt(func(genesis.Node) bool { return undealt.Load() }))
 	body := w.liveBody(1)
 	w.place(relay, body)
 	height := w.heightOf(relay, body)

@@ -19,10 +19,16 @@ type records struct{ b *builderRole }
 func (r records) Span() (first, last uint64, current bool) {
 	_, behind := r.b.Heights(math.MaxUint64) // first, so that the run is no older than the word that it is current
 	history, err := r.b.chain.history()
-	if err != nil || len(history.Heights) == 0 {
-		return history.Applied + 1, history.Applied, behind == nil && err == nil
+	first, last = runOf(history)
+	return first, last, behind == nil && err == nil
+}
+
+// runOf returns the ends of a builder's unbroken run of batches. If it has none, the first is above the last.
+func runOf(h validator.History) (first, last uint64) {
+	if len(h.Heights) == 0 {
+		return h.Applied + 1, h.Applied
 	}
-	return history.Heights[0], history.Heights[len(history.Heights)-1], behind == nil
+	return h.Heights[0], h.Heights[len(h.Heights)-1]
 }
 
 func (r records) Served() uint64 { return r.b.chain.app.Served() }

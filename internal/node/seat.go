@@ -306,3 +306,10 @@ func (a rosterAPI) Witnessed() *chain.Notice { return a.witnessed.Load() }
 func (a rosterAPI) Request(ctx context.Context, q *roster.Request) error {
 	return a.role.(*builderRole).chain.app.Request(ctx, q)
 }
+
+// newcomer reports whether a relay's key has its seat by the batch of a height, or by a later batch.
+func (n *node) newcomer(relay genesis.Node, height uint64) bool {
+	r := n.roster.Current()
+	earlier, _ := slices.BinarySearchFunc(r.Amendments(), height, func(a *roster.Amendment, height uint64) int { return cmp.Compare(a.Height, height) })
+	return r.Holder(relay, roster.Epoch{Relays: uint32(earlier), Builders: uint32(earlier)}).MemberKey != r.Latest(relay).MemberKey
+}

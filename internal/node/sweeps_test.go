@@ -30,22 +30,13 @@ func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.
 	j.down(0)
 	j.apis[0], j.stops[0] = disk.start(j.network, 0)
 	j.awaitFile(j.apis[juryBuilder], j.awaitTicks(0, 1).Height)
-	j.down(1, 2)
+	j.leaveOneWitness()
 	id := j.submit(j.apis[0])
 	story := func(ctx context.Context) client.Story {
 		story, _ := j.apis[0].Story(ctx, id)
 		return story
 	}
-	var replaced uint64
-	j.eventually("the item's batch", func(ctx context.Context) error {
-		for e := range j.apis[juryBuilder].Follow(ctx, client.FromOldest) {
-			if e.Decided != nil && e.Decided.Items > 0 {
-				replaced = e.Decided.Height
-				break
-			}
-		}
-		return ctx.Err()
-	})
+	replaced := j.awaitDecided(j.apis[juryBuilder])
 	j.awaitStatus("its notice", j.apis[0], func(s client.Status) bool { return s.Height >= replaced && s.Items == 0 })
 	j.awaitTicks(0, 16) // for a checkpoint without the item
 	if told := story(t.Context()); told.State != client.StateCovered || told.Height != 0 {
@@ -177,7 +168,7 @@ func TestARelayThatMeetsASecondWitnessedBranchStopsUntilItsOperatorChooses(t *te
 		story, _ := j.apis[0].Story(t.Context(), id)
 		return story.Final
 	})
-	j.down(1) // so that its tip is above what it knows to be witnessed
+	j.leaveOneWitness() // so that its tip is above what it knows to be witnessed
 	j.awaitHeight(j.apis[0], j.awaitTicks(0, 2).Height+1)
 	j.down(juryBuilder)
 	height := j.awaitTicks(0, 2).Height

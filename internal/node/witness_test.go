@@ -178,7 +178,7 @@ func TestAWitnessThatLostItsDiskCannotVouchThatTheChainHasNothingMore(t *testing
 
 func TestOneRelayOfThreeWitnessesNothing(t *testing.T) {
 	j := newJury(t)
-	j.down(1, 2)
+	j.leaveOneWitness()
 	builder := j.apis[juryBuilder]
 	unwitnessed := j.awaitHeight(builder, 0) + 1
 	j.awaitHeight(j.apis[0], unwitnessed)

@@ -63,6 +63,9 @@ func (d *desk) deny(c *consultation) bool {
 	if n := d.follower.asker.witnessed(); n != nil {
 		denial.Witnessed = markOf(n.Head)
 	}
+	if jury := d.follower.jury; jury != nil {
+		denial.Lacks = jury.Lacks(denial.Witnessed.Height)
+	}
 	d.addTraced(&denial, found.Traced, c.asked)
 	tag, ok := d.follower.keys.DenialTag(c.asked.Asker, c.asked, denial)
 	if denial.Tag = tag; ok {

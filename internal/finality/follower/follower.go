@@ -282,9 +282,9 @@ func (h *Follower) send(to *peer, m wire.Message) {
 
 func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)
-	if n := h.held(height); n != nil && (!to.served[height] || h.supplies(to.node)) {
+	if n := h.held(height); n != nil && height <= h.Shown(to.node) && (!to.served[height] || h.supplies(to.node)) {
 		part := func() []byte { return n.Part(h.shardFor(to.node)) }
-		if h.isNew(height) && height > h.desk.allowances.newest[to.node] {
+		if h.isNew(height, h.Shown(to.node)) && height > h.desk.allowances.newest[to.node] {
 			h.desk.allowances.newest[to.node], reply.Encoded = height, part()
 		} else {
 			reply.Encoded = h.afford(to, part)
@@ -296,9 +296,21 @@ func (h *Follower) serve(to *peer, height uint64) {
 	h.send(to, reply)
 }
 
-// isNew is true of the tip. If blocks come faster than ticks, a peer that keeps up finds several new at once, and takes them in turn.
-func (h *Follower) isNew(height uint64) bool {
-	return height == h.tip.Height() || h.genesis.BlockInterval() < h.genesis.Tick().Length() && h.tip.Height()-height < h.near
+// Shown is the highest notice that a peer may hear of, or have.
+//
+// Invariant: a builder shows a relay no batch that only builders' disks hold. A notice at a relay binds builders that have lost
+// those disks, and they would then give the batch up with its items, where otherwise they put the items in another.
+// So whatever tells a relay of a notice, or sends one, must go by this.
+func (h *Follower) Shown(to genesis.Node) uint64 {
+	if h.relay || !h.genesis.IsRelay(to) || h.jury == nil {
+		return h.tip.Height()
+	}
+	return min(h.tip.Height(), h.jury.Dealt())
+}
+
+// isNew is true of the highest that is shown. If blocks come faster than ticks, a peer that keeps up finds several new at once, and takes them in turn.
+func (h *Follower) isNew(height, shown uint64) bool {
+	return height == shown || h.genesis.BlockInterval() < h.genesis.Tick().Length() && shown-height < h.near
 }
 
 func (h *Follower) held(height uint64) *chain.Notice {

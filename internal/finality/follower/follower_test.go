@@ -115,8 +115,8 @@ func (t *town) blame(judge, offender genesis.Node) {
 func (t *town) tick(times int) {
 	for range times {
 		for _, l := range t.links {
-			t.nodes[l[0]].Heard(l[1], t.nodes[l[1]].Tip().Height())
-			t.nodes[l[1]].Heard(l[0], t.nodes[l[0]].Tip().Height())
+			t.nodes[l[0]].Heard(l[1], t.nodes[l[1]].Shown(l[0]))
+			t.nodes[l[1]].Heard(l[0], t.nodes[l[0]].Shown(l[1]))
 		}
 		for _, n := range t.nodes {
 			n.Tick(max(t.now, t.ledger.Tip().Time))

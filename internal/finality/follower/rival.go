@@ -27,7 +27,9 @@ const (
 type Jury interface {
 	// Witnessed returns the newest notice that is, or nil.
 	Witnessed() *chain.Notice
-	// Firm reports whether a notice that is kept is.
+	// Dealt is the height up to which a builder knows that relays have been given the batches' pieces.
+	Dealt() uint64
+	// Firm reports whether a notice that is kept is witnessed.
 	Firm(*chain.Notice) bool
 	// Attest reports whether so many builders that one is honest take as witnessed a batch that passes a test.
 	Attest(func(wire.Mark) bool) bool
@@ -35,8 +37,10 @@ type Jury interface {
 	Allege(func(wire.Mark) bool) bool
 	// Disputed returns the notice that a relay has pledged, while that keeps it from pledging its tip; or nil.
 	Disputed() *chain.Notice
-	// Told takes what a builder has said is witnessed, other than by a pledge.
-	Told(builder genesis.Node, m wire.Mark)
+	// Lacks is the highest batch up to a height that a builder does not have, or 0.
+	Lacks(upTo uint64) uint64
+	// Told takes what a builder has said is witnessed, and the highest batch of those that it lacks, other than by a pledge.
+	Told(builder genesis.Node, m wire.Mark, lacks uint64)
 }
 
 // rivalry is what a follower knows of another branch.

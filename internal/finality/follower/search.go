@@ -74,7 +74,7 @@ func (a *Asker) sendSearch(p *peer, m *wire.Inquiry) {
 func (a *Asker) heard(q *inquiry, denials []wire.Denial) []wire.Denial {
 	denials = a.follower.valid(q.search, denials)
 	for _, d := range denials {
-		a.follower.jury.Told(d.Builder, d.Witnessed)
+		a.follower.jury.Told(d.Builder, d.Witnessed, d.Lacks)
 	}
 	return denials
 }

@@ -1,6 +1,7 @@
 package follower_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -79,9 +80,13 @@ type jury struct {
 
 func (j *jury) Witnessed() *chain.Notice { return j.witnessed }
 
+func (*jury) Dealt() uint64 { return math.MaxUint64 }
+
 func (*jury) Disputed() *chain.Notice { return nil }
 
-func (*jury) Told(int, wire.Mark) {}
+func (*jury) Lacks(uint64) uint64 { return 0 }
+
+func (*jury) Told(int, wire.Mark, uint64) {}
 
 func (j *jury) Firm(n *chain.Notice) bool {
 	named := j.builder.Kept(j.named)

@@ -16,7 +16,7 @@ import (
 // If that is slow to come, the item's fate says the same: see pursuit.go.
 //
 // Either ends it only once its batch is witnessed, since until then another may take its place.
-// A notice's word that a lost batch has an item ends nothing, since it may rest on a tag alone.
+// A notice's word that a lost batch has an item ends nothing: it may rest on a tag alone, and nobody could serve the item.
 
 // lostUntil is the expiry up to which the chain bars items for now, since it has lost a batch and lacks its tags.
 func (t *Tracker) lostUntil() item.Time {
@@ -65,16 +65,23 @@ func (t *Tracker) noteDeferred(n *chain.Notice) {
 	}
 }
 
-// followWitnesses is for each tick. It ends the stories whose notices lead, hash by hash, to a witnessed one.
-// Where the relay can't tell that, as after a restart, the story waits for a verdict.
+// followWitnesses is for each tick. It ends the stories whose notices lead, hash by hash, to a witnessed one, and whose batches builders have.
+// Where the relay can't tell that, as after a restart, the story waits for a verdict or a fate.
 func (t *Tracker) followWitnesses() {
 	tally, witnessed, rumoured := t.tally, t.tally.Witnessed(), t.tally.Rumoured()
+	known := map[uint64]bool{} // by height, since a gateway has thousands of stories in one batch
+	stored := func(height uint64) bool {
+		if _, asked := known[height]; !asked {
+			known[height] = tally.Stored(height)
+		}
+		return known[height]
+	}
 	for _, s := range t.stories.open {
 		switch n := s.decidedBy; {
 		case n == nil:
 		case t.follower.Kept(n.Height()) != n:
 			s.decidedBy = nil
-		case n.Height() <= witnessed.Height() && tally.Links(n.Height(), witnessed):
+		case n.Height() <= witnessed.Height() && tally.Links(n.Height(), witnessed) && stored(s.Height):
 			t.stories.end(s.ID, s.Height)
 		case n.Height() <= rumoured:
 			s.rumoured++

@@ -46,7 +46,7 @@ type story struct {
 
 	passes    uint16        // that have found it pending while no batch was witnessed: see lookForCopies
 	endedAt   item.Time     // by the first sweep since
-	rumoured  int           // ticks for which builders short of a quorum have taken its batch as witnessed
+	rumoured  int           // ticks for which builders have taken its batch as witnessed, and too few have, or too few have the batch
 	tiedIn    set.Name      // its last replicated segment that later ones wait for. It may have come again, in another
 	decidedBy *chain.Notice // says that it is included, and is not witnessed yet
 	decidedAt uint64        // the Height that it was last said to be included at, though it may be undecided again

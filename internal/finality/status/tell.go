@@ -116,10 +116,10 @@ func (t *Tracker) unsaved(s *story) bool {
 // rumourTicks is for how long an item may seem pending, once builders serve its batch. A pledge that was missed comes again by then.
 const rumourTicks = 6
 
-// mayBeFinal reports whether builders short of a quorum have served the item's batch for too long for it to be called pending.
+// mayBeFinal reports whether some builders have taken the item's batch as witnessed for too long for the item to be called pending.
 func (s *story) mayBeFinal() bool { return s.decidedBy != nil && s.rumoured > rumourTicks }
 
-var errNoQuorum = core.Refuse(core.CodeNotReady, "some builders say that the item's batch is final, but too few are in reach for this relay to be sure; try again, or ask a builder")
+var errNoQuorum = core.Refuse(core.CodeNotReady, "some builders say that the item's batch is final, but too few that have the batch are in reach for this relay to be sure; try again, or ask a builder")
 
 var errUnsaved = core.Refuse(core.CodeNotReady, "this relay's disk has not taken the end of the item's story; ask /v1/fates, or another node")
 

@@ -48,6 +48,7 @@ type counting struct {
 	oldest   jury
 	recalled uint64 // a height that an earlier life took as witnessed
 	dealt    uint64 // see NoteDealt
+	stored   run    // see NoteStored
 }
 
 // Recall takes a witnessed height from a builder's disk. The juries from before it have done their part, and may have died since.
@@ -99,7 +100,7 @@ func (t *Tally) countRelays() {
 	for range rostersInTick {
 		begins, ends := term(r, t.oldest.number)
 		if reached := t.reached(t.oldest, false); reached >= begins {
-			t.raise(min(reached, ends, t.rebuildable()))
+			t.raise(min(reached, ends, t.Dealt()))
 		}
 		if t.oldest.number == r.Number() || t.reached(t.oldest, true) < ends {
 			return

@@ -36,6 +36,10 @@ func (t *Tally) awaitedByBuilder(height uint64) string {
 	if tip := t.chain.Tip().Height(); t.chain.Kept(max(height, tip-1)) == nil { // so it can't place the pledges
 		return "this builder is still fetching batches"
 	}
+	if t.Dealt() < height { // so no relay has been shown its notice
+		return fmt.Sprintf("too few of this builder's relays have synced its pieces, and too few other builders' have; bring those relays back, mend their disks, or remove them from the roster; "+
+			"among the relays that are silent are %v", t.silent())
+	}
 	if _, ends := term(t.chain.Roster(), t.oldest.number); t.oldest.number < t.latest.number {
 		if why := t.shortOfPledges(t.oldest, ends); why != "" {
 			return "of the roster before amendment " + fmt.Sprint(t.oldest.number+1, ", ", why)
@@ -44,10 +48,17 @@ func (t *Tally) awaitedByBuilder(height uint64) string {
 	if why := t.shortOfPledges(t.latest, height); why != "" {
 		return why
 	}
-	if t.rebuildable() < height {
-		return "too few of this builder's relays have synced its pieces, and too few other builders' have; bring those relays back, mend their disks, or remove them from the roster"
-	}
 	return "too few of its witnesses are sure, so it waits for every relay and builder; bring them back, or see --give-up-on-relays and --give-up-on"
+}
+
+// silent lists the first few jurors that have not answered for as long as a batch takes to be overdue.
+func (t *Tally) silent() (relays []genesis.Node) {
+	for relay := range t.latest.all {
+		if t.ticks+t.missed-t.words.of(relay).answeredAt >= stuckTicks && len(relays) < absentShown {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
 }
 
 // shortOfPledges says who keeps a jury from a quorum for a height, or returns "". Those who have left it since are excused.

@@ -56,6 +56,14 @@ func TestABuilderSaysThatABatchWaitsForItsPieces(t *testing.T) {
 	c.wantNotFinal(t, c.builders[0], "pieces", "bring those relays back")
 }
 
+func TestABuilderBlamesNoRelayForLackingANoticeThatItHasNotShown(t *testing.T) {
+	c := newCourt(3, 1)
+	c.nodes[c.builders[0]].NoteDealt(0)
+	c.setDown(true, 1, 2)
+	c.give(notice(1), c.builders...)
+	c.wantNotFinal(t, c.builders[0], "pieces", "remove them from the roster", "[1 2]")
+}
+
 func TestARelaySaysHowToLeaveABranchThatChangedItsBuilders(t *testing.T) {
 	c := newCourt(3, 1)
 	c.setDown(true, c.builders...)

@@ -115,6 +115,7 @@ type word struct {
 
 	question question // a relay's
 	bracket  bracket  // a builder's answers
+	stored   run      // what a builder has, by its newest pledge
 }
 
 type link struct {
@@ -126,6 +127,7 @@ type link struct {
 	agreed  agreement // likewise
 
 	pledged  wire.Mark // what this node last pledged on it
+	lacked   uint64    // and what it then lacked
 	dueAt    uint64
 	newFeeds []genesis.Node               // since then
 	echoes   map[genesis.Node]echo        // at a relay: the builders', by the pledges that came this way
@@ -141,7 +143,7 @@ func New(cfg core.Config, c Chain, clock boundary.Clock, keys boundary.Keys) *Ta
 	}
 	life := sha256.Sum256(append(cfg.Random[:], "life"...))
 	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.GivenUp
-	t.dealt = math.MaxUint64
+	t.dealt, t.stored.upTo = math.MaxUint64, math.MaxUint64
 	return t
 }
 
@@ -265,20 +267,21 @@ func (t *Tally) names(peer genesis.Node) wire.Mark {
 
 // pledge names a notice to some nodes by way of a link, if that is due. A builder's new feeds don't wait for the rest, and nor does a starting relay for the time.
 func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, date func(genesis.Node) (life, clock uint64)) (pledges []wire.Pledge) {
-	due := m != l.pledged || t.ticks >= l.dueAt
+	lacks := t.Lacks(m.Height)
+	due := m != l.pledged || lacks != l.lacked || t.ticks >= l.dueAt
 	if !due {
 		to = slices.DeleteFunc(slices.Clone(to), func(n genesis.Node) bool { return !t.firstAnswers(n) && !slices.Contains(l.newFeeds, n) })
 	}
 	l.newFeeds = nil
 	for _, n := range to {
-		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Blank: t.isBlank(), SureAt: t.SureAt(t.pledged), Dating: t.dating(n)}, false
+		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Blank: t.isBlank(), SureAt: t.SureAt(t.pledged), Dating: t.dating(n), Lacks: lacks}, false
 		p.Life, p.Clock = date(n)
 		if p.Tag, ok = t.keys.PledgeTag(n, p); ok {
 			pledges = append(pledges, p)
 		}
 	}
 	if due && len(pledges) > 0 {
-		if l.pledged, l.dueAt = m, t.ticks+repeatTicks; t.g.IsRelay(t.self) {
+		if l.pledged, l.lacked, l.dueAt = m, lacks, t.ticks+repeatTicks; t.g.IsRelay(t.self) {
 			l.dueAt = t.ticks + echoTicks
 		}
 	}
@@ -325,6 +328,7 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	t.takeDating(w, p)
 	switch {
 	case t.g.IsRelay(t.self): // an old one, replayed, spoils only the link that it came by
+		w.noteStored(p.Mark, p.Lacks)
 		if by.echoes[p.From].life != p.Life {
 			by.dueAt = 0
 		}
@@ -346,9 +350,7 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	}
 }
 
-// Told takes a mark from one of the other role, once its tag has been checked.
-func (t *Tally) Told(from genesis.Node, m wire.Mark) { t.told(from, m, true) }
-
+// told takes a mark from one of the other role.
 func (t *Tally) told(from genesis.Node, m wire.Mark, sure bool) {
 	w := t.words.of(from)
 	if key := t.keys.MemberKey(from); key != w.memberKey {

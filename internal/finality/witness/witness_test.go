@@ -670,7 +670,7 @@ func TestARelayWhosePeersKnowMoreSuspectsItsBuildersOrAsksForSome(t *testing.T) 
 	}
 	for said, builder := range c.builders[:5] {
 		c.wantWitnessed(t, 0, 0)
-		c.nodes[0].Told(builder, markOf(notice(1)))
+		c.nodes[0].Told(builder, markOf(notice(1)), 0)
 		if c.tick(1); c.nodes[0].Unfed() != (said < 4) {
 			t.Errorf("with the word of %d builders of 7, it asks: %v", said+1, said >= 4)
 		}

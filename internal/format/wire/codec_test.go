@@ -128,7 +128,7 @@ var messages = rapid.OneOf(
 			m.Witnessed = wire.Mark{}
 		}
 		if m.Pledges = nil; m.Sure {
-			m.Pledges = []wire.Pledge{{From: 1, Mark: m.Witnessed, Life: m.Offers, Clock: m.Height, Blank: m.Wanted, SureAt: m.Height, Tag: wire.Tag{7}}, {Dating: wire.Dating{Life: 1, Age: wire.MaxAge, Time: m.Time}}}
+			m.Pledges = []wire.Pledge{{From: 1, Mark: m.Witnessed, Life: m.Offers, Clock: m.Height, Blank: m.Wanted, SureAt: m.Height, Lacks: m.Height, Tag: wire.Tag{7}}, {Dating: wire.Dating{Life: 1, Age: wire.MaxAge, Time: m.Time}}}
 		}
 		m.Hearsay = []wire.Hearsay{{Builder: len(m.Hearsay), Level: uint32(m.Offers >> 34), Spare: wire.Unlimited}}
 		return &m
@@ -169,7 +169,7 @@ var messages = rapid.OneOf(
 		return &wire.Inquiry{Extra: len(ids)%3 == 0, Search: search == 1, Undated: len(ids)%4 == 1, Asker: search, Nonce: uint64(search) << 60, Anchor: 9, Expiry: 7, IDs: ids, Floor: uint64((1 - search) * (len(ids) % 3))}
 	}),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message {
-		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Through: 5, Tentative: true, Absent: 1 << 63, Never: 1 << 63, After: 7, Until: 9, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: wire.Tag{b[0]}}}}
+		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Through: 5, Tentative: true, Absent: 1 << 63, Never: 1 << 63, After: 7, Until: 9, Lacks: 3, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: wire.Tag{b[0]}}}}
 	}),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 100), func(ids []item.ID) wire.Message {
 		return &wire.Inquiry{Search: true, Sift: true, Asker: 1, Nonce: 5, Expiry: 7, IDs: ids}

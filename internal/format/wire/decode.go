@@ -174,7 +174,7 @@ func (d *Decoder) witnessing(r *codec.Reader, m *Beat) {
 	m.Witnessed = readMark(r)
 	for range r.Count("pledges", 2*d.listed, minPledgeBytes) {
 		p := Pledge{From: r.Index("node", d.nodes), To: r.Index("node", d.nodes), Mark: readMark(r), Life: r.Uint(), Clock: r.Uint()}
-		flags := r.Index("pledge's flags", 2*pledgeDating)
+		flags := r.Index("pledge's flags", 2*pledgeLacks)
 		if p.Blank = flags&pledgeBlank != 0; flags&pledgeUnsure != 0 {
 			if p.SureAt = r.Uint(); p.SureAt == 0 {
 				r.Failf("a pledge is unsure, and names no height")
@@ -182,6 +182,11 @@ func (d *Decoder) witnessing(r *codec.Reader, m *Beat) {
 		}
 		if flags&pledgeDating != 0 {
 			p.Dating = readDating(r)
+		}
+		if flags&pledgeLacks != 0 {
+			if p.Lacks = r.Uint(); p.Lacks == 0 {
+				r.Failf("a pledge lacks a batch, and names no height")
+			}
 		}
 		r.Fill(p.Tag[:])
 		m.Pledges = append(m.Pledges, p)

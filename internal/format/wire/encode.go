@@ -215,6 +215,9 @@ func (p *Pledge) encode(w *codec.Writer) {
 	if p.Dating.Life != 0 {
 		flags |= pledgeDating
 	}
+	if p.Lacks != 0 {
+		flags |= pledgeLacks
+	}
 	if w.Count(flags); p.SureAt != 0 {
 		w.Uint(p.SureAt)
 	}
@@ -222,6 +225,9 @@ func (p *Pledge) encode(w *codec.Writer) {
 		w.Uint(p.Dating.Life)
 		w.Uint(uint64(p.Dating.Age.Milliseconds()))
 		w.Int(int64(p.Dating.Time))
+	}
+	if p.Lacks != 0 {
+		w.Uint(p.Lacks)
 	}
 	w.Bytes(p.Tag[:])
 }

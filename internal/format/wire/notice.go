@@ -98,8 +98,9 @@ type Denial struct {
 	After, Until item.Time
 	// Fates, unless it is empty, has one for each question or ID. A search for fates gets nothing else, and an undated one only those that are pending.
 	Fates []chain.Fate
-	// Witnessed stands for its pledge, at a relay that no builder brings those to.
+	// Witnessed and Lacks stand for its pledge, at a relay that no builder brings those to.
 	Witnessed Mark
+	Lacks     uint64
 	Tag       Tag
 }
 
@@ -244,19 +245,20 @@ func (m *Verdict) encode(w *codec.Writer) {
 		writeFates(w, d.Fates, first)
 		first = m.Denials[0].Fates
 		d.Witnessed.encode(w)
+		w.Uint(d.Lacks)
 		w.Bytes(d.Tag[:])
 	}
 }
 
 func (d *Decoder) verdict(r *codec.Reader) *Verdict {
-	const minDenialBytes = 8 + len(Denial{}.Tag)
+	const minDenialBytes = 9 + len(Denial{}.Tag)
 	m := &Verdict{ForFates: r.Bool(), Encoded: d.opaque(r), Trail: d.opaque(r)}
 	var first []chain.Fate
 	for range r.Count("denials", max(d.builders, MaxJoined), minDenialBytes) {
 		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
 		denial.Through, denial.Tentative = denial.Through&^tentativeBit, denial.Through&tentativeBit != 0
 		denial.Never, denial.After, denial.Until = r.Uint(), item.Time(r.Uint()), item.Time(r.Uint())
-		denial.Fates, denial.Witnessed = readFates(r, first), readMark(r)
+		denial.Fates, denial.Witnessed, denial.Lacks = readFates(r, first), readMark(r), r.Uint()
 		r.Fill(denial.Tag[:])
 		m.Denials = append(m.Denials, denial)
 		first = m.Denials[0].Fates

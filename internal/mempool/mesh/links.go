@@ -108,7 +108,7 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 
 // Beat sends a peer a beat.
 func (m *Mesh) Beat(p *peers.Peer) {
-	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Anchored: m.anchored(), Lead: m.clock.Lead(m.now), Height: m.finality.Tip().Height()}
+	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Anchored: m.anchored(), Lead: m.clock.Lead(m.now)}
 	if p.IsRelay() {
 		b.Offers, b.Stranded = m.fetcher.Offers(p.Node), m.peers.Stranded()
 	}

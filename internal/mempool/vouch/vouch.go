@@ -140,9 +140,9 @@ func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag wire.Tag, ok bool) 
 	if !k.shared(n) {
 		return tag, false
 	}
-	var buffer [len(item.Hash{}) + 1 + 7*8 + wire.MarkBytes + 1 + 3*8]byte
+	var buffer [len(item.Hash{}) + 1 + 8*8 + wire.MarkBytes + 1 + 3*8]byte
 	message := append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'P')
-	for _, field := range [...]uint64{uint64(p.From), uint64(p.To), p.Life, p.Clock, p.SureAt, p.Mark.Height, uint64(p.Mark.Time)} {
+	for _, field := range [...]uint64{uint64(p.From), uint64(p.To), p.Life, p.Clock, p.SureAt, p.Lacks, p.Mark.Height, uint64(p.Mark.Time)} {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
 	if message = append(message, p.Mark.Hash[:]...); p.Blank {
@@ -176,7 +176,7 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 		fates = append(fates, uint64(f.Outcome), uint64(f.Expiry), f.Height)
 	}
 	denied := []uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until)}
-	for _, field := range slices.Concat(denied, fates, []uint64{d.Witnessed.Height, uint64(d.Witnessed.Time), uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
+	for _, field := range slices.Concat(denied, fates, []uint64{d.Lacks, d.Witnessed.Height, uint64(d.Witnessed.Time), uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
 	message = append(message, d.Witnessed.Hash[:]...)

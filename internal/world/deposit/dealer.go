@@ -28,9 +28,10 @@ type Dealer struct {
 	Genuine func(height uint64, notice, file []byte) bool
 
 	grouping
-	self   genesis.Node
-	host   Host
-	relays []*holder // by seat, since any may come to be in its group
+	self     genesis.Node
+	host     Host
+	relays   []*holder                                                    // by seat, since any may come to be in its group
+	newcomer atomic.Pointer[func(relay genesis.Node, height uint64) bool] // see KnowNewcomers
 	// overlap says that its relays are in other groups too.
 	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.
@@ -87,10 +88,33 @@ func (d *Dealer) holders() (holders []*holder) {
 
 // Deal sends all the pieces, evenly spread. It returns once half of the group have synced theirs, which is enough to rebuild the batch. The others' are still on their way.
 func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) error {
+	return d.among(height, func(holders []*holder) error { return d.deal(ctx, holders, height, notice, file) })
+}
+
+// KnowNewcomers takes a test of whether a relay has its seat by the batch of a height, or by a later batch. Until then none has.
+func (d *Dealer) KnowNewcomers(test func(relay genesis.Node, height uint64) bool) {
+	d.newcomer.Store(&test)
+}
+
+// among makes a deal with the whole group, or failing that without its newcomers. A newcomer may be waiting to hear of its seat from a relay,
+// and no relay hears of the batch that has seated it until that batch is dealt.
+func (d *Dealer) among(height uint64, deal func([]*holder) error) error {
 	holders := d.holders()
 	if len(holders) == 0 {
 		return ErrNoGroup
 	}
+	newcomer, err := d.newcomer.Load(), deal(holders)
+	if err == nil || newcomer == nil {
+		return err
+	}
+	earlier := slices.DeleteFunc(slices.Clone(holders), func(h *holder) bool { return (*newcomer)(h.relay, height) })
+	if len(earlier) == 0 || len(earlier) == len(holders) {
+		return err
+	}
+	return deal(earlier)
+}
+
+func (d *Dealer) deal(ctx context.Context, holders []*holder, height uint64, notice, file []byte) error {
 	pieces, err := d.recut(height, notice, file, len(holders)).pieces()
 	if err != nil {
 		return err

@@ -28,7 +28,7 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 	d.lookedAt = time.Now()
 	round := d.holders()
 	settled := slices.DeleteFunc(slices.Clone(round), func(h *holder) bool { return h.owed.Swap(false) || !look })
-	mayRecut := d.recutting()
+	mayRecut := d.recutting(d.holders())
 	return func(ctx context.Context, height uint64, notice, file []byte) bool {
 		holders := d.holders()
 		if len(holders) == 0 {
@@ -64,8 +64,8 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 }
 
 // recutting returns reachesHalf, which it asks at most once. Unlike with a sync.Once, virtual time passes while callers wait.
-func (d *Dealer) recutting() func() bool {
-	turn, reaches := make(chan struct{}, 1), sync.OnceValue(d.reachesHalf)
+func (d *Dealer) recutting(holders []*holder) func() bool {
+	turn, reaches := make(chan struct{}, 1), sync.OnceValue(func() bool { return d.reachesHalf(holders) })
 	return func() bool {
 		turn <- struct{}{}
 		defer func() { <-turn }()
@@ -74,10 +74,9 @@ func (d *Dealer) recutting() func() bool {
 }
 
 // reachesHalf reports whether so many of the group answer that their pieces would rebuild a batch. With fewer, the old cut is the only one that can.
-func (d *Dealer) reachesHalf() bool {
+func (d *Dealer) reachesHalf(holders []*holder) bool {
 	var asking sync.WaitGroup
 	var answers atomic.Int64
-	holders := d.holders()
 	for _, h := range holders {
 		asking.Go(func() {
 			if d.exchange(h, frame{height: 1}).came {
@@ -91,14 +90,18 @@ func (d *Dealer) reachesHalf() bool {
 
 // Restore is Deal for an old batch. It sends no piece that a relay has, and pushes out none that is later.
 // It is content, and reports full, if those that have no room for it are needed to make up half of the group.
-func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte) (full bool, _ error) {
-	holders := d.holders()
-	if len(holders) == 0 {
-		return false, ErrNoGroup
-	}
+func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte) (full bool, err error) {
+	err = d.among(height, func(holders []*holder) (err error) {
+		full, err = d.restore(ctx, holders, height, notice, file)
+		return err
+	})
+	return full, err
+}
+
+func (d *Dealer) restore(ctx context.Context, holders []*holder, height uint64, notice, file []byte) (full bool, _ error) {
 	old := d.recut(height, notice, file, len(holders))
 	type result struct{ has, full bool }
-	results, kept, refused, mayRecut := make(chan result, len(holders)), 0, 0, d.recutting()
+	results, kept, refused, mayRecut := make(chan result, len(holders)), 0, 0, d.recutting(holders)
 	for i, h := range holders {
 		d.exchanges.Go(func() {
 			has, full := d.mend(h, height, old, i, mayRecut)

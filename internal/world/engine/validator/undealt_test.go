@@ -7,11 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
-func TestABatchThatIsLostBeforeItIsDealtDoesNotCountAsDealt(t *testing.T) {
+// Or else nothing would be final again. Relays hear that the builder lacks it: see witness.Tally.NoteStored.
+func TestALostBatchHoldsUpNoLaterDealAndIsNotInTheHistory(t *testing.T) {
 	const lost = 3
 	synctest.Test(t, func(t *testing.T) {
 		r := newRuin()
@@ -24,7 +24,9 @@ func TestABatchThatIsLostBeforeItIsDealtDoesNotCountAsDealt(t *testing.T) {
 		if stop(); r.v.Batches.Has(lost) || slices.Contains(g.dealt, lost) {
 			t.Fatalf("it has %v, and has dealt %v", r.v.Batches.Heights(), g.dealt)
 		}
-		knownbug.Expect(t, 905, r.v.Dealt() >= lost, "nobody has batch %d, and batches up to %d may become final", lost, r.v.Dealt())
+		if stored := r.v.History().Heights; r.v.Dealt() <= lost || len(stored) == 0 || stored[0] != lost+1 {
+			t.Errorf("nobody has batch %d. It has dealt up to %d, and vouches for %v", lost, r.v.Dealt(), stored)
+		}
 	})
 }
 
