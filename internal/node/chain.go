@@ -98,7 +98,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	b.rating.size(builders.Rate, b.feed.Rate, rateHeap)
 	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, services, b.seated)
 	cfg := validator.Config{
-		Tick: b.opts.Genesis.Tick(), Relays: c, Deposits: c.dealer, Shards: b.opts.Genesis.ShardCount(),
+		Tick: b.opts.Genesis.Tick(), Relays: c, Deposits: b.opts.Deposits(c.dealer), Shards: b.opts.Genesis.ShardCount(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
 		Batches: b.batches, Notices: c.notices, Heads: c.heads, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
 		Watch:     func() chain.Watch { return *c.watch.Load() },

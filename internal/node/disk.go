@@ -14,23 +14,24 @@ import (
 type timedDisk struct {
 	vfs.FS
 	seconds prometheus.Histogram
+	synced  func(path string, took time.Duration)
 
 	mu       sync.Mutex
 	mean     time.Duration // of about the last eight
 	underWay map[*time.Time]bool
 }
 
-func timeSyncs(fs vfs.FS) *timedDisk {
+func timeSyncs(fs vfs.FS, synced func(string, time.Duration)) *timedDisk {
 	if earlier, ok := fs.(*timedDisk); ok { // that of the node's last life
 		return earlier
 	}
-	return &timedDisk{FS: fs, underWay: map[*time.Time]bool{}, seconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+	return &timedDisk{FS: fs, synced: synced, underWay: map[*time.Time]bool{}, seconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "tidewater_disk_sync_seconds", Help: "Time for a sync of a file or a folder.",
 		Buckets: []float64{.001, .0025, .01, .025, .1, .25, 1, 2.5},
 	})}
 }
 
-func (d *timedDisk) timed(sync func() error) error {
+func (d *timedDisk) timed(path string, sync func() error) error {
 	began := time.Now()
 	d.mu.Lock()
 	d.underWay[&began] = true
@@ -38,6 +39,7 @@ func (d *timedDisk) timed(sync func() error) error {
 	err := sync()
 	took := time.Since(began)
 	d.seconds.Observe(took.Seconds())
+	d.synced(path, took)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.underWay, &began)
@@ -64,30 +66,34 @@ func (d *timedDisk) status(dir string) *core.DiskStatus {
 func (d *timedDisk) Unwrap() vfs.FS { return d.FS }
 
 func (d *timedDisk) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.wrap(d.FS.Create(name, c))
+	return d.timing(name)(d.FS.Create(name, c))
 }
 
 func (d *timedDisk) OpenReadWrite(name string, c vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return d.wrap(d.FS.OpenReadWrite(name, c, options...))
+	return d.timing(name)(d.FS.OpenReadWrite(name, c, options...))
 }
 
 func (d *timedDisk) ReuseForWrite(from, to string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.wrap(d.FS.ReuseForWrite(from, to, c))
+	return d.timing(to)(d.FS.ReuseForWrite(from, to, c))
 }
 
-func (d *timedDisk) OpenDir(name string) (vfs.File, error) { return d.wrap(d.FS.OpenDir(name)) }
+func (d *timedDisk) OpenDir(name string) (vfs.File, error) { return d.timing(name)(d.FS.OpenDir(name)) }
 
-func (d *timedDisk) wrap(file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
+// timing wraps what opening a path has returned.
+func (d *timedDisk) timing(path string) func(vfs.File, error) (vfs.File, error) {
+	return func(file vfs.File, err error) (vfs.File, error) {
+		if err != nil {
+			return nil, err
+		}
+		return &timedFile{file, d, path}, nil
 	}
-	return &timedFile{file, d}, nil
 }
 
 type timedFile struct {
 	vfs.File
 	disk *timedDisk
+	path string
 }
 
-func (f *timedFile) Sync() error     { return f.disk.timed(f.File.Sync) }
-func (f *timedFile) SyncData() error { return f.disk.timed(f.File.SyncData) }
+func (f *timedFile) Sync() error     { return f.disk.timed(f.path, f.File.Sync) }
+func (f *timedFile) SyncData() error { return f.disk.timed(f.path, f.File.SyncData) }

@@ -193,7 +193,7 @@ func (n *node) live(ctx context.Context) (err error) {
 func newNode(opts Options) *node {
 	opts.Seams = opts.withDefaults()
 	opts.Cores = cmp.Or(opts.Cores, runtime.GOMAXPROCS(0))
-	disk := timeSyncs(opts.FS)
+	disk := timeSyncs(opts.FS, opts.Synced)
 	opts.FS = disk
 	return &node{
 		timedDisk: disk,
@@ -252,7 +252,7 @@ func (n *node) openHost() error {
 	}
 	cfg := p2p.Config{
 		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Roster: n.currentRoster, Self: n.self, Key: n.opts.Key, Listener: listeners[0], Former: listeners[1:], Dial: n.opts.Dial,
-		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
+		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Passed: n.opts.Passed, Banned: n.banOf, Log: n.log,
 		BuildersFirst: !n.opts.Genesis.IsRelay(n.self), Handshakes: n.strangers.handshakes,
 	}
 	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {

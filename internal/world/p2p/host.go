@@ -74,6 +74,8 @@ type Config struct {
 	BuildersFirst bool
 	// Wrote, if set, is told of each message that has gone to a socket, by its link's writer.
 	Wrote func(genesis.Node, wire.Message)
+	// Passed, if set, is told how each message went to a socket or came from one, by its link's writer or reader.
+	Passed func(Passage)
 	// Banned, if set, says what a peer that dials is to be told. Any goroutine may call it.
 	Banned func(genesis.Node) Ban
 	Log    *slog.Logger
@@ -321,7 +323,7 @@ func (h *Host) adopt(c *conn) bool {
 	}
 	h.unreached.note(time.Now(), c.peer, false)
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
-	link.wrote = h.cfg.Wrote
+	link.wrote, link.passed = h.cfg.Wrote, h.cfg.Passed
 	if h.spacings[c.peer] == nil {
 		h.spacings[c.peer] = &spacing{tick: h.cfg.Genesis.Tick().Length(), lifted: h.cfg.Unspaced}
 		h.quotas[c.peer] = NewReadQuota(h.cfg.Genesis, h.cfg.Self, c.peer)

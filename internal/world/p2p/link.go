@@ -41,8 +41,9 @@ type Link struct {
 	decoder *wire.Decoder
 	traffic *Traffic
 	since   time.Time
-	quota   *ReadQuota // the peer's
-	counted int        // of the bytes read from the socket: those that were messages', or have been charged as framing
+	quota   *ReadQuota    // the peer's
+	passed  func(Passage) // or nil
+	counted int           // of the bytes read from the socket: those that were messages', or have been charged as framing
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -116,6 +117,7 @@ func (l *Link) run(deliver func(Event)) {
 
 // read returns no message for a filler, which the peer's quota pays for all the same.
 func (l *Link) read() (wire.Message, error) {
+	passage := Passage{Peer: l.conn.peer, In: true, Began: time.Now()}
 	var prefix [prefixBytes]byte
 	if _, err := io.ReadFull(charged{l}, prefix[:]); err != nil {
 		return nil, err
@@ -128,8 +130,10 @@ func (l *Link) read() (wire.Message, error) {
 	if _, err := io.ReadFull(charged{l}, kind); err != nil {
 		return nil, err
 	}
-	if early := l.quota.Take(time.Now(), wire.Kind(kind[0]), int(size)); early > 0 && !l.spacing.isLifted() && !wait.For(l.ctx, early) {
-		return nil, context.Cause(l.ctx)
+	if early := l.quota.Take(time.Now(), wire.Kind(kind[0]), int(size)); early > 0 && !l.spacing.isLifted() {
+		if passage.Held = early; !wait.For(l.ctx, early) {
+			return nil, context.Cause(l.ctx)
+		}
 	}
 	if size == 1 && wire.Kind(kind[0]) == fillerKind {
 		return nil, nil
@@ -139,11 +143,13 @@ func (l *Link) read() (wire.Message, error) {
 	if _, err := io.ReadFull(charged{l}, frame[copy(frame, kind):]); err != nil {
 		return nil, err
 	}
+	passage.Ended = time.Now()
 	m, err := l.decoder.Decode(frame)
 	if err != nil {
 		return nil, err
 	}
 	l.traffic.In.count(m)
+	l.tell(passage, m)
 	return m, nil
 }
 
@@ -211,10 +217,15 @@ func (l *Link) writeRun(run []queued, size int) error {
 		binary.BigEndian.PutUint32(buf[start:], uint32(len(buf)-start-prefixBytes))
 		l.traffic.Out.count(q.message)
 	}
+	passage := Passage{Peer: l.conn.peer, Began: time.Now()}
 	err := l.writeBytes(buf)
-	if err == nil && l.wrote != nil {
+	passage.Ended = time.Now()
+	if err == nil {
 		for _, q := range written {
-			l.wrote(l.conn.peer, q.message)
+			if l.wrote != nil {
+				l.wrote(l.conn.peer, q.message)
+			}
+			l.tell(passage, q.message)
 		}
 	}
 	if proves && l.spacing != nil {
