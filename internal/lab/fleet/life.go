@@ -126,6 +126,8 @@ func (n *node) copyNotes(from io.Reader) {
 				n.Sealed(id, note.Claimed, note.At)
 			case labnode.Amended:
 				n.Recorder.Amended(id, note.At, *note.Amendment)
+			case labnode.Traced:
+				n.Recorder.Trace(*note.Trace)
 			case labnode.Sampled:
 				n.Recorder.Sample(*note.Sample)
 			}

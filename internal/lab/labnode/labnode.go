@@ -26,6 +26,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
 	"github.com/tidewater-chain/tidewater/internal/lab/tap"
+	"github.com/tidewater-chain/tidewater/internal/lab/tracer"
 	"github.com/tidewater-chain/tidewater/internal/node"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
@@ -164,6 +165,10 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 	for _, plant := range defects {
 		plant(&opts)
 	}
+	tracer.Attach(ctx, &opts, tracer.Config{
+		Self: s.self, Plan: plan, Clock: s.clock.Load,
+		Report: func(t record.Trace) { s.notes.add(time.Now(), Note{Kind: Traced, Trace: &t}) },
+	})
 	opts.TuneRuntime()
 	return node.Run(ctx, opts)
 }

@@ -25,6 +25,7 @@ const (
 	Sealed
 	Sampled
 	Amended
+	Traced
 )
 
 // A Note is one thing that the taps saw. Notes travel as JSON arrays, one a line.
@@ -37,6 +38,7 @@ type Note struct {
 	Sample  *record.Sample `json:",omitzero"`
 
 	Amendment *record.Amendment `json:",omitzero"`
+	Trace     *record.Trace     `json:",omitzero"`
 
 	at time.Time // At, while the run's start may be unknown
 }

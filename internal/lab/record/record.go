@@ -54,6 +54,8 @@ type Record struct {
 	Lapses     []Lapse
 	Holdings   []Holding
 	Amendments []Amendment
+	Traces     []Trace
+	Gauges     Gauges
 }
 
 // Mode says what ran the nodes.

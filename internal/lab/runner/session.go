@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -95,6 +94,7 @@ func (s *session) play(ctx context.Context, nodes *fleet.Fleet, failure error) e
 		})
 	})
 	background.Go(func() { observe.CPU(playing, s.clock, s.recorder) })
+	background.Go(func() { s.gauge(playing) })
 	background.Go(func() { s.raise(playing) })
 	background.Go(func() { s.profile(playing) })
 	background.Go(func() { s.showProgress(playing) })
@@ -166,8 +166,7 @@ func (s *session) gatherMetrics(ctx context.Context) {
 // checkStart compares this machine's clock with host 0's, and waits for the start
 // to see that its nodes are ready. It returns the function that ends its work.
 func (s *session) checkStart(ctx context.Context, nodes *fleet.Fleet) (stop func()) {
-	first := s.Hosts[0]
-	teller := net.JoinHostPort(first.Name, strconv.Itoa(first.Port))
+	teller := s.teller()
 	stop = func() {}
 	// This stops short of Time 0, so that the clients have their first sends ready.
 	ctx, cancel := context.WithTimeout(ctx, -s.clock.Elapsed()-lead/2)
