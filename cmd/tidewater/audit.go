@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
+	"github.com/tidewater-chain/tidewater/internal/lab/hops"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/report"
@@ -20,7 +21,7 @@ import (
 type reportFlags struct {
 	Report   string         `placeholder:"FILE" help:"Write the report as JSON."`
 	HTML     string         `placeholder:"FILE" help:"Write the report as a page with plots."`
-	Details  string         `placeholder:"FILE" help:"Write what helps to explain the result: the slowest items, where the machines' cores went, and the nodes' metrics and warnings."`
+	Details  string         `placeholder:"FILE" help:"Write what helps to explain the result: the slowest items, the hops at which they lost their time, where the machines' cores went, and the nodes' metrics and warnings."`
 	KnownBug []audit.Excuse `placeholder:"BUG:PERCENT" help:"Exit with 0 if the run fails only by these of the known issues, in at most this share of its requests (240, 700) or stories (241, 700). The verdict stays."`
 	// Safety gives a verdict on starved cores; there is no gain to measure. It is off since it leaves promises 3 to 5 unjudged.
 	// Give it where the cores are shared, as the gate does. See journal/gate.md.
@@ -46,7 +47,7 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 			report.WriteTable(out, result),
 			writeTo(f.Report, func(w io.Writer) error { return report.WriteJSON(w, result) }),
 			writeTo(f.HTML, func(w io.Writer) error { return report.WriteHTML(w, result) }),
-			writeTo(f.Details, func(w io.Writer) error { return report.WriteDetails(w, result, records) }),
+			writeTo(f.Details, func(w io.Writer) error { return writeDetails(w, out, result, records) }),
 		)
 	}
 	if err != nil {
@@ -69,6 +70,15 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 		}
 	}
 	return err
+}
+
+// writeDetails also prints the short form of where a real run's time went.
+func writeDetails(w, out io.Writer, result *audit.Result, records []*record.Record) error {
+	tables, err := hops.Study(records)
+	if err = errors.Join(err, report.WriteDetails(w, result, records)); err != nil || tables == nil {
+		return err
+	}
+	return errors.Join(tables.Write(w), tables.WriteShort(out))
 }
 
 func failedAsMarked(out io.Writer, mark *knownbug.Mark, found []audit.Violation) error {

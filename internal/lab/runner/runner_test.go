@@ -42,7 +42,7 @@ func TestMain(m *testing.M) {
 			o.Prover = miser{o.Prover, fixture.Must(proof.NewStandIn(o.Genesis)).Unmetered()}
 		}
 	}
-	if err := labnode.Run(context.Background(), os.Stdin, os.Stdout, slog.New(slog.NewTextHandler(os.Stderr, nil)), cheat); err != nil {
+	if err := labnode.Run(context.Background(), os.Stdin, os.Stdout, slog.New(slog.NewTextHandler(os.Stderr, nil)), cheat, plantDelay); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
