@@ -17,7 +17,7 @@ const (
 )
 
 // blockWork is what keeps a block going after its decision.
-var blockWork = []string{record.Finalizing, record.LongStep + core.Kind(core.Finalized{}), record.Dealing, record.Sync + "pieces"}
+var blockWork = []string{record.Finalizing, record.LongStep + core.Kind(core.Finalized{}), record.Dealing, record.SyncPiece, record.SyncNotice, record.SyncWitnessed}
 
 // A block is one that was proposed under load.
 type block struct {
@@ -31,12 +31,13 @@ type blocks struct {
 	list   []block
 	steps  []uint8
 	owners []int32 // the index of the block, or -1
-	lead   record.Time
-	loaded record.Time // until when there was load, and a trace
+	// An item is around a block from lead before its zero, until lag after it is done. Relays then sync their stories' endings.
+	lead, lag record.Time
+	loaded    record.Time // until when there was load, and a trace
 }
 
 func findBlocks(r *run, traced record.Time) *blocks {
-	b := &blocks{lead: slowTicks * r.tick, loaded: min(record.At(r.plan.End()), traced), steps: make([]uint8, traced), owners: make([]int32, traced)}
+	b := &blocks{lead: slowTicks * r.tick, lag: r.tick, loaded: min(record.At(r.plan.End()), traced), steps: make([]uint8, traced), owners: make([]int32, traced)}
 	ready := map[uint64]record.Time{}
 	for i := range r.nodes {
 		for _, s := range r.nodes[i].spans {
@@ -107,7 +108,7 @@ func (b *blocks) owner(t record.Time) int { return int(b.owners[b.clamp(t)]) }
 // around reports whether an item that was sent at some time would meet a block's work, unless it were quick. How long it did wait has no say.
 func (b *blocks) around(sent record.Time) bool {
 	for i := max(0, b.owner(sent)-1); i < len(b.list) && b.list[i].zero-b.lead <= sent; i++ {
-		if sent < b.list[i].done {
+		if sent < b.list[i].done+b.lag {
 			return true
 		}
 	}

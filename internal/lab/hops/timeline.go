@@ -32,7 +32,7 @@ func (t *Tables) writeBlocks(w io.Writer) {
 		fmt.Fprintf(w, "%d\t%v\t%d\n", b.height, b.zero, b.done-b.zero)
 	}
 	fmt.Fprint(w, "\n# A block's own work: each node's first beginning and last end, in ms since the block was ready\nwork\tbegan, p50\tended, p50\tp90\tlast\tat machine\tbusy for, p50\tp99\n")
-	for _, kind := range slices.Concat([]string{record.Proposing, record.Gossip, record.Vetting}, blockWork, []string{record.Sync + "tip"}) {
+	for _, kind := range slices.Concat([]string{record.Proposing, record.Gossip, record.Vetting}, blockWork) {
 		var began, ended, busy []record.Time
 		var last *machine
 		latest := -record.Never

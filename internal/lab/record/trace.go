@@ -124,6 +124,9 @@ const (
 	Sync       = "sync "
 )
 
+// The syncs that a block brings: of its pieces and its notice at relays, and of the witnessed height at every node.
+const SyncPiece, SyncNotice, SyncWitnessed = Sync + "pieces", Sync + "tip", Sync + "roster"
+
 // GaugeEvery is how often a machine is gauged.
 const GaugeEvery = 250 * time.Millisecond
 

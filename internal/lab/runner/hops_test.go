@@ -27,6 +27,7 @@ func TestAPlantedDelayIsBlamedOnItsHop(t *testing.T) {
 	for _, c := range []struct{ fault, how, want string }{
 		{fault(scenario.SlowDisk, 0, "1s", "4s") + "by = \"600ms\"\n", "honestly", `"relay: sync"`},
 		{"", asSleepyChecker, `builder: check, off its core"`},
+		{"", asSleepyReader, `on the wire beyond that"`},
 	} {
 		config := config(t, sharded+c.fault)
 		config.NodeCommand = append(config.NodeCommand, c.how)

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -12,19 +13,43 @@ import (
 
 const (
 	asSleepyChecker = "sleep-in-checks"
+	asSleepyReader  = "sleep-in-reads"
 	plantedDelay    = 900 * time.Millisecond
 )
 
-// plantDelay has the first builder sleep in each check of a peer's proof, if the command line says so.
+// plantDelay has the first builder sleep where the command line says: in each check of a peer's proof, or in some reads of the links that it accepted.
 func plantDelay(o *node.Options) {
-	if seat, _ := o.Genesis.Find(o.Key.Relay("").MemberKey); seat == len(o.Genesis.Relays) && slices.Contains(os.Args, asSleepyChecker) {
-		o.Prover = sleeper{o.Prover}
+	switch seat, _ := o.Genesis.Find(o.Key.Relay("").MemberKey); {
+	case seat != len(o.Genesis.Relays):
+	case slices.Contains(os.Args, asSleepyChecker):
+		o.Prover = sleepyProver{o.Prover}
+	case slices.Contains(os.Args, asSleepyReader):
+		listen := o.Listen
+		o.Listen = func(address string) (net.Listener, error) {
+			l, err := listen(address)
+			return sleepyListener{l}, err
+		}
 	}
 }
 
-type sleeper struct{ proof.System }
+type sleepyProver struct{ proof.System }
 
-func (s sleeper) Verify(statement set.Statement, p proof.Proof) error {
+func (s sleepyProver) Verify(statement set.Statement, p proof.Proof) error {
 	time.Sleep(plantedDelay)
 	return s.System.Verify(statement, p)
+}
+
+type sleepyListener struct{ net.Listener }
+
+func (l sleepyListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return sleepyConn{c}, err
+}
+
+// A sleepyConn gives nothing for the first part of every three seconds.
+type sleepyConn struct{ net.Conn }
+
+func (c sleepyConn) Read(p []byte) (int, error) {
+	defer func() { time.Sleep(time.Until(time.Now().Truncate(3 * time.Second).Add(plantedDelay))) }()
+	return c.Conn.Read(p)
 }

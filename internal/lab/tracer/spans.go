@@ -34,14 +34,16 @@ func (t *tracer) stepped(event string, cpu, took time.Duration) {
 	}
 }
 
-// synced names a sync by its folder in the node's own. Those of pieces and notices are noted however short they are.
+// synced names a sync by its folder in the node's own. Those that a block brings are noted however short they are.
 func (t *tracer) synced(dir, path string, took time.Duration) {
-	folder, _, nested := strings.Cut(strings.TrimPrefix(path, dir+string(filepath.Separator)), string(filepath.Separator))
-	if !nested || folder == "" {
+	const separator = string(filepath.Separator)
+	within, ours := strings.CutPrefix(path, dir+separator)
+	folder, _, nested := strings.Cut(within, separator)
+	if !ours || !nested {
 		folder = "."
 	}
-	if took >= long || folder == "pieces" || folder == "tip" {
-		t.span(record.Sync+folder, took, 0, 0)
+	if kind := record.Sync + folder; took >= long || kind == record.SyncPiece || kind == record.SyncNotice || kind == record.SyncWitnessed {
+		t.span(kind, took, 0, 0)
 	}
 }
 
