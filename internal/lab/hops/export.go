@@ -8,12 +8,14 @@ import (
 
 // An export is a proof that a builder sent to others: a tick's, or a patch.
 type export struct {
+	mark record.Mark
 	at   record.Time // when its first copy was queued
 	root *record.Task
 	// chain has the root, and before each fold the input that was ready last. The earliest is first.
 	chain []*record.Task
-	// landed is when the last of its new segments was covered.
+	// landed is when the last of its new segments was covered, and last is which that was.
 	landed record.Time
+	last   int
 	// full lists, in order, when as many of its folds ran as ever did in an export of this builder's. No other could begin then.
 	full []interval
 }
@@ -43,8 +45,8 @@ func (r *run) findRowExports(n *node) {
 
 func (r *run) describeExports(n *node) {
 	for s, e := range n.firstExport {
-		if e != nil && n.covers[s] != nil {
-			e.landed = max(e.landed, n.covers[s].at)
+		if e != nil && n.covers[s] != nil && n.covers[s].at > e.landed {
+			e.landed, e.last = n.covers[s].at, s
 		}
 	}
 	workers := 0

@@ -77,11 +77,44 @@ func TestAMissedSlotIsBlamedOnWhatMadeTheProofLate(t *testing.T) {
 	}
 }
 
+func TestAWaitForAnotherFeedIsBlamedOnWhatMadeThatOneLate(t *testing.T) {
+	s := newScript(small)
+	s.delay, s.patient = inSlowRow(relayFold+forCore, 400), true
+	got := study(t, s).whole
+	if b := got.blames[relayFold+forCore]; b.pairs == 0 || b.pairs != got.slow || 2*b.passedOn < b.pairs || got.spent[otherFeeds].longest < 390 {
+		t.Errorf("of %d slow pairs, the fold has %+v; other feeds cost %v", got.slow, b, got.spent[otherFeeds].longest)
+	}
+}
+
 func TestAProofThatALinkHeldIsNotBlamedOnItsQueue(t *testing.T) {
 	s := newScript(small)
 	s.delay = inSlowRow(exportLink+linkQueue, 510)
 	if culprits := study(t, s).whole.culprits(); !slices.Equal(culprits, []phase{exportLink + spacing}) {
 		t.Errorf("it was blamed on %q", culprits)
+	}
+}
+
+func TestAPairThatCameByTheMeshIsBlamedOnWhatHeldUpTheDirectWay(t *testing.T) {
+	s := newScript(small)
+	s.delay = inSlowRow(exportLink+onWire, 3250)
+	records, meshAt := s.play(), slowRow*tick+900
+	for _, r := range records {
+		for _, c := range r.Coverage {
+			for i, l := range r.Traces[0].Listings {
+				if !l.Export && l.Cells[0].RowsAfter(record.CellOf(0, firstRow)) == slowRow && l.At > meshAt {
+					r.Traces[0].Listings[i] = record.Listing{At: meshAt, Cells: l.Cells}
+					for item, at := range c.Times {
+						if at == l.At+1 {
+							c.Times[item] = meshAt
+						}
+					}
+				}
+			}
+		}
+	}
+	got := fixture.Must(Study(records)).whole
+	if b := got.blames[exportLink+onWire]; b.pairs == 0 || b.pairs != got.slow || b.overtaken != b.pairs || got.waits.longest > 3*tick {
+		t.Errorf("of %d slow pairs, the wire has %+v; the longest wait was %v", got.slow, b, got.waits.longest)
 	}
 }
 

@@ -1,13 +1,19 @@
 package hops
 
-import "github.com/tidewater-chain/tidewater/internal/lab/record"
+import (
+	"cmp"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
+)
 
 // A path is the way of one item to one builder.
 type path struct {
-	intended record.Time
-	spent    [phases]record.Time
-	nodes    [actors]int      // the client's is its relay
-	machines [actors]*machine // nil for one that had no part
+	segment   int
+	intended  record.Time
+	spent     [phases]record.Time
+	nodes     [actors]int // the client's is its relay
+	machines  [actors]*machine
+	overtaken bool // by the mesh
 }
 
 func (p *path) wait() record.Time { return p.began(phases) - p.intended }
@@ -76,6 +82,8 @@ func (r *run) toClosing(p *path, seg *segment, item int32) bool {
 }
 
 // toBuilder fills in the phases from the relay's fold until a builder covered a segment, and returns that time. It returns Never if it can't.
+//
+// A segment that came by the mesh did so because the direct way was slow. So the path follows the direct way, as far as that had come by then.
 func (r *run) toBuilder(p *path, s, id int) record.Time {
 	seg, last := &r.segments[s], r.nodes[id].covers[s]
 	if last == nil {
@@ -85,38 +93,59 @@ func (r *run) toBuilder(p *path, s, id int) record.Time {
 	if last.via != nil && r.plan.IsBuilder(last.via.from) {
 		first = last.via.from
 	}
-	home := &r.nodes[first]
-	if home.covers[s] == nil || first != id && (home.firstExport[s] == nil || home.exports[last.via.mark] == nil) {
+	if r.nodes[first].covers[s] == nil {
 		return record.Never
 	}
-	p.nodes[client] = seg.relay
+	feed := r.direct(&r.nodes[first], s)
+	if p.overtaken = feed == nil; p.overtaken && seg.feed != nil {
+		first, feed = seg.home, seg.feed
+	}
+	p.segment, p.nodes[client] = s, seg.relay
 	r.cast(p, relay, seg.relay)
 	r.cast(p, firstBuilder, first)
 	r.cast(p, farBuilder, id)
 
 	c := cursor{seg.fold.Asked, p.spent[:]}
 	c.task(relayFold, seg.fold)
-	via := r.direct(home, s)
-	if via == nil {
-		c.until(anotherWay, home.covers[s].at)
-	} else {
-		if via.mark == seg.fold.Mark {
-			c.until(relayFold+forLoop, via.queued)
+	if home := &r.nodes[first]; feed != nil && home.covers[s] != nil {
+		if feed.mark == seg.fold.Mark {
+			c.until(relayFold+forLoop, feed.queued)
 		}
-		c.until(laterProof, via.queued)
-		c.cross(feedLink, via, home.covers[s].at)
-	}
-	if first != id {
-		aim := home.firstExport[s]
-		if via != nil {
-			aim = home.rowExports[seg.fold.Own.Row()]
+		c.until(laterProof, feed.queued)
+		c.cross(feedLink, feed, home.covers[s].at)
+		if first != id && home.firstExport[s] != nil {
+			r.toFarBuilder(&c, s, first, id)
 		}
-		c.export(home.firstExport[s], aim)
-		c.until(laterExport, home.exports[last.via.mark].at)
-		c.until(exportTurn, last.via.queued)
-		c.cross(exportLink, last.via, last.at)
 	}
-	return c.at
+	c.until(anotherWay, last.at)
+	c.rewind(last.at)
+	return last.at
+}
+
+// toFarBuilder goes on from a segment's covering at the builder that exported it.
+func (r *run) toFarBuilder(c *cursor, s, first, id int) {
+	home, last := &r.nodes[first], r.nodes[id].covers[s]
+	e, x := home.firstExport[s], last.via
+	c.export(e, cmp.Or(home.rowExports[r.segments[s].fold.Own.Row()], e))
+	if x == nil || x.from != first {
+		x = r.nodes[id].crossings[e.mark]
+	}
+	if x == nil || home.exports[x.mark] == nil { // this builder was not sent that export
+		c.until(laterExport, last.at)
+		return
+	}
+	c.until(laterExport, home.exports[x.mark].at)
+	c.until(exportTurn, x.queued)
+	c.cross(exportLink, x, last.at)
+}
+
+// rewind takes back the time after t, from the last phases.
+func (c *cursor) rewind(t record.Time) {
+	for p := phases - 1; p >= relayFold && c.at > t; p-- {
+		back := min(max(0, c.spent[p]), c.at-t)
+		c.spent[p], c.at = c.spent[p]-back, c.at-back
+	}
+	c.spent[anotherWay] += t - c.at // below 0 only if the clocks are off
 }
 
 func (c *cursor) cross(first phase, x *crossing, covered record.Time) {

@@ -118,7 +118,7 @@ func describe() (d [phases]description) {
 	d[closingLate] = description{"relay: a late closing", schedule, relay}
 	task(relayFold, "relay: fold", relay)
 	d[laterProof] = description{"relay: for a later proof", schedule, relay}
-	d[anotherWay] = description{"by the mesh, or another way", others, firstBuilder}
+	d[anotherWay] = description{"for the mesh, with no direct way", others, firstBuilder}
 	crossing(feedLink, "feed", "its builder", relay, firstBuilder)
 	d[missedSlot] = description{"its builder: a missed slot", schedule, firstBuilder}
 	d[otherFeeds] = description{"its builder: for other feeds' proofs", others, firstBuilder}

@@ -69,6 +69,9 @@ type segment struct {
 	relay int
 	fold  *record.Task
 	late  record.Time // its closing, beside its relay's median
+	// feed is the first crossing of that fold's proof, if any, and home is the builder that it went to.
+	feed *crossing
+	home int
 }
 
 // A crossing is a proof's way from a peer's loop to the end of its check.
@@ -203,6 +206,7 @@ func (r *run) joinBuilder(id int) {
 		for _, reading := range trace.Readings {
 			if n.crossings[reading.Mark] == nil {
 				n.crossings[reading.Mark] = r.cross(id, reading)
+				r.noteFeed(id, n.crossings[reading.Mark])
 			}
 		}
 	}
@@ -213,13 +217,24 @@ func (r *run) joinBuilder(id int) {
 			case !l.Export:
 				assign(r, n.covers, l.Cells, &cover{at, n.crossings[l.Mark]})
 			case n.exports[l.Mark] == nil:
-				n.exports[l.Mark] = &export{at: at, root: n.tasks[task{l.Mark, true}]}
+				n.exports[l.Mark] = &export{mark: l.Mark, at: at, root: n.tasks[task{l.Mark, true}]}
 				assign(r, n.firstExport, l.Cells, n.exports[l.Mark])
 			}
 		}
 	}
 	r.findRowExports(n)
 	r.describeExports(n)
+}
+
+func (r *run) noteFeed(id int, x *crossing) {
+	if x == nil {
+		return
+	}
+	if fold := r.nodes[x.from].tasks[task{x.mark, true}]; fold != nil && len(fold.Items) > 0 {
+		if s := &r.segments[r.numbers[fold.Own]]; s.feed == nil || x.queued < s.feed.queued {
+			s.feed, s.home = x, id
+		}
+	}
 }
 
 // assign gives a value to those of some segments that have none.

@@ -26,6 +26,7 @@ const (
 	tick, oneWay, cutAt           record.Time = 500, 100, 200
 	checkTime, syncTime, foldTime record.Time = 2, 5, 40
 	firstBlock, blockEvery        record.Time = 5000, 10_000
+	firstRow                      set.Tick    = 1020 // so that a cell's tick wraps
 	relaysEach                                = 33
 )
 
@@ -35,6 +36,8 @@ type script struct {
 	// delay lengthens a phase at a node, in a row. Before a builder's cut, only one relay in ten is asked.
 	delay func(p phase, node, row int) record.Time
 	ahead func(machine int) record.Time
+	// patient has an export wait for all of its row's proofs.
+	patient bool
 
 	records  []*record.Record
 	traces   []record.Trace
@@ -137,21 +140,25 @@ func (s *script) play() []*record.Record {
 	for i := range s.machineOf(network.Nodes()-1) + 1 {
 		s.addMachine(i)
 	}
-	closed, landed := map[slot][]int32{}, map[slot][]record.Task{}
+	closed, landed, cuts := map[slot][]int32{}, map[slot][]record.Task{}, map[slot]record.Time{}
 	for send := range s.plan.Sends() {
 		in := slot{int(send.Relay), int(s.upload(send)/tick) + 1}
 		closed[in] = append(closed[in], send.Item)
 	}
 	for _, in := range inOrder(closed) {
 		w, home := walker{s, in.node, in.row, record.Time(in.row) * tick, in.node%10 == 0}, network.Relays+in.node/10%network.Builders
-		fold := record.Task{Mark: s.mark(), Fold: true, Own: record.CellOf(in.node, set.Tick(1020+in.row)), Items: closed[in]}
+		fold := record.Task{Mark: s.mark(), Fold: true, Own: record.CellOf(in.node, firstRow+set.Tick(in.row)), Items: closed[in]}
 		w.pass(closingLate, 0)
 		w.task(relayFold, fold, foldTime)
-		out := slot{home, int((w.cross(feedLink, home, fold.Mark, []record.Task{fold}).at - cutAt + tick - 1) / tick)}
-		landed[out] = append(landed[out], fold)
+		at := w.cross(feedLink, home, fold.Mark, []record.Task{fold}).at
+		out := slot{home, int((at - cutAt + tick - 1) / tick)}
+		if s.patient {
+			out.row = in.row
+		}
+		landed[out], cuts[out] = append(landed[out], fold), max(cuts[out], at, record.Time(out.row)*tick+cutAt)
 	}
 	for _, out := range inOrder(landed) {
-		s.export(out, landed[out])
+		s.export(out, cuts[out], landed[out])
 	}
 	for at := firstBlock; at < record.At(s.plan.End()); at += blockEvery {
 		w, height := walker{script: s, node: network.Relays + 2, at: at}, uint64(at)
@@ -183,8 +190,8 @@ func (s *script) upload(send scenario.Send) record.Time {
 	return w.at
 }
 
-func (s *script) export(out slot, segments []record.Task) {
-	w, mark := walker{s, out.node, out.row, record.Time(out.row)*tick + cutAt, true}, s.mark()
+func (s *script) export(out slot, at record.Time, segments []record.Task) {
+	w, mark := walker{s, out.node, out.row, at, true}, s.mark()
 	w.task(exportFolds, record.Task{Mark: mark, Fold: true}, foldTime)
 	w.trace().Listings = append(w.trace().Listings, record.Listing{Export: true, Mark: mark, At: w.now(), Cells: cellsOf(segments)})
 	w.pass(exportTurn, 0)

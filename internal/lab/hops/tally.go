@@ -3,7 +3,6 @@ package hops
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 )
@@ -64,17 +63,6 @@ func quantileOf[T number](values []T, q float64) T {
 		return 0
 	}
 	return slices.Sorted(slices.Values(values))[max(0, int(math.Ceil(q*float64(len(values))))-1)]
-}
-
-// A blame counts the slow pairs that lost the most time in one phase.
-type blame struct {
-	pairs, lost int64 // lost is beyond the phase's usual time, in milliseconds
-	// Of those pairs: how many then missed their slots, and in how many the phase's node was collecting, or its machine robbed.
-	missed, collecting, robbed int64
-}
-
-func (b *blame) merge(o blame) {
-	*b = blame{b.pairs + o.pairs, b.lost + o.lost, b.missed + o.missed, b.collecting + o.collecting, b.robbed + o.robbed}
 }
 
 // A group is some pairs, or some phases of pairs.
@@ -145,10 +133,10 @@ func (t *tally) add(p *path) {
 		class.slow++
 		sent.slow++
 		t.slowest.note(p)
-		culprit, b := t.blame(p)
+		culprit, on, b := t.blame(p)
 		class.blames[culprit].merge(b)
-		t.steps[t.blocks.step(p.began(culprit))].blames[culprit].merge(b)
-		t.byMachine[p.machines[described[culprit].actor].number][culprit].blamed++
+		t.steps[t.blocks.step(on.began(culprit))].blames[culprit].merge(b)
+		t.byMachine[on.machines[described[culprit].actor].number][culprit].blamed++
 	}
 }
 
@@ -159,43 +147,6 @@ func (t *tally) itemDone() {
 		}
 	}
 	t.itemWaits = t.itemWaits[:0]
-}
-
-// blame finds the phase that was furthest beyond its usual time. A missed slot costs a tick however narrowly it was missed,
-// so the blame for it goes to the phase that made the proof late, if any was late by a twentieth of a tick.
-func (t *tally) blame(p *path) (phase, blame) {
-	excess := func(of phase) record.Time { return p.spent[of] - t.usual[of] }
-	worst := func(from, to phase) phase {
-		found := from
-		for of := from; of < to; of++ {
-			if of.blamable() && excess(of) > excess(found) {
-				found = of
-			}
-		}
-		return found
-	}
-	culprit := worst(0, phases)
-	if late := worst(closingLate, missedSlot); culprit == missedSlot && excess(late) >= t.tick/20 {
-		culprit = late
-	}
-	from, who := p.began(culprit), described[culprit].actor
-	until := from + p.spent[culprit]
-	return culprit, blame{
-		pairs: 1, lost: int64(excess(culprit)), missed: count(p.spent[missedSlot] > 0),
-		collecting: count(t.nodes[p.nodes[who]].collected(from, until)), robbed: count(p.machines[who].robbed(from, until)),
-	}
-}
-
-func count(holds bool) int64 {
-	if holds {
-		return 1
-	}
-	return 0
-}
-
-func (n *node) collected(from, until record.Time) bool {
-	i := sort.Search(len(n.collections), func(i int) bool { return n.collections[i].Until >= from })
-	return i < len(n.collections) && n.collections[i].From <= until
 }
 
 func (t *tally) merge(o *tally) {

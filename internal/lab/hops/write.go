@@ -69,11 +69,12 @@ func (t *Tables) Write(w io.Writer) error {
 
 func (t *Tables) writeBlames(w io.Writer) {
 	for _, c := range t.classes() {
-		fmt.Fprintf(w, "\n# Where the %d slow pairs %s lost their time\nphase\twaiting for\t%% of slow pairs\t%% of all\tms lost\t%% that missed a slot\t%% in a collection\t%% robbed\n", c.slow, c.name)
+		fmt.Fprintf(w, "\n# Where the %d slow pairs %s lost their time\nphase\twaiting for\t%% of slow pairs\t%% of all\tms lost\t%% that missed a slot\t%% in another feed\t%% by the mesh\t%% in a collection\t%% robbed\n", c.slow, c.name)
 		for _, p := range c.culprits() {
 			b := c.blames[p]
-			fmt.Fprintf(w, "%v\t%s\t%.1f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\n", p, described[p].cause, 100*ratio(b.pairs, c.slow), 100*ratio(b.pairs, c.waits.total),
-				ratio(b.lost, b.pairs), 100*ratio(b.missed, b.pairs), 100*ratio(b.collecting, b.pairs), 100*ratio(b.robbed, b.pairs))
+			fmt.Fprintf(w, "%v\t%s\t%.1f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\n", p, described[p].cause, 100*ratio(b.pairs, c.slow), 100*ratio(b.pairs, c.waits.total),
+				ratio(b.lost, b.pairs), 100*ratio(b.missed, b.pairs), 100*ratio(b.passedOn, b.pairs),
+				100*ratio(b.overtaken, b.pairs), 100*ratio(b.collecting, b.pairs), 100*ratio(b.robbed, b.pairs))
 		}
 	}
 }

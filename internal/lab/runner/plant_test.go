@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"net"
 	"os"
 	"slices"
@@ -17,14 +18,17 @@ const (
 	plantedDelay    = 900 * time.Millisecond
 )
 
-// plantDelay has the first builder sleep where the command line says: in each check of a peer's proof, or in some reads of the links that it accepted.
+// plantDelay has the first builder sleep where the command line says: in each check of a peer's proof, or in some reads of its links.
 func plantDelay(o *node.Options) {
 	switch seat, _ := o.Genesis.Find(o.Key.Relay("").MemberKey); {
 	case seat != len(o.Genesis.Relays):
 	case slices.Contains(os.Args, asSleepyChecker):
 		o.Prover = sleepyProver{o.Prover}
 	case slices.Contains(os.Args, asSleepyReader):
-		listen := o.Listen
+		listen, dial := o.Listen, o.Dial
+		o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return sleepy(dial(ctx, address))
+		}
 		o.Listen = func(address string) (net.Listener, error) {
 			l, err := listen(address)
 			return sleepyListener{l}, err
@@ -41,9 +45,13 @@ func (s sleepyProver) Verify(statement set.Statement, p proof.Proof) error {
 
 type sleepyListener struct{ net.Listener }
 
-func (l sleepyListener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	return sleepyConn{c}, err
+func (l sleepyListener) Accept() (net.Conn, error) { return sleepy(l.Listener.Accept()) }
+
+func sleepy(c net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	return sleepyConn{c}, nil
 }
 
 // A sleepyConn gives nothing for the first part of every three seconds.
