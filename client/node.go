@@ -51,8 +51,8 @@ type Node struct {
 }
 
 // NewNode returns a client of the node at baseURL, such as "http://127.0.0.1:7400".
-// A nil httpClient means a copy of http.DefaultClient, made at its first use, that pings silent HTTP/2 connections.
-// Have your own do that too: see [http.HTTP2Config].
+// A nil httpClient means a copy of http.DefaultClient, made at its first use, that keeps its connections and pings silent ones.
+// Have your own do that too: see [HTTPClient] and [http.HTTP2Config].
 func NewNode(baseURL string, httpClient *http.Client) *Node {
 	if httpClient == nil {
 		httpClient = defaultClient()
