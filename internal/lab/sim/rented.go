@@ -38,10 +38,15 @@ const (
 
 // These are at even steps through the machines, from the best to the worst.
 var (
-	// contentions is the share of the time in which a core wants to run, and its host runs another tenant.
+	// A contention is the share of the time in which a core wants to run, and its host runs another tenant. These are of the
+	// machines in docs/results/sharded-fast-4.json. A builder that has a machine to itself wants less of it, and loses less.
 	contentions = quantiles{
-		0, .005, .007, .011, .013, .015, .017, .019, .022, .024, .026, .029, .032, .034, .038, .042, .048, .052, .055, .06, .065,
-		.067, .07, .076, .081, .085, .09, .095, .099, .108, .116, .125, .134, .144, .164, .185, .203, .229, .277, .334, .435,
+		0, .003, .010, .014, .020, .027, .032, .039, .045, .056, .063, .066, .070, .081, .084, .088, .095, .104, .107, .117, .123,
+		.130, .137, .154, .162, .170, .189, .196, .224, .244, .256, .270, .290, .304, .310, .378, .390, .492, .513, .607, .719,
+	}
+	loneBuildersContentions = quantiles{
+		0, 0, .002, .004, .005, .010, .030, .043, .048, .051, .059, .065, .066, .067, .071, .074, .075, .079, .090, .092, .111,
+		.111, .130, .133, .142, .169, .170, .178, .179, .203, .240, .248, .269, .277, .277, .289, .301, .329, .337, .362, .404,
 	}
 	// slownesses is the CPU time of the same work. It leaves the prover alone, which burns a fixed time.
 	slownesses = quantiles{.88, .91, .94, .96, .97, .97, .98, .98, .99, .99, 1, 1.03, 1.04, 1.06, 1.07, 1.09, 1.12, 1.13, 1.14, 1.19, 1.26}
@@ -67,8 +72,12 @@ func (w *world) rent() {
 	draws := func(machine int) *rand.Rand { return rand.New(rand.NewChaCha8(w.secret("machines", machine))) }
 	for i, rank := range draws(-1).Perm(len(w.machines)) {
 		m, share := w.machines[i], (float64(rank)+0.5)/float64(len(w.machines))
+		stolen := contentions
+		if nodes := w.layout.Machines[i].Nodes; len(nodes) == 1 && w.plan.IsBuilder(nodes[0]) {
+			stolen = loneBuildersContentions
+		}
 		m.rental = &rental{
-			slownesses.at(share) * cmp.Or(w.options.Slowness, 1), contentions.at(share), draws(i),
+			slownesses.at(share) * cmp.Or(w.options.Slowness, 1), stolen.at(share), draws(i),
 			&pool{tenant: &tenant{on: newResource(m.cpu.clock, 1, diskSpeed)}, free: diskQueue}, &pool{tenant: &tenant{on: m.cpu}, free: m.cores},
 		}
 		m.cpu.friction = friction
