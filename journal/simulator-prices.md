@@ -112,3 +112,11 @@ In `slowed.toml` with nothing really stolen, chance alone gives some relay 25% m
 | --- | --- | --- |
 | dc2b026 | 48% | **fails:** a builder still uses 12% more CPU |
 | with the budget for repair | 25% | passes |
+
+## The hosts of the worst real run, and consensus's bytes
+
+The simulator passed full-size runs that real machines failed. Two things were missing, and both are now the default on shared machines.
+
+- **Stolen time.** The table above stopped at 43%. In `sharded-fast-4`, hosts took 50 to 72% of one relays' machine in twenty, and nine in ten late pairs lost their time there. The quantiles are now that run's, with a table of their own for builders that have a machine to themselves.
+  We had left them alone because they "lay between the real sets". That was the wrong aim: a design must pass on the worst set, so the simulator should play that one.
+- **Consensus.** A block took no bytes. CometBFT sends every part and vote to every peer, so the model is one copy for each other builder, each way. It has no fitted constant. On real processes with 7 builders the lab counted 6.0 copies, which is just that.

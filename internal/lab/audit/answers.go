@@ -9,6 +9,8 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
+const answeredLate = "a running relay gave no answer within 2 s"
+
 // checkAnswers checks that each answer was the right kind and in time.
 func (a *audit) checkAnswers() {
 	var syncs, acks, lags histogram
@@ -41,6 +43,7 @@ func (a *audit) checkAnswers() {
 	}
 	a.result.SyncMs, a.result.AckMs, a.result.GeneratorLagMs = syncs.spread(1), acks.spread(1), lags.spread(1)
 	a.result.RefusedShare = a.refusedShare(func(s *send) bool { return s.sent >= warmUp && a.world.answerable(s) })
+	a.result.FirstRefusedShare = a.refusedShare(func(*send) bool { return true })
 	if lag := a.result.GeneratorLagMs; lag.P99 > float64(a.tick/10) {
 		a.result.warn("the load generator fell behind, by %.0f ms at p99 and %.0f ms at worst; waits include that", lag.P99, lag.Max)
 	}
@@ -52,6 +55,9 @@ func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Ti
 		due = s.sent + a.replicatedWithin
 	}
 	late := s.toldAs == record.Unanswered || s.told > due
+	if late && a.world.onShortMachine(int(s.relay), s.sent, due) {
+		a.result.ShortMachines.AnswersLate++
+	}
 	switch {
 	case relay.hostile <= s.answered:
 	case s.outcome == record.Accepted && e.defect != scenario.Valid:
@@ -61,7 +67,7 @@ func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Ti
 	case s.toldAs == record.Rejected && e.defect == scenario.Valid && !a.nearLifetimeLimit(s, e):
 		return NeverDrop, "a valid item was rejected as bad input"
 	case late && a.running(s.relay, s.sent, due, firstAnswers) && !relay.under(s.sent, due, scenario.Delay) && !a.world.onShortMachine(int(s.relay), s.sent, due):
-		return NeverDrop, "a running relay gave no answer within 2 s"
+		return NeverDrop, answeredLate
 	}
 	return "", ""
 }

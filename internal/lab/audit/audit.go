@@ -140,8 +140,11 @@ func (a audit) judge(records []*record.Record, machines []machine, spells []spel
 	a.checkMeters()
 	a.checkSetEncoding()
 	a.checkLinkCounts()
+	a.timeFinals()
 	a.checkExpectations()
 	a.checkBudget()
+	a.checkStandstills(machines)
+	a.listAims()
 
 	a.result.conclude(a.found)
 	return a.result
@@ -157,6 +160,7 @@ func merge(records []*record.Record) (*record.Record, error) {
 		ends[r.Machine.Index] = max(ends[r.Machine.Index], r.Machine.End)
 		all.Answers = append(all.Answers, r.Answers...)
 		all.Stories = append(all.Stories, r.Stories...)
+		all.Finals = append(all.Finals, r.Finals...)
 		all.Lives = append(all.Lives, r.Lives...)
 		all.Coverage = append(all.Coverage, r.Coverage...)
 		all.SpotChecks = append(all.SpotChecks, r.SpotChecks...)
@@ -183,6 +187,7 @@ func (a *audit) checkNumbers(machines []machine) error {
 	return errors.Join(
 		every("an answer", a.seen.Answers, func(v record.Answer) bool { return send(v.Seq) && v.Relay >= 0 && int(v.Relay) < a.plan.Network.Relays }),
 		every("a story", a.seen.Stories, func(v record.Story) bool { return send(v.Seq) }),
+		every("an ending", a.seen.Finals, func(v record.Final) bool { return item(v.Item) }),
 		every("a life", a.seen.Lives, func(v record.Life) bool { return node(v.Node) }),
 		every("a machine", machines, func(v machine) bool { return every("", v.nodes, node) == nil }),
 		every("a coverage", a.seen.Coverage, func(v *record.Coverage) bool { return builder(v.Builder) }),

@@ -395,7 +395,10 @@ func TestARunIsSettledOnceEveryFateIsKnown(t *testing.T) {
 	if watch.Settled(r.Record, 60*second) || !watch.Settled(r.Record, 80*second) {
 		t.Error("with a halted chain, a run is settled when all has expired")
 	}
-	if r.seal(1, 42*second, r.sends...); !watch.Settled(r.Record, 44*second) {
-		t.Error("a run is settled when all is included")
+	if r.seal(1, 42*second, r.sends...); watch.Settled(r.Record, 51*second) || !watch.Settled(r.Record, 52*second) {
+		t.Error("wallets have 10 s to hear of a batch")
+	}
+	if !watch.Settled(r.hearAll(4*second).Record, 44*second) {
+		t.Error("a run is settled when all is included, and the wallets have heard")
 	}
 }

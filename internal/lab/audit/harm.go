@@ -20,7 +20,7 @@ var (
 		tooOftenLate,
 		"a node took more than 10 s to return",
 		"a builder was not ready, with no excuse",
-		"a running relay gave no answer within 2 s",
+		answeredLate,
 		"more than 125% of the rating was accepted",
 		"less than 90% of the rating was accepted",
 		"refusals went on more than 6 ticks after an overload",
@@ -33,7 +33,7 @@ var (
 		keptBack,
 	}
 	ofLoss = []string{
-		"an item was never covered",
+		neverCovered,
 		"an item was gone after its relay restarted",
 		"a relay forgot an item that it had accepted",
 		replicasLost,

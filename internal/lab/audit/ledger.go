@@ -60,6 +60,7 @@ type entry struct {
 	intended, expiry record.Time
 	included         record.Time // when a finalized batch with it was first seen, or never
 	witnessed        record.Time // when that batch was first seen to be, or never
+	heard            record.Time // when its wallet heard `final`, or never
 	height           uint64
 	first            int32 // its first send; a duplicate follows it
 	bundled          int16 // as in scenario.Send
@@ -72,7 +73,7 @@ func newLedger(plan *scenario.Plan) *ledger {
 	for s := range plan.Sends() {
 		l.sends = append(l.sends, send{item: s.Item, relay: s.Relay, ack: s.Ack})
 		if !s.Duplicate {
-			l.items = append(l.items, entry{intended: record.At(s.At), expiry: record.At(s.Expiry), included: never, witnessed: never, first: s.Seq, bundled: s.Bundled, defect: s.Defect})
+			l.items = append(l.items, entry{intended: record.At(s.At), expiry: record.At(s.Expiry), included: never, witnessed: never, heard: never, first: s.Seq, bundled: s.Bundled, defect: s.Defect})
 		}
 		l.items[s.Item].copies++
 	}
@@ -105,6 +106,9 @@ func (l *ledger) enter(r *record.Record) {
 		if a.Taken {
 			s.answered, s.outcome = max(a.Sent, a.Answered-a.Waited), record.Accepted
 		}
+	}
+	for _, f := range r.Finals {
+		l.items[f.Item].heard = min(l.items[f.Item].heard, f.Heard)
 	}
 	firstSeen := firstSeenFinal(r.Batches)
 	witnessed := earliestFinal(r.Batches, func(b record.Batch) record.Time { return max(b.Seen, b.Listed, b.Witnessed) })

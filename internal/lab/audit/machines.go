@@ -33,6 +33,7 @@ type ShortMachines struct {
 	PairsApart    int `json:"pairs_apart"`
 	PairsLate     int `json:"pairs_apart_late"`
 	RefusalsApart int `json:"refusals_apart"`
+	AnswersLate   int `json:"answers_apart_late"`
 	// P99Ticks is the wait's p99 with nothing apart for this reason.
 	P99Ticks float64 `json:"p99_ticks_nothing_apart"`
 	// Void says why the run can't count, if that is so.

@@ -35,6 +35,9 @@ func (a *audit) meters() []meter {
 		{what: "a builder's cores", builders: true, read: cores, over: window, healthy: t.builderCores, into: &r.BuilderCores},
 		{what: "a builder's memory, in MB", builders: true, read: rss, over: second, healthy: t.builderMB, into: &r.BuilderRSSMB},
 		{read: func(s *record.Sample) float64 { return float64(s.Uploads) }, over: window, into: &r.RelayUploads},
+		{builders: true, read: func(s *record.Sample) float64 { return float64(s.Chain.In) }, over: window, into: &r.Consensus.In},
+		{builders: true, read: func(s *record.Sample) float64 { return float64(s.Chain.Out) }, over: window, into: &r.Consensus.Out},
+		{builders: true, read: func(s *record.Sample) float64 { return float64(s.Chain.Pieces) }, over: window, into: &r.Consensus.PiecesOut},
 		{read: coresWithoutProver, over: window, into: &r.RelayCoresWithoutProver},
 	}
 }
@@ -70,6 +73,7 @@ func (a *audit) checkMeters() {
 	relays, builders := samples[:a.plan.Network.Relays], samples[a.plan.Network.Relays:]
 	a.result.RelayLoop, a.result.BuilderLoop = a.loops(relays, 0), a.loops(builders, len(relays))
 	a.result.BuilderCoresSplit = split(builders)
+	a.countCopies()
 	a.plotBytes(relays)
 }
 

@@ -275,6 +275,7 @@ func (b *builderAudit) checkDeadlines(item int32, e *entry, s *send, t terms, c 
 const (
 	coveredLate       = "an item was covered late"
 	includedUncovered = "an item was never covered before its inclusion"
+	neverCovered      = "an item was never covered"
 )
 
 func (b *builderAudit) reportLate(item int32, s *send, deadline, covered record.Time) {
@@ -285,7 +286,7 @@ func (b *builderAudit) reportLate(item int32, s *send, deadline, covered record.
 		what += andExpired
 	}
 	if covered == never {
-		what, excess = "an item was never covered", 0
+		what, excess = neverCovered, 0
 		if included := b.ledger.items[item].included; included != never {
 			what, excess = includedUncovered, b.ticks(included-deadline)
 		}

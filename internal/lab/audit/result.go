@@ -69,7 +69,9 @@ type Result struct {
 	// RefusedShare is of valid items sent after the first 10 s to honest relays
 	// that were up and connected.
 	RefusedShare float64 `json:"refused_share"`
-	PendingMax   int     `json:"pending_max"`
+	// FirstRefusedShare is of all valid items, with nothing left out, whatever became of their later tries.
+	FirstRefusedShare float64 `json:"first_refused_share"`
+	PendingMax        int     `json:"pending_max"`
 	// These shares are of the requests for `replicated` at honest relays that reached over a third
 	// of the builders. UnconfirmedApart counts the unconfirmed answers of relays that did not.
 	UnconfirmedShare              float64 `json:"unconfirmed_share"`
@@ -95,6 +97,16 @@ type Result struct {
 	AckMs             Spread  `json:"ack_ms"`        // to `logged`
 	ReplicatedMs      Spread  `json:"replicated_ms"` // to `replicated`; infinite if it ended unconfirmed
 	ReturnMsMax       int     `json:"return_ms_max"` // from a node's restart to ready
+
+	// FinalMs is from a followed item's intended send until its wallet heard `final`, and infinite for the unheard.
+	FinalMs       Spread  `json:"final_ms,omitzero"`
+	FinalFollowed int     `json:"final_followed,omitzero"`
+	FinalUnheard  int     `json:"final_unheard,omitzero"`
+	FinalStages   []Stage `json:"-"` // for the details
+
+	// Consensus is what builders spent on the chain. Aims are the fourth target's, for a healthy run under `fast`.
+	Consensus Consensus `json:"consensus,omitzero"`
+	Aims      []Aim     `json:"aims,omitempty"`
 
 	BatchesVerified int `json:"batches_verified"`
 	SpotChecks      int `json:"spot_checks"`

@@ -44,17 +44,12 @@ func slowestOf(pairs []SlowPair) []SlowPair {
 // trace fills in how a pair's item spread.
 func (a *audit) trace(p *SlowPair) {
 	p.Intended, p.First, p.Median, p.Last = a.ledger.items[p.Item].intended, never, never, never
-	var times []record.Time
 	for builder := a.plan.Network.Relays; builder < len(a.world.nodes); builder++ {
-		at := a.world.nodes[builder].firstCovered(p.Item)
-		if at < p.First {
+		if at := a.world.nodes[builder].firstCovered(p.Item); at < p.First {
 			p.First, p.FirstBuilder = at, builder
 		}
-		if at != never {
-			times = append(times, at)
-		}
 	}
-	if slices.Sort(times); times != nil {
+	if times := a.coverings(p.Item); times != nil {
 		p.Median, p.Last = times[len(times)/2], times[len(times)-1]
 	}
 }

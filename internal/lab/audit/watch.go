@@ -65,7 +65,7 @@ func (w *Watch) Settled(r *record.Record, now record.Time) bool {
 	}
 	w.ledger.enter(r)
 	for i := range w.ledger.items {
-		if w.awaitsInclusion(r, int32(i), now) {
+		if w.awaitsInclusion(r, int32(i), now) || w.awaitsWallet(int32(i), now) {
 			return false
 		}
 	}

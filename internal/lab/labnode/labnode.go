@@ -152,6 +152,7 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 		opts.Services, opts.App = s.voter.Services, s.voter.App
 	}
 	opts.App = s.watchProposals(opts.App)
+	s.meters.chain.attach(&opts)
 	if plan.Network.ProverSocket {
 		// The name is short, as a socket's must be, and is in no folder that a fault may wipe or copy.
 		spec.ProverAt = filepath.Join(filepath.Dir(spec.Dir), fmt.Sprint(spec.Node, ".sock"))

@@ -27,6 +27,7 @@ type meters struct {
 	prover                             bill
 	dues                               dues
 	loop                               loopMeter
+	chain                              chainMeter
 }
 
 type loopMeter struct {
@@ -217,7 +218,7 @@ func (s *subject) sample(ctx context.Context, clock record.Clock) {
 			In: m.honest.In.Swap(0) + fromHostile, InHostile: fromHostile,
 			Out:     m.honest.Out.Swap(0) + m.hostile.Out.Swap(0),
 			Uploads: m.clients.In.Swap(0), Injected: m.injected.Swap(0), Pending: m.pending.Load(),
-			CPUMs: cpu.Milliseconds() - spent.Milliseconds(), RSSKB: usage.ProcessRSS() >> 10, Loop: m.loop.take(),
+			CPUMs: cpu.Milliseconds() - spent.Milliseconds(), RSSKB: usage.ProcessRSS() >> 10, Loop: m.loop.take(), Chain: m.chain.take(),
 		}
 		sample.ProverOwedMs = m.dues.take()
 		sample.ProverMs, sample.ChecksMs, sample.ProverUsedMs = m.prover.take()

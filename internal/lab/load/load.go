@@ -47,10 +47,13 @@ type Generator struct {
 	Quick    bool                            // see Items.QuickUpload
 	Clock    record.Clock
 	Recorder *record.Recorder
+	// Wallet returns a wallet, with its client of a relay that took its item. If Wallet is nil, nobody waits for `final`.
+	Wallet func(genesis.Node) (*client.Wallet, *client.Node, error)
 
-	mu       sync.Mutex
-	accepted []scenario.Send
-	unsure   sync.Map // by try: those that a relay which had just started took as undecided
+	following sync.WaitGroup
+	mu        sync.Mutex
+	accepted  []scenario.Send
+	unsure    sync.Map // by try: those that a relay which had just started took as undecided
 }
 
 // spaces recycles the memory of proofs. At thousands a second, faulting in new
@@ -102,7 +105,9 @@ func (g *Generator) insist(ctx context.Context, u scenario.Upload, provers chan 
 	inUse := false
 	for again := true; again && g.Clock.SleepUntil(ctx, send.At); send, again = g.Plan.Retry(send, g.Clock.Elapsed()) {
 		a, written := g.submit(ctx, u.As(send), bodies, itemProof)
-		inUse = inUse || !written
+		if inUse = inUse || !written; a.Outcome == record.Accepted || a.Taken {
+			g.follow(ctx, u.As(send), bodies)
+		}
 		if failed := a.Outcome == record.Refused || a.Outcome == record.Unanswered; !failed || a.Code == string(core.CodeUnconfirmed) && g.awaitReplicas(ctx, send, a) {
 			break
 		}

@@ -38,7 +38,7 @@ const (
 	colSample   // and one more for each further field of a sample
 	columnCount = colSample + sampleFields
 
-	sampleFields = 17
+	sampleFields = 21
 )
 
 var errDamaged = errors.New("a column is damaged, or names a send that the scenario does not have")
@@ -236,7 +236,7 @@ func (c *columns) sample(s, previous *Sample) {
 func (s *Sample) amounts() [sampleFields - 2]*int64 {
 	return [...]*int64{
 		&s.In, &s.Out, &s.InHostile, &s.Uploads, &s.Injected, &s.CPUMs, &s.ProverMs, &s.ChecksMs, &s.ProverUsedMs, &s.ProverOwedMs, &s.RSSKB, &s.Pending,
-		&s.Loop.CPU, &s.Loop.Busy, &s.Loop.Longest,
+		&s.Loop.CPU, &s.Loop.Busy, &s.Loop.Longest, &s.Chain.In, &s.Chain.Out, &s.Chain.Pieces, &s.Chain.Decided,
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	magic = "tidewater record 6\n"
+	magic = "tidewater record 7\n"
 	// maxBlock bounds what one compressed block may expand to.
 	maxBlock = 1 << 30
 )

@@ -62,7 +62,7 @@ func TestARecordSurvivesItsFile(t *testing.T) {
 		rec.SetSent(1, 2, Time(i), bytes)
 	}
 	rec.LinkUp(1, 2, 700)
-	rec.Sample(Sample{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 7, Loop{14, 15, 16, "core.Wake"}})
+	rec.Sample(Sample{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 7, Loop{14, 15, 16, "core.Wake"}, ChainBytes{16, 17, 18, 19}})
 	rec.Problem("a gap")
 	want, path := rec.Finish(41*Second), filepath.Join(t.TempDir(), "record")
 	if err := WriteFile(path, want); err != nil {

@@ -45,6 +45,7 @@ type Record struct {
 
 	Answers    []Answer
 	Stories    []Story
+	Finals     []Final
 	Lives      []Life
 	Coverage   []*Coverage
 	SpotChecks []SpotCheck
@@ -90,6 +91,8 @@ type Machine struct {
 	StolenPercent []uint8
 	// Probe is the CPU time that a fixed piece of work took before any node started, or 0.
 	Probe time.Duration
+	// Stillest is the longest that the lab's own process stood still while there was load.
+	Stillest time.Duration
 	// Simulated lists the machines that a simulator's nodes shared, if they shared any.
 	Simulated []Machine
 	// Nodes lists those of such a machine. A real one has the nodes whose lives are in its record.
@@ -315,4 +318,5 @@ type Sample struct {
 	RSSKB        int64
 	Pending      int64 // items in its pool
 	Loop         Loop
+	Chain        ChainBytes
 }

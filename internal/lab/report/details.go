@@ -25,6 +25,7 @@ func WriteDetails(w io.Writer, result *audit.Result, records []*record.Record) e
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	writeComplaints(table, records)
 	writeSlowest(table, result, at)
+	writeFinalStages(table, result)
 	writeBuilders(table, result, at)
 	writeMachines(table, records)
 	writeShares(table, result, records)

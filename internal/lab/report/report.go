@@ -130,6 +130,7 @@ func figures(r *audit.Result) []figure {
 		{"links", fmt.Sprintf("at most %d relays and %d builders a relay", links.RelayToRelays, links.RelayToBuilders)},
 		{"sets", fmt.Sprintf("at most %.1f KB a link and tick%s", float64(r.SetBytesMax)/1000, wholeSets(r))},
 	}
+	list = append(list, chainFigures(r)...)
 	for _, told := range slices.Backward(audit.Told) {
 		if counts := r.Expiries[told]; len(counts) > 0 {
 			list = append(list, figure{"expired", breakdown(told+": ", counts)})

@@ -56,7 +56,7 @@ func (m *machine) newSession(start item.Time) *session {
 		}
 	}
 	s.clients = &load.Generator{
-		Plan: m.Plan, Items: m.items, Prover: m.prover, Relays: m.clientsHere(), Client: m.client, Clock: s.clock, Recorder: s.recorder,
+		Plan: m.Plan, Items: m.items, Prover: m.prover, Relays: m.clientsHere(), Client: m.client, Wallet: m.wallet, Clock: s.clock, Recorder: s.recorder,
 		Quick: m.Plan.HasBundles() || len(m.Plan.Gateways()) > 0, // or the clients would take the relays' cores
 		Makes: func(u scenario.Upload) bool { return m.layout.ClientOf(u) == m.Index },
 	}
@@ -95,6 +95,7 @@ func (s *session) play(ctx context.Context, nodes *fleet.Fleet, failure error) e
 	})
 	background.Go(func() { observe.CPU(playing, s.clock, s.recorder) })
 	background.Go(func() { s.gauge(playing) })
+	background.Go(func() { observe.Standstills(playing, s.clock, s.Plan.End(), s.recorder) })
 	background.Go(func() { s.raise(playing) })
 	background.Go(func() { s.profile(playing) })
 	background.Go(func() { s.showProgress(playing) })
@@ -107,6 +108,7 @@ func (s *session) play(ctx context.Context, nodes *fleet.Fleet, failure error) e
 	s.end = s.clock.Now()
 	stop()
 	background.Wait()
+	s.clients.AwaitWallets()
 	if failure == nil && ctx.Err() != nil {
 		return fmt.Errorf("interrupted at %v", s.end)
 	}

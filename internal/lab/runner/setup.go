@@ -16,16 +16,11 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fleet"
 	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
-	"github.com/tidewater-chain/tidewater/internal/lab/load"
 	"github.com/tidewater-chain/tidewater/internal/lab/place"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
-
-// idleConnsPerNode covers a gateway's uploads in flight, of which a whole tick's are
-// answered at once, so that clients don't use up the machine's ports by reconnecting.
-const idleConnsPerNode = 4096
 
 // machine is what this machine works out before anything runs.
 type machine struct {
@@ -54,7 +49,7 @@ func newMachine(c Config) (*machine, error) {
 	}
 	m := &machine{
 		Config: c, layout: layout, here: layout.Machines[c.Index],
-		http: &http.Client{Transport: load.Transport{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnsPerNode}}},
+		http: shippedClient(),
 	}
 	m.inside = c.Outside.Inside(c.Plan)
 	if m.rations, err = fleet.Ration(m.inside, m.here.Nodes); err != nil {

@@ -87,6 +87,8 @@ func (c *checker) checkScenario(s *Scenario) {
 		c.checkChange(tableKey("change", i), change, s.Network)
 	}
 	c.checkRaises(s)
+	c.checkFinal("expect.final_p50_ms", s.Expect.FinalP50Ms, s.Network)
+	c.checkFinal("expect.final_p99_ms", s.Expect.FinalP99Ms, s.Network)
 	if c.checkExpect(s.Expect); s.Expect.MaxExtraWork != nil {
 		c.checkSlowing(s)
 	}
@@ -198,6 +200,13 @@ func (c *checker) checkRate(key string, kind FaultKind, mbit float64) {
 		within(c, key, mbit, minMbit, maxMbit)
 	} else {
 		c.require(mbit == 0, key, "applies only to line, not to %s", kind)
+	}
+}
+
+func (c *checker) checkFinal(key string, most *float64, n Network) {
+	if most != nil {
+		c.require(*most > 0, key, "is %v, but must be more than 0", *most)
+		c.require(n.HasChain(), key, "needs a chain: set network.block_interval")
 	}
 }
 

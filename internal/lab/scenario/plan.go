@@ -111,6 +111,7 @@ const (
 	streamResend
 	streamBundles
 	streamBundleAcks
+	streamFollowed
 )
 
 func (p *Plan) stream(kind, index int) *rand.Rand {

@@ -155,6 +155,9 @@ type Expect struct {
 	MaxRefusedWithinRating *float64 `toml:"max_refused_within_rating"`
 	MaxExpired             *int     `toml:"max_expired"`
 	P99Ticks               *float64 `toml:"p99_ticks"`
+	// These bound the time from an intended send until the wallet hears `final`.
+	FinalP50Ms *float64 `toml:"final_p50_ms"`
+	FinalP99Ms *float64 `toml:"final_p99_ms"`
 	// MaxExtraWork is the share by which the work of a node may grow while faults slow others. All must be back to normal 10 s later.
 	MaxExtraWork *float64 `toml:"max_extra_work"`
 }

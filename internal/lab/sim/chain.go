@@ -215,6 +215,7 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 	c.recorder.Batch(entry)
 
 	c.chargeAgreement(int(head.Items))
+	c.gossip(f.Notice)
 	c.tell(head.Height)
 	c.deal(f.Notice, draft.Batch)
 	c.due = sealed + chain.Interval(c.genesis, f.Notice, draft.Batch)

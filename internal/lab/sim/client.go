@@ -140,6 +140,7 @@ func bytesOf(bodies []item.Body) (bytes int) {
 func (h *host) noteAccepted(r *request) {
 	for i := range r.all {
 		h.accepted = append(h.accepted, &r.all[i])
+		h.follow(&r.all[i])
 	}
 }
 

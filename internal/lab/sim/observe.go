@@ -180,6 +180,7 @@ func (p *process) wellFormed(m wire.Message) bool {
 func putInOrder(r *record.Record) {
 	sortBy(r.Answers, func(a record.Answer) int { return int(a.Seq)<<16 | int(a.Try) })
 	sortBy(r.Stories, func(s record.Story) int { return int(s.Seq)<<16 | int(s.Try) })
+	sortBy(r.Finals, func(f record.Final) int { return int(f.Item)<<32 | int(f.Heard) })
 	sortBy(r.Lives, func(l record.Life) int { return l.Node })
 	sortBy(r.Coverage, func(c *record.Coverage) int { return c.Builder })
 	sortBy(r.SpotChecks, func(c record.SpotCheck) int { return c.Builder })

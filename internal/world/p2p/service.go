@@ -90,6 +90,13 @@ func (h *Host) newCall(c *conn, closed func()) *call {
 	}}
 }
 
+// CountIn has a meter count all the bytes of a service's connection, those of its handshake too.
+func CountIn(m *Meter, c net.Conn) {
+	before := c.(*call).conn.socket.own.Swap(m)
+	m.In.Add(before.In.Load())
+	m.Out.Add(before.Out.Load())
+}
+
 // Close may reset the connection, and so cut short what was written. A service
 // should leave closing to the end that reads last.
 func (c *call) Close() error {

@@ -53,6 +53,7 @@ type socket struct {
 	ration io.LimitedReader // the source, until the handshake has ended
 	read   int              // bytes, for the one reader
 	meter  atomic.Pointer[Meter]
+	own    atomic.Pointer[Meter] // has all of its bytes: see CountIn
 	// roundTrip is by the kernel, or 0.
 	roundTrip time.Duration
 
@@ -69,6 +70,7 @@ func newSocket(raw net.Conn, meter *Meter) *socket {
 	s.ration = io.LimitedReader{R: s.Conn, N: maxHandshakeBytes}
 	s.source = &s.ration
 	s.meter.Store(meter)
+	s.own.Store(new(Meter))
 	return s
 }
 
@@ -79,6 +81,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.source.Read(p)
 	s.read += n
 	s.meter.Load().In.Add(uint64(n))
+	s.own.Load().In.Add(uint64(n))
 	return n, err
 }
 
@@ -95,6 +98,7 @@ func (s *socket) Write(p []byte) (int, error) {
 func (s *socket) send(p []byte) (int, error) {
 	n, err := s.Conn.Write(p)
 	s.meter.Load().Out.Add(uint64(n))
+	s.own.Load().Out.Add(uint64(n))
 	return n, err
 }
 
