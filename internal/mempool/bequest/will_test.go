@@ -1,6 +1,7 @@
 package bequest_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -61,6 +62,37 @@ func TestABacklogOfRivalsHidesNoSegmentThatEveryBuilderHas(t *testing.T) {
 	}
 	if !will.Available()[twins.Digest()] {
 		t.Error("after six ticks the builder doesn't know that a quorum holds the segment")
+	}
+}
+
+// The builder has vouched for a twin's segment, for which no heir has room. In each tick it inherits a rival under a new proof, for which all have room.
+func TestWhatABuilderHasVouchedForLeavesAheadOfRivalsThatFindRoom(t *testing.T) {
+	const relays, builders = 400, 40
+	n := fixture.NewChain(relays, builders, 4*set.DefaultTick)
+	var offers []bequest.Offer
+	will := bequest.NewWill(core.Config{Genesis: n.Genesis, Self: relays}, func(e core.Effect) { offers = append(offers, e.(bequest.Offer)) })
+	twins, reached := n.Segment(fixture.Tick, 0, 0), set.Bitmap{}
+	estate := bequest.Under(nil, n.Aggregate(twins).Input(), []*set.Segment{twins})
+	for origin := 1; origin <= 6; origin++ {
+		rival := n.Segment(fixture.Tick, origin, origin)
+		in := n.Aggregate(rival).Input()
+		estate, offers = append(estate, bequest.Asset{Segment: rival, Under: &in, Inherited: true, Reserved: true}), nil
+		will.Tick(estate, roster.New(n.Genesis))
+		for _, offer := range offers {
+			var answer bequest.Answer
+			for i, a := range offer.Assets {
+				if answer.Lacking.Add(i); a.Segment != twins {
+					answer.Room.Add(i)
+				}
+			}
+			b, outcome := offer.Draw(answer)
+			if will.Offered(outcome); slices.Contains(b.Segments(), twins) {
+				reached.Add(offer.Heir)
+			}
+		}
+	}
+	if reached.Len() != builders-1 {
+		t.Errorf("after six ticks the segment has gone to %d of the other %d builders", reached.Len(), builders-1)
 	}
 }
 
