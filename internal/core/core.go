@@ -231,6 +231,8 @@ type (
 		Names   []Span  // that the relay has signed segments by
 		// Lapsed says for each of Column's segments, in order, how long the relay has run while it had expired. It is nil if none has.
 		Lapsed []time.Duration
+		// Spent is the weight that the relay has lately claimed of its allowance, for segments that have ended.
+		Spent int
 		// Now is the time by which old stories may be deleted, or 0 if none may. It is not stored.
 		Now item.Time
 		// StoriesOnly says that all else is as in the last checkpoint, so that only the Stories need be written.

@@ -82,3 +82,52 @@ Hostile relays' orphans skip the ration too, once over half of the honest builde
 What is left is the segments that are vouched for at once. A trial made every voucher wait for a quorum. In simulated `inclusion`, 28.5% of the requests then ended `unconfirmed`, against none, and no halt would have any `replicated`.
 It was not kept, since it saved no item that we could lose. A twin's whole allowance was spent beyond a cut, among 25 hostile relays, and one builder vouched for a further bundle: the ration still got that into the second block. More hostile relays were not tried.
 Nor would it mend the first two rows. Thirteen honest proposers can lack a segment that a quorum keep, and no rule on vouchers makes its bytes travel sooner.
+
+## A spent allowance, and the queue behind it
+
+**The loss.** A twin's other processes have spent its allowance at every builder but one, which vouches at once for a bundle. Among 40 builders and 100 hostile relays, in virtual time, the bundle lived for 30 s and was in none of nine honest blocks.
+The first segment of a bequest chooses its proof, and what an heir had room for went first. Hostile rivals kept finding room, so the bundle seldom left.
+
+**First fix.** What the giver has vouched for has the first claim on its pace (`Offer.wanted`). `TestWhatABuilderHasVouchedForLeavesAheadOfRivalsThatFindRoom` has the rule alone, since the whole attack takes 100 s to play.
+
+**What that left.** Hostile relays get the same builder's vouchers, and stand in that queue. They need not spend their allowances: two versions that no block can take leave an heir no room for a third.
+They need no cut either. The builder vouches first, and hostile builders spend the twin's allowance afterwards, with bundles that they have held back. `queue` in the relay's tests plays this.
+
+| virtual time, one run each | the twin's three other bundles | blocks of 4 s after the one that shows the twin up |
+| --- | --- | --- |
+| 25 hostile relays, with 500 items each | claim room | 6 |
+| 400, with 100 items each | claim room | **22** |
+| the same, in a cut | claim room | **20** |
+| 400, with 100 items each, in a cut or not | are excess | 1 |
+| 400, with 999 items each | are excess | 1 |
+
+So the queue harms only a segment that has no room. The missing invariant: **all of a key's claims that its voucher may not know of fit in its allowance.** Three things broke it.
+
+| gap | fix |
+| --- | --- |
+| Each life of a relay had a whole claim. An empty disk shows no former claim, and no disk showed those that had ended. | A checkpoint keeps what was spent. For 430 s after a start on an empty or damaged disk a relay has a sixteenth of a claim, and the allowance has room for two such. |
+| A claim faded from the moment that its segment ended, so two processes with no restart could pass the allowance within a long cut. | A claim counts in full for 430 s: the longest life, and the 310 s for which a builder trusts what it knows. |
+| A builder never learnt what was drawn and settled while it was cut off. | It repeats its survey every minute. After 250 to 310 s without a quorum's answers, it vouches for nothing at once. A relay in so long a halt needs a quorum anyway. |
+
+| option | verdict |
+| --- | --- |
+| A builder that hears no quorum vouches only for what its pace carries in two blocks | Not built. The second row above has no cut, so this would not close it. At full size it would end `replicated` in a halt after about 15 items of each relay, by arithmetic. |
+| Room at each heir for each pair of voucher and origin | Not built. Hostile nodes could fill 13 × 400 of those. So each could be only about 60 items, which hostile clients can fill ahead of an honest one. |
+| A claim fades only while the relay gets a quorum's vouchers | Not built. Hostile builders that straddle a cut can carry those across. |
+| A young claim after every start, so that no disk need keep anything | Built. At a small rating that is 4 items, and a restart in a halt left 25% and 16% `unconfirmed` in two simulated scenarios that allow 1%. |
+| A builder trusts its survey for only 120 s | Built. It ended `replicated` in halts of 90 to 250 s, where that is promised. |
+| A young claim at a network's launch too | Not built. Every bundle of the first minutes would wait for a quorum. |
+
+**Cost.** The allowance is 6% larger, and so is a hostile burst. A relay that has spent its claim in a halt, or lost its disk, signs a bundle as excess for seven minutes, unless its load has earned it the room.
+That costs a round trip between builders, and `replicated` in a halt: [bug 700](bug-700-a-busy-relay-needs-a-quorum.md). No mark was changed.
+Three simulated runs have the same figures for `replicated` as before: cuts of 90 s and 190 s that leave each side two builders of four (0% and 22% `unconfirmed`), and a gateway that restarts under 1,000 items a second in bundles.
+
+**Still a loss,** since hostile nodes choose how long the item waits:
+
+- The relay loses its disk while the chain has under 120 s of blocks. `TestInANewNetworkNoLivesOfATwinLeaveItsBundleInThatQueue` is expected to fail.
+- It loses its disk three times in 430 s, which passes the room for young claims. Or it starts on a disk that lacks its last claims, and shows no damage: an old copy, or one on which those segments expired while it was down. By reading.
+- Its one honest voucher restarts, and vouches before a quorum has answered its survey. Or hostile builders make up that quorum, and no more than a third of the builders report the debt. Both need an allowance that was spent over seven minutes before. By reading.
+
+**Only late** are the first three rows of the first table: each has a bound that hostile nodes can't move, though that bound is over two blocks.
+
+**Tests.** `TestNoLivesOfATwinLeaveItsBundleInAQueueOfHostileRelays`, and the same with 400 in the long tier, take the twin's bundles from a relay that loses its disk. `claim_test.go` has each of the three rules alone.

@@ -71,7 +71,7 @@ func (d *disk) log(entry core.Log, done func(error)) {
 
 func (d *disk) checkpoint(point core.Checkpoint, done func(error)) {
 	d.write(write{func(c *contents) {
-		c.Column, c.Through, c.Names, c.Lapsed = point.Column, point.Through, point.Names, point.Lapsed
+		c.Column, c.Through, c.Names, c.Lapsed, c.Spent = point.Column, point.Through, point.Names, point.Lapsed, point.Spent
 		c.Stories = append(c.Stories, point.Stories...)
 		c.Items = slices.DeleteFunc(slices.Clone(c.Items), func(l core.Log) bool { return l.Seq <= point.Through })
 	}, done, 0})

@@ -27,3 +27,14 @@ func TestNoBurstAtFullSizeOutlastsWhatWasVouchedFor(t *testing.T) {
 		})
 	}
 }
+
+func TestNoLivesOfATwinLeaveItsBundleInAQueueOf400HostileRelays(t *testing.T) {
+	for name, cut := range map[string]bool{"with no fault": false, "in a cut": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if blocks := (queue{shards: 16, hostile: 400, rivals: 100, excess: newClaimant(t).bundlesOfLives(4), cut: cut}).blocks(t, 2); blocks > 2 {
+				t.Error("the bundle is in neither of two honest blocks")
+			}
+		})
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -48,8 +47,6 @@ func (as accounts) Had() map[genesis.Seat]int {
 	return had
 }
 
-func (w *Will) lifeTicks() int { return int(item.MaxLifetime / w.cfg.Genesis.Tick().Length()) }
-
 func (w *Will) noteArrears() {
 	var undelivered []*entry
 	bytes := 0
@@ -61,7 +58,7 @@ func (w *Will) noteArrears() {
 	swamped := bytes > arrearsTicks*min(Pace(w.cfg.Genesis), bequestBytes/seatedTicks)
 	for _, e := range undelivered {
 		if swamped || w.ticks-e.since > arrearsTicks {
-			w.accounts.of(e.seat()).arrears = w.lifeTicks()
+			w.accounts.of(e.seat()).arrears = lifeTicks(w.cfg.Genesis)
 		}
 	}
 }

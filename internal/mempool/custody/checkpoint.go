@@ -54,7 +54,7 @@ func (c *Custody) Checkpoint() {
 		next.Column = proof.Aggregate{}
 	}
 	emptied := len(next.Column.Set.Rows()) < len(c.saved.Column.Set.Rows())
-	if !grown && !emptied && next.Through == c.saved.Through && !c.status.Changed() && !c.owesLapses() {
+	if !grown && !emptied && next.Through == c.saved.Through && !c.status.Changed() && !c.owesLapses() && c.outbox.Spent() == c.saved.Spent {
 		return
 	}
 	if c.savedAt = c.mesh.Ticks(); !grown {
@@ -89,7 +89,7 @@ func (c *Custody) saveEndings() {
 
 func (c *Custody) beginSave(next core.Checkpoint) {
 	next.Stories, next.Now = c.status.BeginSave()
-	next.Names = c.outbox.UsedNames()
+	next.Names, next.Spent = c.outbox.UsedNames(), c.outbox.Spent()
 	c.saving = &next
 }
 
@@ -139,7 +139,7 @@ func (c *Custody) saveProven() {
 func (c *Custody) checkpointed(e core.Checkpointed) {
 	c.status.EndSave(c.saving.Stories, e.Err == nil)
 	if e.Err == nil {
-		c.saved = core.Checkpoint{Column: c.saving.Column, Through: c.saving.Through, Names: c.saving.Names, Lapsed: c.saving.Lapsed}
+		c.saved = core.Checkpoint{Column: c.saving.Column, Through: c.saving.Through, Names: c.saving.Names, Lapsed: c.saving.Lapsed, Spent: c.saving.Spent}
 	}
 	c.saving = nil
 	c.saveProven()

@@ -116,7 +116,7 @@ func (c *Custody) recovered(e core.Recovered) {
 	}
 	c.status.Recovered()
 	c.recovering = nil
-	c.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Names: e.Names, Lapsed: e.Lapsed}
+	c.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Names: e.Names, Lapsed: e.Lapsed, Spent: e.Spent}
 	c.resumeLapses()
 	for s := range e.Column.Set.Segments() {
 		if c.loseIfVoid(s) {

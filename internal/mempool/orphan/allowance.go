@@ -17,7 +17,7 @@ const (
 
 // allowances is the room, by bequest.Weight, that each origin may reserve for orphans.
 //
-// Invariant: an origin that is not strained has room for two base claims and its recent load, whatever the others have drawn.
+// Invariant: an origin that is not strained has room for two base claims, two young ones and its recent load, whatever the others have drawn.
 type allowances struct {
 	usages    [][]usage // by shard and origin
 	drawn     map[account]drawing
@@ -47,7 +47,7 @@ func newAllowances(g *genesis.Genesis) *allowances {
 }
 
 func (as *allowances) tick(g *genesis.Genesis, spare bool) {
-	as.base, as.rating = 2*bequest.BaseClaim(g), g.RatedPerTick()*bequest.ItemWeight
+	as.base, as.rating = 2*(bequest.BaseClaim(g)+bequest.YoungClaim(g)), g.RatedPerTick()*bequest.ItemWeight
 	loadTicks := bequest.LoadTicks(g)
 	for _, usages := range as.usages {
 		for origin := range usages {

@@ -38,6 +38,7 @@ type steering struct {
 
 // Tick plans this tick's fold, and begins it unless the relay is aligned and has time to spare.
 func (o *Outbox) Tick() {
+	o.judgeDisk()
 	o.appeal()
 	if _, behind := o.mesh.Behind(); !behind && o.mesh.Ticks() > restartGap+1 { // longer ticks would put off its return
 		o.chooseHome()

@@ -2,7 +2,10 @@ package outbox
 
 import (
 	"slices"
+	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
@@ -12,40 +15,83 @@ import (
 // The relay may have a twin, and not know it. Its replicated segments then depend on the allowance that builders keep for its seat (package orphan).
 // They can't tell which segments were vouched for, so a hostile builder could spend that allowance on any others that hostile clients have the relay sign.
 //
-// Invariant: its segments that some builder may lack take at most half of the allowance. It signs the rest as excess, which takes none.
+// Invariant: in any bequest.ClaimTicks, its segments that some builder may lack take at most half of the allowance, with those of its former lives.
+// It signs the rest as excess, which takes none.
 type exposure struct {
-	unsure []*set.Segment // live, and lacking some builder's voucher when last looked at
-	// These are weights, which fade. Builders count the first as the relay's load, and may have spent its allowance on the second.
-	load, spent int
-	fadedAt     uint64 // in ticks
+	unsure  []*set.Segment // live, and lacking some builder's voucher when last looked at
+	spent   []claim        // of those that have lately ended without a quorum's vouchers
+	load    int            // a weight that fades, which builders count too
+	fadedAt uint64         // in ticks
+	forgot  bool           // its disk was empty or damaged at its start
+}
+
+func newExposure(g *genesis.Genesis, disk core.Recovered) exposure {
+	return exposure{spent: []claim{{disk.Spent, uint64(bequest.ClaimTicks(g))}}, forgot: disk.Damage > 0}
+}
+
+// A claim is a weight for which the builders may have drawn on the allowance, and the last tick in which one that vouches may not know it.
+type claim struct {
+	weight int
+	until  uint64
 }
 
 // isExcess is for a segment that is about to be signed.
 func (o *Outbox) isExcess(weight int) bool {
-	g, x := o.mesh.Rated(), &o.own.exposure
-	if g.BlockInterval() == 0 {
+	if o.cfg.Genesis.BlockInterval() == 0 {
 		return false
 	}
-	o.fadeExposure()
+	left := o.claimLeft()
+	return weight > left+o.own.exposure.load/3 // the builders' count may have faded by the time that it is needed
+}
+
+// claimLeft is the weight that the relay may yet claim, apart from its load.
+func (o *Outbox) claimLeft() int {
+	x, left := &o.own.exposure, bequest.BaseClaim(o.mesh.Rated())
+	if o.young() {
+		left = bequest.YoungClaim(o.mesh.Rated())
+	}
+	left -= o.Spent()
 	x.unsure = slices.DeleteFunc(x.unsure, func(s *set.Segment) bool {
 		sure := o.owner.Vouchers(s) >= o.mesh.Roster().Builders()
 		if sure {
 			x.load += bequest.Weight(s)
 		} else if !s.Excess() {
-			weight += bequest.Weight(s)
+			left -= bequest.Weight(s)
 		}
 		return sure
 	})
-	return weight+x.spent > bequest.BaseClaim(g)+x.load/3 // the builders' count may have faded by the time that it is needed
+	return left
+}
+
+// young reports whether claims may still count that the relay has lost with its disk.
+func (o *Outbox) young() bool {
+	x := &o.own.exposure
+	return x.forgot && o.mesh.Ticks() < uint64(bequest.ClaimTicks(o.cfg.Genesis))
+}
+
+// judgeDisk is for each tick. A relay that began with its network is taken to be in its first life, or all of a network's first bundles would be excess.
+func (o *Outbox) judgeDisk() {
+	g := o.cfg.Genesis
+	chainAge, ran := time.Duration(o.mesh.Chain().Tip().Height())*g.BlockInterval(), g.Tick().Of(set.Ticks(o.mesh.Ticks()))
+	o.own.exposure.forgot = o.own.exposure.forgot || len(o.earlier) == 0 && chainAge > ran+item.MaxLifetime
+}
+
+// Spent is the weight of the claims that count though their segments have ended. A checkpoint keeps it.
+func (o *Outbox) Spent() (weight int) {
+	o.fadeExposure()
+	for _, c := range o.own.exposure.spent {
+		weight += c.weight
+	}
+	return weight
 }
 
 func (o *Outbox) fadeExposure() {
 	g, x := o.cfg.Genesis, &o.own.exposure
-	for ; x.fadedAt < o.mesh.Ticks() && x.load+x.spent > 0; x.fadedAt++ {
+	for ; x.fadedAt < o.mesh.Ticks() && x.load > 0; x.fadedAt++ {
 		x.load = max(0, x.load-1-x.load/bequest.LoadTicks(g))
-		x.spent = max(0, x.spent-1-x.spent/int(item.MaxLifetime/g.Tick().Length()))
 	}
 	x.fadedAt = o.mesh.Ticks()
+	x.spent = slices.DeleteFunc(x.spent, func(c claim) bool { return c.until < x.fadedAt })
 }
 
 // endExposure is for a segment that has ceased to be live.
@@ -59,6 +105,6 @@ func (o *Outbox) endExposure(s *set.Segment) {
 	if x.unsure = slices.Delete(x.unsure, i, i+1); o.owner.Vouchers(s) >= roster.Quorum(o.mesh.Roster().Builders()) {
 		x.load += bequest.Weight(s)
 	} else if !s.Excess() {
-		x.spent += bequest.Weight(s)
+		x.spent = append(x.spent, claim{bequest.Weight(s), o.mesh.Ticks() + uint64(bequest.ClaimTicks(o.cfg.Genesis))})
 	}
 }

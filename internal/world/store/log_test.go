@@ -430,6 +430,15 @@ func TestACheckpointSaysHowLongItsSegmentsHaveLapsed(t *testing.T) {
 	}
 }
 
+func TestACheckpointSaysWhatItsRelayHasSpent(t *testing.T) {
+	for _, c := range []core.Checkpoint{{}, checkpointThrough(1)} {
+		c.Spent = 330_000
+		if _, got, err := decodeCheckpoint(encodeCheckpoint(network.ID, c)); err != nil || got.Spent != c.Spent || got.Lapsed != nil {
+			t.Errorf("read %d, with the lapses %v: %v", got.Spent, got.Lapsed, err)
+		}
+	}
+}
+
 func TestACheckpointOfFormat2MayEndWithATick(t *testing.T) {
 	for _, c := range []core.Checkpoint{{}, checkpointThrough(1)} {
 		c.Lapsed = make([]time.Duration, len(slices.Collect(c.Column.Set.Segments())))

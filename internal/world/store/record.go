@@ -82,8 +82,14 @@ func encodeCheckpoint(network item.Network, c core.Checkpoint) []byte {
 	if len(segments) > 0 {
 		w.Proof(c.Column.Proof)
 	}
+	if c.Spent > 0 && c.Lapsed == nil {
+		c.Lapsed = make([]time.Duration, len(segments))
+	}
 	for _, lapsed := range c.Lapsed {
 		w.Uint(uint64(min(lapsed, item.MaxLifetime).Milliseconds()))
+	}
+	if c.Spent > 0 {
+		w.Int(-int64(c.Spent))
 	}
 	return w.Buffer()
 }
@@ -110,8 +116,8 @@ func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, 
 			c.Lapsed = append(c.Lapsed, time.Duration(ms)*time.Millisecond)
 		}
 	}
-	if r.More() { // format 2 could end with a tick that has no use now, and then had zeros in place of no lapses
-		if r.Int(); !slices.ContainsFunc(c.Lapsed, func(d time.Duration) bool { return d > 0 }) {
+	if r.More() { // Spent is negated, since format 2 could have a tick here, which has no use now. Either has zeros in place of no lapses.
+		if c.Spent = int(max(0, -r.Int())); !slices.ContainsFunc(c.Lapsed, func(d time.Duration) bool { return d > 0 }) {
 			c.Lapsed = nil
 		}
 	}

@@ -1,0 +1,144 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A claimant is relay 0. Its segments reach no other node, as when hostile ones hold them back.
+type claimant struct {
+	*saga
+	nonce uint64
+}
+
+// newClaimant returns one whose network is no longer new.
+func newClaimant(t *testing.T) *claimant {
+	c := newFounder(t)
+	c.outlastClaims()
+	return c
+}
+
+func newFounder(t *testing.T) *claimant {
+	n := fixture.NewChain(3, 1, time.Second)
+	n.Genesis.MaxProofBytes = 4 << 10
+	c := &claimant{saga: sagaOf(t, n)}
+	c.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, sends := e.(core.Send); sends && from == 0 && send.Message.Kind() == wire.KindProof {
+			return nil
+		}
+		return e
+	}
+	return c
+}
+
+func (c *claimant) outlastClaims() { c.blocks(bequest.ClaimTicks(c.Genesis) / 2) }
+
+// signsAsExcess has the relay accept a bundle that lives for 20 s.
+func (c *claimant) signsAsExcess(items int) bool {
+	c.t.Helper()
+	var bodies []item.Body
+	for range items {
+		it := lasting(c.Stage, 20*time.Second).Decode()
+		c.nonce++
+		it.Nonce = c.nonce
+		bodies = append(bodies, fixture.Must(it.Encode()))
+	}
+	bundle := bundleOf(c.Stage, bodies...)
+	if bundle.Ack = core.AckLogged; sendBundle(c.t, c.Stage, bundle) != "" {
+		c.t.Fatal("the bundle was refused")
+	}
+	c.blocks(2)
+	story, _ := c.Relay(0).Story(bodies[0].ID())
+	return c.Relay(0).Segment(story.Segment).Excess()
+}
+
+// bundlesOfLives has the relay take a bundle in each of some lives, and lose its disk between them. It returns which are excess.
+func (c *claimant) bundlesOfLives(lives int) (excess []bool) {
+	for range lives {
+		excess = append(excess, c.signsAsExcess(item.MaxBundle))
+		c.Nodes[0].Disk = core.Recovered{}
+		restart(c.Stage, 0)
+		c.blocks(6)
+	}
+	return excess
+}
+
+func TestARelayThatLosesItsDiskDoesNotClaimItsAllowanceAgain(t *testing.T) {
+	t.Parallel()
+	if got, want := newClaimant(t).bundlesOfLives(3), []bool{false, true, true}; !slices.Equal(got, want) {
+		t.Errorf("the bundles that are excess: %v, want %v", got, want)
+	}
+}
+
+func TestAClaimCountsUntilEveryVoucherMustKnowOfItThroughRestartsToo(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		c := newClaimant(t)
+		c.signsAsExcess(item.MaxBundle)
+		if c.blocks(30); restarts { // the bundle has expired, and left the disk
+			restart(c.Stage, 0)
+		}
+		if c.blocks(300); c.signsAsExcess(50) || !c.signsAsExcess(500) {
+			t.Errorf("restarts: %v; after five minutes the relay must claim room for 50 further items, and not for 500", restarts)
+		}
+		c.blocks(30)
+		if c.outlastClaims(); c.signsAsExcess(item.MaxBundle) {
+			t.Errorf("restarts: %v; the relay never has its claim back", restarts)
+		}
+	}
+}
+
+// Half of the builders are down, which the last one can't tell from a cut in which the others draw on every allowance.
+func TestABuilderThatHasLongHeardNoQuorumVouchesForNothingAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		halt, since time.Duration
+		want        bool
+	}{{roster.ExitDelay, 0, true}, {roster.ExitDelay + time.Minute, 0, false}, {roster.ExitDelay + time.Minute, 10 * time.Second, true}} {
+		s := stage.New(fixture.NewChain(hostileBuilder, 4, time.Second))
+		s.Kill(0)
+		s.Kill(hostileBuilder + 1)
+		s.Kill(hostileBuilder + 2)
+		if s.Pass(c.halt); c.since > 0 {
+			s.Start(hostileBuilder + 1)
+			s.Pass(c.since)
+		}
+		if got := vouchesAtOnce(s); got != c.want {
+			t.Errorf("%v after a halt of %v, the builder vouches at once: %v", c.since, c.halt, got)
+		}
+	}
+}
+
+// The orphan comes and goes while no bequest reaches the last builder.
+func TestABuilderLearnsWhatWasDrawnWhileItWasCutOff(t *testing.T) {
+	t.Parallel()
+	network := fixture.NewChain(hostileBuilder, 4, time.Second)
+	network.Genesis.RatedItemsPerS = 1600
+	s := stage.New(network)
+	s.Kill(0)
+	s.Pass(30 * time.Second)
+	ignoreOffers(s)
+	maker := burstStage{Stage: s}
+	var twins []*set.Segment
+	for _, origin := range append([]int{0}, hostileTenth...) { // which share what is repaid
+		twins = append(twins, maker.segmentFor(4*time.Second, ripeName(s, origin), item.MaxBundle))
+	}
+	for heir := hostileBuilder + 1; heir < len(s.Nodes)-1; heir++ {
+		s.Post(heir, bequest.Received{From: bequest.Giver{Seat: hostileBuilder}, Bequest: bequest.Bequest{Input: maker.prove(twins).Input()}})
+	}
+	s.Ticks(12)
+	s.Intercept = nil
+	if s.Pass(30 * time.Second); vouchesAtOnce(s) {
+		t.Error("the builder vouches at once for a relay that has drawn on its allowance at the others")
+	}
+}
