@@ -60,3 +60,18 @@ After about 1,100 such items its segments are excess, and have only the common r
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The trials with places did fail, for the reason given. The cost of appeals is understated in two ways, beside [bug 885](bug-885-an-opening-takes-quadratic-time.md). Neither was played.
 A bequest stays in memory whole until its reserved orphans are merged, and the 128 MiB don't count that. So a hostile tenth can have a builder hold up to 400 bequests of over 3 MB each, and as few as two are merged in a tick. That is now mended, as [bug 932](bug-932-appeals-stay-in-memory.md).
 And a call takes its room as soon as it names a size. Liars that get 400 calls through the door can so end every appeal of over about 300 KB, which is a proof and 18 full rows.
+
+## A relay that is appealing refuses its excess
+
+An excess segment has only the common room, and an appeal gets nothing else, so liars chose how long its items waited. From an appeal on, a relay now answers `relay_busy` to what would pass its claim (`Outbox.Delivers`).
+`TestARelayThatIsAppealingRefusesWhatWouldBeExcess` fails without that: the relay signs an excess segment after 190 items.
+
+The refusals last until a segment has its vouchers, or none waits and a builder serves the relay. They can't end when the last segment is included, or each success would open another window for excess.
+An appeal for excess alone doesn't count while a builder serves the relay: that is a busy relay in a halt, which owes `logged`.
+
+**Cost.** Such a relay accepts about 1,100 items in seven minutes, or 70 after it has lost its disk. If no builder has a place for it, it may refuse for up to seven minutes after its peers have ceased to censor it.
+
+**Still open,** by reading. These items are never `replicated`, but they are `logged`, and liars choose how long they wait.
+
+- What passed the claim before the first appeal, which comes 6.5 ticks after a segment. Until then the relay can't tell a censor from a slow builder. A hostile builder that poses as serving opens that window again, once no segment waits.
+- While hostile relays share the repayments, an allowance gets back about 1,070 items in seven minutes at the rated size, which is a little less than a claim, and nothing in an overload. So a relay that appeals at its limit can spend its allowance in a long attack.

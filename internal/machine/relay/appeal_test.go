@@ -59,6 +59,50 @@ func TestARelayThatGetsNoPlaceHasItsItemsIncluded(t *testing.T) {
 	}
 }
 
+// Liars could keep the builders' common room full, so an excess segment that only appeals carry would wait for as long as they chose.
+func TestARelayThatIsAppealingRefusesWhatWouldBeExcess(t *testing.T) {
+	t.Parallel()
+	network := fixture.NewChain(3, 4, time.Second)
+	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 200, 4<<10
+	s := sagaOf(t, network)
+	s.blocks(4)
+	giveNoPlace(s.Stage)
+	next, refused := newItems(s.Stage), 0
+	var accepted []item.Body
+	for range 24 {
+		var bodies []item.Body
+		for range 10 {
+			bodies = append(bodies, next())
+		}
+		bundle := bundleOf(s.Stage, bodies...)
+		bundle.Ack = core.AckLogged
+		switch sendBundle(t, s.Stage, bundle) {
+		case "":
+			accepted = append(accepted, bodies...)
+		case core.CodeRelayBusy:
+			refused += len(bodies)
+		}
+		s.blocks(1)
+		for segment := range s.Nodes[0].Disk.Column.Set.Segments() {
+			if segment.Excess() {
+				t.Fatalf("after %d items the relay has signed an excess segment", len(accepted))
+			}
+		}
+	}
+	if len(accepted) < s.Genesis.MaxBundle() || len(accepted)+refused != 240 {
+		t.Errorf("of 240 items it accepted %d, and was too busy for %d", len(accepted), refused)
+	}
+	s.blocks(10)
+	for i, body := range accepted {
+		if s.included[body.ID()] == 0 {
+			t.Fatalf("item %d is in no block", i)
+		}
+	}
+	s.Intercept = nil
+	s.blocks(20)
+	confirm(t, s.Stage, 0, next())
+}
+
 func TestAppealsGetARelayNoMoreThanItsAllowance(t *testing.T) {
 	t.Parallel()
 	const rating, ticks, each = 8, 100, 16 // the rating is for a tick

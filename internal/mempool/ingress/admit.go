@@ -44,11 +44,18 @@ func (l *lobby) dueForALook(now time.Duration) bool {
 type need struct {
 	from  fair.Source
 	items int
+	bytes int    // of their bodies, or 0 if those are yet to come
 	fee   uint64 // that it offers for each
 	lent  bool   // a builder has lent all the credit for it
 }
 
-func (in *Ingress) need(q *request) need { return need{q.Source, len(q.ids), in.meanFee(q), q.lent} }
+func (in *Ingress) need(q *request) need {
+	n := need{from: q.Source, items: len(q.ids), fee: in.meanFee(q), lent: q.lent}
+	for _, body := range q.Bodies {
+		n.bytes += len(body)
+	}
+	return n
+}
 
 // hasRoom reports whether a client may have one more of some places. The last quarter is
 // kept from those above their share, so that a greedy one can't shut out the rest.

@@ -29,6 +29,8 @@ type Outbox interface {
 	Enqueue(logged core.Log, soonest item.Time)
 	Backlog() Backlog
 	Vouching() Vouching
+	// Delivers reports whether so many further items, of so many bytes, would have a way to the builders that no liar can take.
+	Delivers(items, bytes int) bool
 }
 
 // Backlog is the work that an outbox has.

@@ -64,7 +64,7 @@ func (o *Outbox) stillCrowded() bool {
 
 // served reports whether a builder takes the relay's segments, and has passed them on so far.
 func (o *Outbox) served() bool {
-	return o.fed && slices.ContainsFunc(o.mesh.Peers().Reporting(), (*peers.Peer).Serves) && !o.overdue()
+	return o.fed && o.builderServes() && !o.overdue()
 }
 
 // peersToFold is for each fold. It returns how many peers' proofs to fold, of so many that there is time for.

@@ -44,6 +44,15 @@ func (o *Outbox) isExcess(weight int) bool {
 	return weight > left+o.own.exposure.load/3 // the builders' count may have faded by the time that it is needed
 }
 
+// Delivers implements ingress.Outbox. A builder takes from an appeal only what it has room for, and liars can keep the room for excess full.
+// So a relay that is appealing takes only what it can claim, however its load fades, and however large the items that it has yet to sign.
+func (o *Outbox) Delivers(items, bytes int) bool {
+	if !o.own.appealing || o.cfg.Genesis.BlockInterval() == 0 {
+		return true
+	}
+	return bequest.WeightOf(items, bytes)+o.unfolded.items*item.MaxSize <= o.claimLeft()
+}
+
 // claimLeft is the weight that the relay may yet claim, apart from its load.
 func (o *Outbox) claimLeft() int {
 	x, left := &o.own.exposure, bequest.BaseClaim(o.mesh.Rated())

@@ -70,6 +70,8 @@ type Outbox struct {
 type ownSegments struct {
 	items    int
 	exposure exposure
+	// appealing lasts from an appeal until a segment has its vouchers, or none waits and a builder serves the relay.
+	appealing bool
 }
 
 // New returns an outbox that carries on from what the disk held. Recover follows, once the disk's proofs have been checked.

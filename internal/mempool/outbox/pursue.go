@@ -53,6 +53,7 @@ func (o *Outbox) reviewUnvouched() {
 	o.unvouched = slices.DeleteFunc(o.unvouched, func(u unvouched) bool {
 		s := o.mesh.Live(u.name)
 		vouched := o.owner.Replicated(s)
+		o.own.appealing = o.own.appealing && !vouched
 		if vouched && (u.backlog || now-u.since >= tick.Of(voucherWait)) {
 			o.progressAt = now
 		}
@@ -61,6 +62,7 @@ func (o *Outbox) reviewUnvouched() {
 	if len(o.mesh.Peers().Reporting()) == 0 {
 		return
 	}
+	o.own.appealing = o.own.appealing && (len(o.unvouched) > 0 || !o.builderServes())
 	for i, u := range o.unvouched {
 		if !u.backlog && now-o.builderAt > tick.Of(peers.DeadAfter) {
 			o.unvouched[i] = unvouched{u.name, now, true}
@@ -76,7 +78,7 @@ func (o *Outbox) overdue() bool {
 		return false
 	}
 	tick, builders := o.cfg.Genesis.Tick(), o.mesh.Peers().Reporting()
-	slow, served := o.slowLinks(), slices.ContainsFunc(builders, (*peers.Peer).Serves)
+	slow, served := o.slowLinks(), o.builderServes()
 	return slices.ContainsFunc(o.unvouched, func(u unvouched) bool {
 		wait := voucherWait
 		if len(builders) == overlay.MaxBuilderLinks { // a try would take the place of one
@@ -92,6 +94,10 @@ func (o *Outbox) overdue() bool {
 		}
 		return o.mesh.Steady()-u.since >= tick.Of(wait)
 	})
+}
+
+func (o *Outbox) builderServes() bool {
+	return slices.ContainsFunc(o.mesh.Peers().Reporting(), (*peers.Peer).Serves)
 }
 
 // slowLinks reports whether the relay has builders, and a round trip to each takes a tick.
@@ -139,6 +145,8 @@ func (o *Outbox) appeal() {
 	for _, u := range o.unvouched {
 		segments = append(segments, o.mesh.Live(u.name))
 	}
+	// With no quorum in reach, excess segments lack vouchers though a link has delivered them.
+	o.own.appealing = o.own.appealing || !o.builderServes() || slices.ContainsFunc(o.unvouched, func(u unvouched) bool { return longOverdue(u) && !o.mesh.Live(u.name).Excess() })
 	slices.SortFunc(segments, func(a, b *set.Segment) int { return a.Name().Compare(b.Name()) })
 	offer := bequest.Offer{Heir: builder, Paced: true, Appeal: o.mesh.Peers().AppealTime()}
 	for _, e := range o.mesh.Folder().Holding(slices.Compact(segments)) {
