@@ -34,3 +34,24 @@ If the line stays thin, the stopped builder's kernel goes on taking bytes, and t
 
 **Tests.** `TestAnAppealStallsOnlyIfItLeavesItsThinLineIdle`, `TestAFlowCountsTheBytesOfBothDirections` and `TestAnAppealThatStallsOnAChokedLineIsFollowedAtOnceByOneAsLong`. Only the runs above join those parts.
 `TestALineThatRecoversIsNotLeftToAnAppealWhoseBuilderHasStopped` is still expected to fail.
+
+## The cap
+
+An appeal now has 16 s, and then 32 s, however many have run out of time. A builder waits no longer for one either, so a hostile relay holds its room for 32 s in place of 120.
+The cap is what an item of 60 s can waste: delivery takes 3 s and two blocks 20, which leaves 37. So the wait no longer grows with the fault, and the bug is only lateness.
+
+**What it gives up** is lines that need over 32 s for a handshake and a proof. This is `an-appeal-needs-more-time` with other lines and lives, simulated once each. Of 37 items, 25 are pending when the line falls.
+
+| uplink, kbit/s | lives | expired before | now |
+| --- | --- | --- | --- |
+| 60 and 120 | 60 and 110 s | 0 | 0 |
+| 50 | 110 s | 0 | 0 |
+| 35, 40 and 45 | 110 s | 0 | **25** |
+| 40 | 60 s | 25 | 25 |
+| 20, 25 and 30 | 60 and 110 s | 25 | 25 |
+
+A real appeal once got only 45 kbit/s of a line of 120 ([bug 770](bug-770-a-line-too-thin-for-one-proof.md)), so real lines are likely to be given up at higher rates than these. That was not measured.
+
+**Wrong guess:** that a third call, of 64 s, comes too late for any item. It saved those of 110 s in the third row.
+
+**Test.** `TestAnAppealThatRunsOutOfTimeOnAChokedLineIsFollowedAtOnceByALongerOne` now wants no call over 32 s.

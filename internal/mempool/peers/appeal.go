@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
 
 // A link needs a place, which liars can take, and a line that carries a proof between two beats. An appeal needs neither:
@@ -12,11 +12,11 @@ import (
 //
 // Invariant: a relay appeals only after a builder has turned it away, or a proof was lost that had a thin line to itself.
 // It makes one appeal at a time, with tryEvery between them, and goes round the builders in its secret order.
-// If one runs out of time on a choked line, the next follows at once and has twice as long. If its builder stalls there, the next follows at once and has as long.
+// If one runs out of time on a choked line, the next follows at once and has wire.LongestAppeal. If its builder stalls there, the next follows at once and has as long.
 type appeals struct {
 	calling      bool
 	again        bool // the next follows at once
-	timeouts     int  // in a row but for stalls, on a choked line
+	timedOut     bool // one of those that have followed each other at once
 	beganAt      time.Duration
 	endedAt      time.Duration
 	turnedAwayAt time.Duration
@@ -27,7 +27,7 @@ type appeals struct {
 func (t *Table) Appeal() (builder genesis.Node, due bool) {
 	x, lane := &t.appeals, t.lanes[len(t.lanes)-1]
 	if !t.Choked() {
-		x.again, x.timeouts = false, 0
+		x.again, x.timedOut = false, false
 	}
 	needed := t.within(x.turnedAwayAt, doubtFor) || t.tooThin(x.endedAt)
 	if x.calling || !x.again && (!needed || t.within(x.endedAt, tryEvery)) {
@@ -45,19 +45,18 @@ func (t *Table) Appeal() (builder genesis.Node, due bool) {
 
 // AppealTime is how long the appeal may take. The first is short, since a hostile builder can use it all.
 func (t *Table) AppealTime() time.Duration {
-	const first, mostDoublings = 16 * time.Second, 3
-	return min(first<<min(t.appeals.timeouts, mostDoublings), item.MaxLifetime)
+	if t.appeals.timedOut {
+		return wire.LongestAppeal
+	}
+	return wire.LongestAppeal / 2
 }
 
 // Appealed ends an appeal, however it went.
 func (t *Table) Appealed(stalled bool) {
 	x := &t.appeals
 	timedOut := t.now-x.beganAt >= t.AppealTime()
-	if x.again = t.appealHasLine() && (timedOut || stalled); !x.again {
-		x.timeouts = 0
-	} else if timedOut {
-		x.timeouts++
-	}
+	x.again = t.appealHasLine() && (timedOut || stalled)
+	x.timedOut = x.again && (x.timedOut || timedOut)
 	x.calling, x.endedAt = false, t.now
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
 
 // appealService is one call of bequestService, from a relay that has its seat to a builder.
@@ -28,9 +28,9 @@ func (h *Host) Appeal(heir genesis.Node, patience time.Duration, give func(call 
 	h.giveBy(appealService, heir, patience, give)
 }
 
-// hearAppeal waits for a thin line for as long as an item lives, but only once it has answered the list, which it seldom does for one relay.
+// hearAppeal waits for a thin line for as long as a relay does, but only once it has answered the list, which it seldom does for one relay.
 func (h *Host) hearAppeal(c *conn) {
-	ctx, cancel := context.WithTimeout(h.ctx, item.MaxLifetime)
+	ctx, cancel := context.WithTimeout(h.ctx, wire.LongestAppeal)
 	defer cancel()
 	unanswered := time.AfterFunc(callTimeout, cancel)
 	defer unanswered.Stop()
