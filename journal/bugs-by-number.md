@@ -464,7 +464,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [909](bugs/bug-909-a-queued-builder-does-not-count.md) | a builder in the exit queue counts for no item's third | closed |
 | [910](bugs/bug-910-a-retired-relay-hands-on-too-soon.md) | a retired relay said that it had handed on what no builder had | closed |
 | [911](bugs/bug-911-handed-on-beside-an-unread-file.md) | a relay handed on beside a file that it could not read | closed |
-| [912](bugs/bug-912-verify-calls-a-replaced-batch-final.md) | `verify` calls a replaced batch final | open |
+| [912](bugs/bug-912-verify-calls-a-replaced-batch-final.md) | `verify` called a replaced batch final | closed |
 | [913](bugs/bug-913-fates-on-former-builders-word.md) | a relay told final fates on the word of builders that it had no reason to trust | closed |
 | [914](bugs/bug-914-the-clock-is-borne-out-too-late.md) | a relay gave up waiting for its clock to be borne out, with time to spare | closed |
 | [915](bugs/bug-915-the-first-step-has-no-pulse.md) | a loop that was stuck in its first step passed `/livez` | closed |

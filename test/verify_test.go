@@ -55,8 +55,8 @@ func TestVerifyFailsAFinalBatchThatWasChanged(t *testing.T) {
 	ctx := start(t)
 	file := finalBatch(ctx, t)
 	wantSaid(t, tidewater(ctx, t, file, "verify", "-"), "\nNot shown to be final: without a checkpoint")
-	checkpoint := tidewater(ctx, t, nil, "checkpoint", "--api", devnet.Relays[0])
-	wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--checkpoint", string(bytes.TrimSpace(checkpoint))), "\nFinal: ")
+	checkpoint := tidewater(ctx, t, nil, "checkpoint", "--api", devnet.Builders[0])
+	wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--checkpoint", string(bytes.TrimSpace(checkpoint)), "--heads-from", devnet.Builders[0]), "\nFinal: ")
 	certificate, _, err := batch.CutCertificate(file)
 	check(t, err)
 

@@ -11,7 +11,7 @@ import (
 
 // Finality is what a commit that a light client believes has shown.
 type Finality struct {
-	// Final means that a quorum signed, of the builders that a checkpoint names, or that those have named since.
+	// Final means that hashes lead to the batch from a checkpoint. A commit is not enough: a batch that was replaced has one too.
 	Final bool
 	// Caveat says why a commit falls short of that.
 	Caveat string
@@ -32,9 +32,10 @@ func (j *judge) Verify(head chain.Head, commit []byte) error {
 	}
 	trust := j.of.trust
 	err := trust.Check(head, now())
-	// A batch that was replaced has a commit too, so whoever can be asked for the hashes is asked.
+	linked := j.of.names(head)
 	if below := err == nil && head.Height < trust.Height; (below || errors.Is(err, ErrFormerBuilders)) && j.of.heads != nil {
-		if traced := trust.Trace(head, j.of.heads); errors.Is(traced, chain.ErrUntraced) {
+		var traced error
+		if linked, traced = j.of.trace(head); errors.Is(traced, chain.ErrUntraced) {
 			err = errors.Join(err, traced)
 		} else {
 			err = traced
@@ -52,10 +53,27 @@ func (j *judge) Verify(head chain.Head, commit []byte) error {
 		j.Caveat = "without a checkpoint, nothing shows that they were still the builders when they signed"
 	case vouched:
 		j.Caveat = "the builders have changed since, though over a third of the present ones are among those who signed"
+	case !linked:
+		j.Caveat = "no hashes lead to it from the checkpoint, and a batch that was replaced has such signatures too"
 	default:
 		j.Final = true
 	}
 	return nil
+}
+
+// names reports whether the checkpoint has a head's hash, as its own or as an amendment's.
+func (v *Verifier) names(head chain.Head) bool {
+	none := func(uint64, int) ([]byte, error) { return nil, chain.ErrUntraced }
+	return head.Height <= v.anchor.Height && v.anchor.Trace(head, none) == nil
+}
+
+// trace follows hashes down to a head. Only those from the checkpoint link it, since the history's later heads may be of a replaced branch.
+func (v *Verifier) trace(head chain.Head) (linked bool, err error) {
+	if head.Height > v.anchor.Height {
+		return false, v.trust.Trace(head, v.heads)
+	}
+	err = v.anchor.Trace(head, v.heads)
+	return err == nil, err
 }
 
 func markUnknown(err error) error {

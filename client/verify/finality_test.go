@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet/comettest"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -44,8 +43,8 @@ func TestWhatAWalletConcludesAsTheBuildersAreReplaced(t *testing.T) {
 	h.Add()
 	h.Add()
 	check("with no checkpoint", verify.Checkpoint{}, 1, false, nil)
-	check("before the checkpoint", h.Checkpoint, 1, true, nil)
-	check("after it", h.Checkpoint, 3, true, nil)
+	check("before the checkpoint", h.Checkpoint, 1, false, nil)
+	check("after it", h.Checkpoint, 3, false, nil)
 
 	first := h.Checkpoint
 	replace(2)
@@ -53,7 +52,7 @@ func TestWhatAWalletConcludesAsTheBuildersAreReplaced(t *testing.T) {
 	replace(3)
 	check("one of three is left", h.Checkpoint, 1, false, verify.ErrFormerBuilders)
 	check("the same, by an older checkpoint and the history since", first, 1, false, verify.ErrUnknown)
-	check("the present builders'", first, h.Height+1, true, nil)
+	check("the present builders'", first, h.Height+1, false, nil)
 }
 
 func TestAWalletJudgesOldEvidenceByTheHeadsSinceThen(t *testing.T) {
@@ -136,6 +135,20 @@ func TestAReplacedBatchIsNotFinal(t *testing.T) {
 	if final, err := judge(withheld, replaced); final || !errors.Is(err, verify.ErrUnknown) {
 		t.Errorf("with the heads withheld: %v, %v", final, err)
 	}
-	final, _ := judge(offline, replaced)
-	knownbug.Expect(t, 912, final, "offline, a replaced batch is called final")
+	if final, err := judge(offline, replaced); final || err != nil {
+		t.Errorf("offline: %v, %v", final, err)
+	}
+	own := fixture.Must(fixture.Must(verify.New(g)).Trusting(truth.At(1).Checkpoint, truth.Source))
+	if final, err := judge(own, truth); !final || err != nil {
+		t.Errorf("the checkpoint's own batch: %v, %v", final, err)
+	}
+
+	// Whoever serves the history and the heads can take both from the replaced branch.
+	for range 5 {
+		replaced.Add()
+	}
+	misled := fixture.Must(fixture.Must(verify.New(g)).Trusting(truth.Checkpoint, replaced.Source))
+	if final, err := judge(misled.Tracing(func(from uint64, _ int) ([]byte, error) { return replaced.Notices[from].Head.Append(nil), nil }), replaced); final {
+		t.Errorf("by the replaced branch's own heads: %v, %v", final, err)
+	}
 }

@@ -51,6 +51,7 @@ type Verifier struct {
 	trust   chain.Trust
 	// anchored says that the trust began at a checkpoint, and not at genesis.
 	anchored bool
+	anchor   chain.Trust       // in the highest checkpoint, and in no head above it
 	heads    chain.TrailSource // or nil
 }
 
@@ -81,6 +82,9 @@ func (v *Verifier) Trusting(c Checkpoint, history func(after uint32) ([][]byte, 
 	next.anchored = v.anchored || c != Checkpoint{}
 	if next.trust, err = v.trust.CatchUp(c, v.commits, now(), history); err != nil {
 		return nil, markUnknown(err)
+	}
+	if c.Height > v.anchor.Height {
+		next.anchor = chain.Trust{Checkpoint: c, Roster: next.trust.Roster}
 	}
 	return &next, nil
 }

@@ -1,4 +1,4 @@
-# Bug 912: `verify` calls a replaced batch final (open)
+# Bug 912: `verify` called a replaced batch final (closed)
 
 **Found by** an independent test of the operator's tools, on real processes.
 
@@ -9,8 +9,8 @@
 **Fixed with `--heads-from`,** and in Go with `Tracing`. Every file below the checkpoint is traced. It is `not valid` if the hashes lead to another batch, and `not shown to be final` if they are withheld.
 That costs the headers between the file and the checkpoint, and a builder that is down now makes the status 3 where it was 0.
 
-**What is left.** Offline, or above the checkpoint, a replaced batch still passes. No verifier can do better with those inputs: the file and the checkpoint can be the same bytes whether or not the batch is later replaced, if it is above the checkpoint, and below it only the headers in between tell.
-Relays' pledges are MACs, which show a stranger nothing. Printing `Signed` for every such file would be true, but would take back the promise that evidence verifies offline.
-A cure needs new evidence, such as a quorum's signatures on "witnessed", in a new kind of file.
+**Offline, or above the checkpoint,** a replaced batch still passed. The file and the checkpoint can be the same bytes whether or not the batch is later replaced, and relays' pledges are MACs, which show a stranger nothing.
 
-**Test.** `TestAReplacedBatchIsNotFinal` fails without the fix, and its offline case is expected to fail.
+**Fixed.** A commit alone is now only `Signed`. Hashes count only from the checkpoint itself: a first trial followed them from the history's newest head, which whoever serves the history can take from a replaced branch.
+
+**Test.** `TestAReplacedBatchIsNotFinal` fails without the fix.
