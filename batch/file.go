@@ -17,6 +17,7 @@ const MaxFileBytes = 1 << 30
 const (
 	batchMagic     = "TWB1"
 	finalMagic     = "TWF1" // a certificate, and then a batch's file
+	attestedMagic  = "TWA1" // an attestation, and then a file that has a certificate
 	CoverageMagic  = "TWC1"
 	InclusionMagic = "TWI1"
 )
@@ -82,26 +83,47 @@ func (b *Batch) encodePart(w *codec.Writer, index int, found func(Entry, int)) {
 	}
 }
 
-// Certify returns what goes before a finalized batch's file to show that it is final.
-func Certify(certificate []byte) []byte {
-	w := codec.AppendTo([]byte(finalMagic))
-	w.Count(len(certificate))
-	w.Bytes(certificate)
+// Certify returns what goes before a finalized batch's file to show that a quorum committed it.
+func Certify(certificate []byte) []byte { return prefix(finalMagic, certificate) }
+
+// Attest returns what goes before a certified batch, or evidence of inclusion, to show that the batch is final.
+func Attest(attestation []byte) []byte { return prefix(attestedMagic, attestation) }
+
+func prefix(magic string, content []byte) []byte {
+	w := codec.AppendTo([]byte(magic))
+	w.Count(len(content))
+	w.Bytes(content)
 	return w.Buffer()
 }
 
-// CutCertificate splits a file into its certificate, or nil, and the bare batch. That is the
-// same at every builder, while each may have another quorum's signatures in its certificate.
+// CutAttestation splits a file into its attestation, or nil, and the rest, which every release can read.
+func CutAttestation(file []byte) (attestation, rest []byte, err error) {
+	attestation, rest, err = cutPrefix(attestedMagic, "bytes in the attestation", file)
+	if attestation != nil && !bytes.HasPrefix(rest, []byte(finalMagic)) && !bytes.HasPrefix(rest, []byte(InclusionMagic)) {
+		return nil, nil, fmt.Errorf("%w: no certificate follows the attestation", ErrMalformed)
+	}
+	return attestation, rest, err
+}
+
+// CutCertificate splits a file into its certificate, or nil, and the bare batch. That is the same at every
+// builder, while each may have another quorum's signatures in its certificate. It passes over an attestation.
 func CutCertificate(file []byte) (certificate, bare []byte, err error) {
-	rest, certified := bytes.CutPrefix(file, []byte(finalMagic))
-	if !certified {
+	if _, file, err = CutAttestation(file); err != nil {
+		return nil, nil, err
+	}
+	return cutPrefix(finalMagic, "bytes in the certificate", file)
+}
+
+func cutPrefix(magic, what string, file []byte) (content, rest []byte, err error) {
+	rest, found := bytes.CutPrefix(file, []byte(magic))
+	if !found {
 		return nil, file, nil
 	}
 	r := codec.NewReader(rest)
-	if certificate = r.Bytes(r.Count("bytes in the certificate", len(rest), 1)); !r.OK() {
+	if content = r.Bytes(r.Count(what, len(rest), 1)); !r.OK() {
 		return nil, nil, fmt.Errorf("%w: %w", ErrMalformed, r.Finish())
 	}
-	return certificate, r.Rest(), nil
+	return content, r.Rest(), nil
 }
 
 // TimeWithin is how much of a bare file TimeOf needs. No batch is shorter.

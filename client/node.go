@@ -222,13 +222,23 @@ func (n *Node) BatchFile(ctx context.Context, height uint64) ([]byte, error) {
 }
 
 // FinalBatch fetches the batch at a height, with its commit if there is a chain. Package verify checks it.
+// It also has the attestation that shows it to be final, unless the builder can gather none just then, as in a halt.
 func (n *Node) FinalBatch(ctx context.Context, height uint64) ([]byte, error) {
-	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d", height)))
+	return n.getAttested(ctx, fmt.Sprintf("/v1/batches/%d", height))
 }
 
-// Inclusion fetches evidence that the batch at a height includes an item. Package verify checks it.
+// Inclusion fetches evidence that the batch at a height includes an item, attested as in [Node.FinalBatch]. Package verify checks it.
 func (n *Node) Inclusion(ctx context.Context, height uint64, id item.ID) ([]byte, error) {
-	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d/items/%v", height, id)))
+	return n.getAttested(ctx, fmt.Sprintf("/v1/batches/%d/items/%v", height, id))
+}
+
+func (n *Node) getAttested(ctx context.Context, path string) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.base+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Prefer", "attestation")
+	return readAll(n.do(req))
 }
 
 // Heads fetches from a builder at most so many of the chain's heads, from a height downwards. Package verify checks them.

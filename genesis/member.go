@@ -26,6 +26,8 @@ const (
 	ContextRoster  Context = "tidewater/roster"
 	ContextAccept  Context = "tidewater/roster/accept"
 
+	ContextWitnessed Context = "tidewater/witnessed"
+
 	ContextCard     Context = "tidewater/secret/card"
 	ContextEnvelope Context = "tidewater/secret/envelope"
 )

@@ -92,6 +92,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [syncs-in-a-row](syncs-in-a-row.md) | How many syncs must a block wait for? |
 | [the-chain-keeps-up](the-chain-keeps-up.md) | Can the chain take 100,000 items a second? |
 | [membership](membership.md) | How can members come and go, when a proof must say whose column it is and verify offline? |
+| [attestations](attestations.md) | What shows offline that a batch was not replaced? |
 | [the-operators-word](the-operators-word.md) | How does an operator vouch for one loss and no other, and what tells a launch from a loss? |
 | [light-client](light-client.md) | What can nodes and wallets believe, when builders who have left can sign anything? |
 | [former-builders](former-builders.md) | When may a relay rely on a third of the builders, if some may have left? |

@@ -75,7 +75,7 @@ func TestANodeThatIsTooFarBehindSaysSoAndTakesACheckpoint(t *testing.T) {
 	s.write("batch", string(fixture.Must(client.NewNode(s.api(builder), nil).FinalBatch(s.ctx, 1))))
 	s.write("roster.json", roster("history"))
 	s.wantExit(s.command("verify", "batch"), 3, "Proven: ")
-	wantSaid(t, []byte(s.must("verify", "batch", "--roster", "roster.json", "--checkpoint", checkpoint, "--heads-from", s.api(builder))), "\nFinal: ")
+	wantSaid(t, []byte(s.must("verify", "batch", "--roster", "roster.json", "--checkpoint", checkpoint)), "\nFinal: ")
 }
 
 func TestARelayThatHasNotCaughtUpGivesNoCheckpointAndNoRoster(t *testing.T) {

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/client/verify"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -55,8 +57,8 @@ func TestVerifyFailsAFinalBatchThatWasChanged(t *testing.T) {
 	ctx := start(t)
 	file := finalBatch(ctx, t)
 	wantSaid(t, tidewater(ctx, t, file, "verify", "-"), "\nNot shown to be final: without a checkpoint")
-	checkpoint := tidewater(ctx, t, nil, "checkpoint", "--api", devnet.Builders[0])
-	wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--checkpoint", string(bytes.TrimSpace(checkpoint)), "--heads-from", devnet.Builders[0]), "\nFinal: ")
+	checkpoint := tidewater(ctx, t, nil, "checkpoint", "--api", devnet.Relays[0])
+	wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--checkpoint", string(bytes.TrimSpace(checkpoint))), "\nFinal: ")
 	certificate, _, err := batch.CutCertificate(file)
 	check(t, err)
 
@@ -78,8 +80,51 @@ func TestVerifyFailsAFinalBatchThatWasChanged(t *testing.T) {
 		wantInvalid(ctx, t, name, slices.Concat(batch.Certify(certificate), bare))
 		wantInvalid(ctx, t, name+", and no commit", bare)
 	}
-	file[len(batch.Certify(certificate))-100] ^= 1
+	file[bytes.Index(file, certificate)+len(certificate)-100] ^= 1
 	wantInvalid(ctx, t, "a forged signature", file)
+}
+
+func TestWithACheckpointOnlyAFinalFileExitsWithZero(t *testing.T) {
+	ctx := start(t)
+	early := string(bytes.TrimSpace(tidewater(ctx, t, nil, "checkpoint", "--api", devnet.Relays[0])))
+	file := finalBatch(ctx, t)
+	b, err := batch.Read(bytes.NewReader(file))
+	check(t, err)
+	id := idsIn(t, file)[0]
+	var evidence []byte
+	for evidence == nil && wait.For(ctx, 100*time.Millisecond) {
+		evidence, _ = client.NewNode(devnet.Relays[0], nil).Inclusion(ctx, b.Height, id)
+	}
+	var late verify.Checkpoint
+	for late.Height <= b.Height && wait.For(ctx, 100*time.Millisecond) {
+		check(t, late.UnmarshalText(bytes.TrimSpace(tidewater(ctx, t, nil, "checkpoint", "--api", devnet.Builders[0]))))
+	}
+	for name, attested := range map[string][]byte{"a batch": file, "a relay's evidence": evidence} {
+		_, plain, err := batch.CutAttestation(attested)
+		check(t, err)
+		for i, c := range []struct {
+			file   []byte
+			flags  []string
+			status int
+			word   string
+		}{
+			{attested, []string{"--checkpoint", early}, 0, "Final: "},
+			{attested, []string{"--checkpoint", late.String()}, 0, "Final: "},
+			{attested, nil, 0, "Signed: "},
+			{plain, nil, 0, "Signed: "},
+			{plain, []string{"--checkpoint", late.String()}, 3, "Signed: "},
+			{plain, []string{"--checkpoint", late.String(), "--signed-only"}, 0, "Signed: "},
+			{plain, []string{"--checkpoint", late.String(), "--heads-from", devnet.Builders[0]}, 0, "Final: "},
+		} {
+			if status, out := verifyFile(ctx, c.file, append(c.flags, "--item", id.String())...); status != c.status || !strings.Contains(string(out), c.word) {
+				t.Errorf("%s, case %d: verify exited with %d, and said %q", name, i, status, out)
+			}
+		}
+	}
+	_, plain, _ := batch.CutAttestation(file)
+	if status, out := verifyFile(ctx, plain, "--checkpoint", late.String(), "--list"); status != 3 || len(out) > 0 {
+		t.Errorf("with no attestation, verify exited with %d, and listed %q", status, out)
+	}
 }
 
 func TestAFileCannotChooseAnEasierQuestion(t *testing.T) {

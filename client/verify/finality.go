@@ -1,17 +1,20 @@
 package verify
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Finality is what a commit that a light client believes has shown.
 type Finality struct {
-	// Final means that hashes lead to the batch from a checkpoint. A commit is not enough: a batch that was replaced has one too.
+	// Final means that hashes lead to the batch from a checkpoint, or that a quorum of the builders which the checkpoint names, or of
+	// their successors, attest that it is witnessed. A commit is not enough: a batch that was replaced has one too.
 	Final bool
 	// Caveat says why a commit falls short of that.
 	Caveat string
@@ -20,17 +23,33 @@ type Finality struct {
 // judge is the chain.Verifier for one file. It notes what the commit has shown.
 type judge struct {
 	chain.Verifier
-	of *Verifier
+	of          *Verifier
+	attestation *chain.Attestation // or nil
 	Finality
 }
 
-func (v *Verifier) newJudge() *judge { return &judge{Verifier: v.commits.Under(v.trust.Roster), of: v} }
+// newJudge takes a file's attestation, and returns the rest.
+func (v *Verifier) newJudge(file []byte) (_ *judge, rest []byte, _ error) {
+	j := &judge{Verifier: v.commits.Under(v.trust.Roster), of: v}
+	encoded, rest, err := batch.CutAttestation(file)
+	if encoded != nil {
+		j.attestation = new(chain.Attestation)
+		*j.attestation, err = chain.ParseAttestation(encoded)
+	}
+	return j, rest, err
+}
 
 func (j *judge) Verify(head chain.Head, commit []byte) error {
 	if err := j.Verifier.Verify(head, commit); err != nil {
 		return markUnknown(err)
 	}
-	trust := j.of.trust
+	trust, unattested := j.of.trust, errNoAttestation
+	if j.attestation != nil {
+		if err := j.attestation.Check(head); err != nil {
+			return err
+		}
+		unattested = trust.CheckAttestation(*j.attestation, j.of.network)
+	}
 	err := trust.Check(head, now())
 	linked := j.of.names(head)
 	if below := err == nil && head.Height < trust.Height; (below || errors.Is(err, ErrFormerBuilders)) && j.of.heads != nil {
@@ -42,7 +61,7 @@ func (j *judge) Verify(head chain.Head, commit []byte) error {
 		}
 	}
 	// A wallet may lack the heads in between, by whose hashes it would go back to an old one.
-	vouched := errors.Is(err, ErrFormerBuilders) && j.of.commits.Vouched(commit, trust)
+	vouched := errors.Is(err, ErrFormerBuilders) && (unattested == nil || j.of.commits.Vouched(commit, trust))
 	if vouched {
 		err = trust.Expired(now())
 	}
@@ -51,15 +70,17 @@ func (j *judge) Verify(head chain.Head, commit []byte) error {
 		return markUnknown(err)
 	case !j.of.anchored:
 		j.Caveat = "without a checkpoint, nothing shows that they were still the builders when they signed"
+	case linked, unattested == nil && trust.Expired(now()) == nil:
+		j.Final = true
 	case vouched:
 		j.Caveat = "the builders have changed since, though over a third of the present ones are among those who signed"
-	case !linked:
-		j.Caveat = "no hashes lead to it from the checkpoint, and a batch that was replaced has such signatures too"
 	default:
-		j.Final = true
+		j.Caveat = fmt.Sprintf("a batch that was replaced has such signatures too, and %v", cmp.Or(unattested, trust.Expired(now())))
 	}
 	return nil
 }
+
+var errNoAttestation = errors.New("the file has no attestation that the batch is witnessed")
 
 // names reports whether the checkpoint has a head's hash, as its own or as an amendment's.
 func (v *Verifier) names(head chain.Head) bool {

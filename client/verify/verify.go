@@ -2,7 +2,8 @@
 //
 // The genesis file is enough to check a proof. It is not enough to show that a batch is final, with or without the
 // roster's history: builders who have left can sign anything, and leave their own leaving out of the history.
-// That takes a [Checkpoint] from a node that the user trusts.
+// That takes a [Checkpoint] from a node that the user trusts, and the attestation that client.Node.FinalBatch and
+// client.Node.Inclusion ask for, or else [Verifier.Tracing]. Without those a file can pass, and not be [Finality.Final].
 //
 // Whoever serves a file chooses its kind. So each method answers one question, and fails for a file that answers a lesser one.
 //
@@ -90,7 +91,7 @@ func (v *Verifier) Trusting(c Checkpoint, history func(after uint32) ([][]byte, 
 }
 
 // Tracing returns a verifier that judges an older file by the heads from it up to the checkpoint, or to the next change to the roster.
-// Only those tell the chain's batch from one that was replaced, or that former builders forged. They may be any builder's, as client.Node.Heads returns them.
+// Those tell the chain's batch from one that was replaced, or that former builders forged, with no attestation. They may be any builder's, as client.Node.Heads returns them.
 func (v *Verifier) Tracing(heads func(from uint64, most int) ([]byte, error)) *Verifier {
 	next := *v
 	next.heads = heads
@@ -111,6 +112,10 @@ func (v *Verifier) Batch(file []byte) (Batch, error) {
 	if v.commits == nil {
 		return Batch{}, ErrNoChain
 	}
+	j, file, err := v.newJudge(file)
+	if err != nil {
+		return Batch{}, err
+	}
 	certificate, bare, err := batch.CutCertificate(file)
 	if err != nil {
 		return Batch{}, err
@@ -122,7 +127,6 @@ func (v *Verifier) Batch(file []byte) (Batch, error) {
 		}
 		return Batch{Batch: b}, fmt.Errorf("%w: %w", ErrUnknown, ErrUncommitted)
 	}
-	j := v.newJudge()
 	head, doubt := chain.OpenCertificate(certificate, j)
 	if doubt != nil && !errors.Is(doubt, ErrUnknown) {
 		return Batch{}, doubt
@@ -164,7 +168,10 @@ func (v *Verifier) Inclusion(file []byte, of item.ID) (Inclusion, error) {
 	if v.commits == nil {
 		return Inclusion{}, ErrNoChain
 	}
-	j := v.newJudge()
+	j, file, err := v.newJudge(file)
+	if err != nil {
+		return Inclusion{}, err
+	}
 	id, head, err := chain.OpenEvidence(file, j)
 	if err != nil {
 		return Inclusion{}, err

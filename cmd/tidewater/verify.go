@@ -30,21 +30,30 @@ type verifyCmd struct {
 	Height uint64    `placeholder:"N" help:"Fail unless the file is of the batch at this height."`
 	// ProofOnly checks files that no quorum signs; there is no gain to measure. It is off since exit 0 would be taken for
 	// inclusion. Give it for coverage, or an owner's batch. See journal/bugs/bug-20-verify-asks-one-question.md.
-	ProofOnly bool   `help:"Ask only whether a proof covers the items, of coverage or a batch that was sealed for its owner. That shows no inclusion."`
-	Genesis   string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
-	Roster    string `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`
-	HeadsFrom string `placeholder:"URL" help:"A builder's API address, for a file from before the checkpoint. It supplies the heads that link the two, and need not be trusted."`
-	List      bool   `help:"Print only a batch's IDs, one to a line, in its order. What it says of them goes to standard error."`
+	ProofOnly bool `help:"Ask only whether a proof covers the items, of coverage or a batch that was sealed for its owner. That shows no inclusion."`
+	// SignedOnly passes files that were saved with no attestation; there is no gain to measure. It is off since exit 0 would
+	// be taken for finality. Give it where the file's source is trusted. See journal/attestations.md.
+	SignedOnly bool   `help:"With --checkpoint, ask only whether a quorum signed the batch. It may have been replaced since."`
+	Genesis    string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	Roster     string `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`
+	HeadsFrom  string `placeholder:"URL" help:"A builder's API address, for a file from before the checkpoint. It supplies the heads that link the two, and need not be trusted."`
+	List       bool   `help:"Print only a batch's IDs, one to a line, in its order. What it says of them goes to standard error."`
 	checkpointFlag
 }
 
 // unknownStatus is the exit status for a file that may be true or false.
 const unknownStatus = 3
 
+const remedyForSigned = `fetch it again with the header "Prefer: attestation", and give the newest --roster; or give a later --checkpoint and --heads-from a builder; or ask less, with --signed-only`
+
 func (verifyCmd) Help() string {
 	return `It asks whether the file is a whole batch of the chain; with --item, whether it shows that item to be in one.
-Only --proof-only, or a network with no chain, asks less. Only with --checkpoint does it call anything final, since builders who have left can sign whatever they like.
-It exits with 0 if a light client would believe the file, with 1 if the file is false, and with 3 if it can't tell.`
+Only --proof-only, or a network with no chain, asks less.
+
+With --checkpoint it asks whether that batch is final. For that, fetch the file with the header "Prefer: attestation", or give --heads-from.
+Without --checkpoint it asks only whether a quorum signed, since builders who have left can sign whatever they like.
+
+It exits with 0 if the answer is yes, with 1 if the file is false, and with 3 if it can't tell.`
 }
 
 func (c *verifyCmd) Validate() error {
@@ -81,6 +90,7 @@ type finding struct {
 	words  string
 	items  []item.ID
 	height uint64 // if a commit binds it
+	final  bool
 }
 
 func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
@@ -131,8 +141,14 @@ func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
 			return fmt.Errorf("%s does not vouch for item %v", c.File.Name(), id)
 		}
 	}
-	if _, err = fmt.Fprintln(words, found.words); err != nil || !c.List {
+	if _, err = fmt.Fprintln(words, found.words); err != nil {
 		return err
+	}
+	if c.Checkpoint != (verify.Checkpoint{}) && !c.SignedOnly && !found.final {
+		return exitError{fmt.Errorf("%s is %w: %s", c.File.Name(), verify.ErrUnknown, remedyForSigned), unknownStatus}
+	}
+	if !c.List {
+		return nil
 	}
 	list := bufio.NewWriter(k.Stdout)
 	for _, id := range found.items {
@@ -143,8 +159,9 @@ func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
 
 // check takes the question from the flags alone. Whoever serves a file chooses its kind, and so must not get an easier one by that.
 func (c *verifyCmd) check(v *verify.Verifier, file []byte, proofOnly bool) (finding, error) {
-	evidence, coverage := bytes.HasPrefix(file, []byte(batch.InclusionMagic)), bytes.HasPrefix(file, []byte(batch.CoverageMagic))
-	certificate, _, _ := batch.CutCertificate(file) // a malformed file fails below
+	_, rest, _ := batch.CutAttestation(file) // a malformed file fails below
+	certificate, _, _ := batch.CutCertificate(file)
+	evidence, coverage := bytes.HasPrefix(rest, []byte(batch.InclusionMagic)), bytes.HasPrefix(file, []byte(batch.CoverageMagic))
 	switch {
 	case (evidence || coverage) && (c.List || len(c.Item) == 0):
 		return finding{}, errors.New("it is not a whole batch; to check evidence, name its --item, and leave out --list")
@@ -188,7 +205,7 @@ func checkBatch(v *verify.Verifier, file []byte) (finding, error) {
 	}
 	f := proven(b.Batch)
 	if err == nil {
-		f.height = b.Height
+		f.height, f.final = b.Height, b.Final
 		f.words += sayFinality(b.Finality, fmt.Sprintf("them, and no others, in that order, as batch %d", b.Height))
 	}
 	return f, err
@@ -206,7 +223,7 @@ func checkInclusion(v *verify.Verifier, file []byte, id item.ID) (finding, error
 	if err != nil {
 		return finding{}, err
 	}
-	return finding{sayFinality(in.Finality, fmt.Sprintf("batch %d, of %s, and it includes item %v", in.Height, utc(in.Time), in.ID)), []item.ID{in.ID}, in.Height}, nil
+	return finding{sayFinality(in.Finality, fmt.Sprintf("batch %d, of %s, and it includes item %v", in.Height, utc(in.Time), in.ID)), []item.ID{in.ID}, in.Height, in.Final}, nil
 }
 
 func checkCoverage(v *verify.Verifier, file []byte) (f finding, err error) {

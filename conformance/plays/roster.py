@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 
 from acks import SUCCESS
 from record import NEVER, now
+from rig.api import Api
 from rig.nodes import API_PORT, PEER_PORT, TAP_PORT
 from rig.roster import until_able_to_hand_on
 from spec.codec import Reader
@@ -218,11 +219,11 @@ async def twin_relays(n):
     await expect_included(n, first + second)
 
 
-async def verify(n, file, *flags):
-    """Runs `tidewater verify` as a wallet that is up to date would."""
+async def verify(n, file, *flags, question=("--signed-only",)):
+    """Runs `tidewater verify` as a wallet that is up to date would. It asks the lesser question, which a false file must fail too."""
     (n.folder / "roster.json").write_text(await ask(n, "roster", "history"))
     checkpoint = (await ask(n, "checkpoint")).strip()
-    code, said, complaint = await n.command("verify", "--roster", "roster.json", "--checkpoint", checkpoint, *flags, "-", data=file)
+    code, said, complaint = await n.command("verify", "--roster", "roster.json", "--checkpoint", checkpoint, *question, *flags, "-", data=file)
     return code, f"exits with {code}: {(said + complaint).strip()[-100:]}"
 
 
@@ -252,6 +253,9 @@ async def false_files(n):
     final, bare = await fetch(builder, "/v1/batches/4"), await fetch(builder, "/v1/batches/4?commit=false")
     code, said = await verify(n, final)
     n.expect(37, code == 0, f"verify of a final batch {said}")
+    attested = await Api(builder.api.host, builder.api.port, "Prefer: attestation\r\n").call("/v1/batches/4")
+    code, said = await verify(n, attested.body, question=())
+    n.expect(37, code == 0 and "Final" in said, f"verify of an attested batch {said}")
     for what, file, flags in (("a batch with no commit", bare, []),
                               ("a batch with no commit, and height 0", with_height(bare, 0), ["--list"]),
                               ("a batch with another height", final[:-len(bare)] + with_height(bare, 5), []),

@@ -98,7 +98,7 @@ class _Run:
         if not history:  # its status also says whether a new block came in time, which is a deadline
             raise RuntimeError(f"tidewater roster history: {complaint}")
         (self.net.folder / "roster.json").write_text(history)
-        return ["--roster", "roster.json", "--checkpoint", (await self.ask("checkpoint")).strip()]
+        return ["--roster", "roster.json", "--checkpoint", (await self.ask("checkpoint")).strip(), "--signed-only"]  # the files have no attestations
 
     async def _apply(self, step):
         await self._until(step.at)

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/machine/builder"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
+	"github.com/tidewater-chain/tidewater/internal/world/attest"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -45,9 +46,10 @@ type builderRole struct {
 	waits     waits
 	unwritten chan unwritten
 	writer    sync.WaitGroup
-	chain     *chainSeat // nil if there is no chain
-	lookups   *lookups   // likewise
-	lost      sync.Map   // without one, the heights of the damaged batches that have been reported
+	chain     *chainSeat      // nil if there is no chain
+	lookups   *lookups        // likewise
+	attester  *attest.Builder // likewise
+	lost      sync.Map        // without one, the heights of the damaged batches that have been reported
 
 	// These belong to the loop.
 	builder *builder.Builder
@@ -96,7 +98,7 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 			return nil, nil, errors.Join(err, owners.Close(), batches.Close())
 		}
 		b.chain.dealer.KnowNewcomers(n.newcomer)
-		b.lookups = openLookups(b)
+		b.lookups, b.attester = openLookups(b), b.openAttester()
 	} else if err := b.own.recall(n.log, n.now().Wall, b.builder.Recall); err != nil {
 		return nil, nil, errors.Join(err, batches.Close())
 	}
@@ -206,7 +208,7 @@ func (b *builderRole) amend(s *core.Status) {
 func (b *builderRole) expose(cfg *api.Config) {
 	cfg.Builder, cfg.Feed, cfg.Final = b, b.feed, b.opts.Genesis.BlockInterval() > 0
 	if b.lookups != nil {
-		cfg.Index, cfg.Review = b.lookups.Index, b.review
+		cfg.Index, cfg.Review, cfg.Attester = b.lookups.Index, b.review, b.attester
 	}
 }
 

@@ -177,7 +177,11 @@ func withoutPath(err error) error {
 	return err
 }
 
-func (r *relayRole) expose(cfg *api.Config) { cfg.Relay, cfg.Now, cfg.Cores = r, r.time, r.opts.Cores }
+func (r *relayRole) expose(cfg *api.Config) {
+	if cfg.Relay, cfg.Now, cfg.Cores = r, r.time, r.opts.Cores; r.commits != nil {
+		cfg.Attester = r.openAttester()
+	}
+}
 
 func (r *relayRole) time() item.Time { return item.Time(r.lead.Load()).Add(r.now().Steady) }
 

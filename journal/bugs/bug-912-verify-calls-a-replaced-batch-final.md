@@ -12,5 +12,6 @@ That costs the headers between the file and the checkpoint, and a builder that i
 **Offline, or above the checkpoint,** a replaced batch still passed. The file and the checkpoint can be the same bytes whether or not the batch is later replaced, and relays' pledges are MACs, which show a stranger nothing.
 
 **Fixed.** A commit alone is now only `Signed`. Hashes count only from the checkpoint itself: a first trial followed them from the history's newest head, which whoever serves the history can take from a replaced branch.
+[An attestation](../attestations.md) gives `Final` back offline, and with a checkpoint `Signed` exits with 3.
 
-**Test.** `TestAReplacedBatchIsNotFinal` fails without the fix.
+**Tests.** `TestAReplacedBatchIsNotFinal` and `TestWithACheckpointOnlyAFinalFileExitsWithZero` fail without the fix.

@@ -14,7 +14,7 @@ import (
 // and little beside the commit that every opening comes with.
 const leafIDs = 256
 
-// Certificate returns the head and its commit: all that shows a client that a batch is final.
+// Certificate returns the head and its commit: all that shows a client that a quorum committed a batch.
 func (n *Notice) Certificate() []byte {
 	w := writeCertified(n.Head, n.Commit)
 	return w.Buffer()

@@ -173,8 +173,10 @@ func (s *Server) getBatch(w http.ResponseWriter, r *http.Request) error {
 	if p.file != nil {
 		defer p.file.Close()
 	}
-	if err == nil {
+	if err == nil && p.data == nil {
 		s.download(w, r, "application/octet-stream", p)
+	} else if err == nil {
+		s.downloadCertified(w, r, height, p)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // keptTrees batches have their IDs in memory, at 6.4 MB each at rated load.
@@ -72,25 +73,35 @@ func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
 	if !s.Final {
 		return errNoChain
 	}
-	return s.search(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
-		if err := s.vouch(math.MaxUint64); err != nil {
-			return nil, err
-		}
-		included, err := s.trees.get(height, s.readBatch)
-		if err != nil {
-			return nil, err
-		}
-		certificate, err := s.Builder.Certificate(ctx, height)
-		if err != nil {
-			_, gone := s.Builder.BatchFile(height) // its tree may have outlived it
-			return nil, noBatch(cmp.Or(gone, err), height)
-		}
-		evidence, ok := included.Evidence(certificate, id)
-		if !ok {
-			return nil, notIn(run{height, height}.searched(inBatches), ErrNotFound, "batch %d does not include item %v; the item's story has its height", height, id)
-		}
-		return evidence, nil
+	var p payload
+	err = s.paced(s.searches, r, func(ctx context.Context) (err error) {
+		p.data, err = s.evidence(ctx, height, id)
+		return err
 	})
+	if err == nil {
+		s.downloadCertified(w, r, height, p)
+	}
+	return err
+}
+
+func (s *Server) evidence(ctx context.Context, height uint64, id item.ID) ([]byte, error) {
+	if err := s.vouch(math.MaxUint64); err != nil {
+		return nil, err
+	}
+	included, err := s.trees.get(height, s.readBatch)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := s.Builder.Certificate(ctx, height)
+	if err != nil {
+		_, gone := s.Builder.BatchFile(height) // its tree may have outlived it
+		return nil, noBatch(cmp.Or(gone, err), height)
+	}
+	evidence, ok := included.Evidence(certificate, id)
+	if !ok {
+		return nil, notIn(run{height, height}.searched(inBatches), ErrNotFound, "batch %d does not include item %v; the item's story has its height", height, id)
+	}
+	return evidence, nil
 }
 
 // pageHeads bounds the commits that one request has checked as they are read.

@@ -175,7 +175,7 @@ func (s *Server) fetchInclusion(w http.ResponseWriter, r *http.Request) error {
 	}
 	file, err := s.Relay.Evidence(r.Context(), id, fates[0])
 	if err == nil {
-		s.download(w, r, "application/octet-stream", payload{data: file})
+		s.downloadCertified(w, r, height, payload{data: file})
 	}
 	return err
 }

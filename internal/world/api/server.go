@@ -81,6 +81,8 @@ type Config struct {
 	Index *index.Index
 	// Roster is nil if there is no chain.
 	Roster Roster
+	// Attester is too.
+	Attester Attester
 	// Genesis is served to clients.
 	Genesis *genesis.Genesis
 	// Token is the owner's. Without one, the owner is whoever connects over loopback,

@@ -14,8 +14,8 @@ func crossOrigin(origins []string, h http.Handler) http.Handler {
 	}
 	return cors.New(cors.Options{
 		AllowedOrigins: origins,
-		AllowedHeaders: []string{"Content-Type", "Last-Event-ID"},
-		ExposedHeaders: []string{"Retry-After", "RateLimit", "RateLimit-Policy"},
+		AllowedHeaders: []string{"Content-Type", "Last-Event-ID", "Prefer"},
+		ExposedHeaders: []string{"Retry-After", "RateLimit", "RateLimit-Policy", "Preference-Applied"},
 		MaxAge:         7200, // the most that Chromium honours
 	}).Handler(h)
 }

@@ -129,17 +129,18 @@ type Host struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	mu       sync.Mutex
-	links    map[genesis.Node]*Link
-	dials    map[genesis.Node]bool
-	spacings map[genesis.Node]*spacing   // they outlast links; at most the roster
-	quotas   map[genesis.Node]*ReadQuota // likewise
-	refusals map[genesis.Node]Refusal    // the last that was logged
-	services map[string]func(genesis.Node, net.Conn)
-	callers  map[genesis.Node]*edge.Pool // each builder's connections to the services
-	calls    map[*conn]bool              // those, and this builder's to theirs
-	standbys map[genesis.Node]standby
-	heirs    map[genesis.Node]parked
+	mu        sync.Mutex
+	links     map[genesis.Node]*Link
+	dials     map[genesis.Node]bool
+	spacings  map[genesis.Node]*spacing   // they outlast links; at most the roster
+	quotas    map[genesis.Node]*ReadQuota // likewise
+	refusals  map[genesis.Node]Refusal    // the last that was logged
+	services  map[string]func(genesis.Node, net.Conn)
+	forRelays []string                    // those of the services that relays may call too
+	callers   map[genesis.Node]*edge.Pool // each peer's connections to the services
+	calls     map[*conn]bool              // those, and this builder's to theirs
+	standbys  map[genesis.Node]standby
+	heirs     map[genesis.Node]parked
 }
 
 // Start begins to accept peers.

@@ -27,6 +27,13 @@ func (h *Host) Handle(service string, handler func(peer genesis.Node, c net.Conn
 	h.services[service] = handler
 }
 
+// HandleRelays is Handle for a service that is offered to relays. Their quotas of handshakes bound its calls.
+func (h *Host) HandleRelays(service string, handler func(peer genesis.Node, c net.Conn)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.services[service], h.forRelays = handler, append(h.forRelays, service)
+}
+
 // Open makes a new connection to another node's service.
 func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
 	if c := h.callStandby(ctx, peer, service, false); c != nil {
@@ -46,14 +53,14 @@ func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net
 
 func (h *Host) offers(peer genesis.Node) []string {
 	offered := []string{linkService, pingService}
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	if h.cfg.Genesis.IsRelay(peer) {
 		if h.cfg.Heir != nil && !h.cfg.Genesis.IsRelay(h.cfg.Self) {
 			offered = append(offered, appealService)
 		}
-		return append(offered, callBackService)
+		return append(append(offered, callBackService), h.forRelays...)
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	return slices.AppendSeq(offered, maps.Keys(h.services))
 }
 

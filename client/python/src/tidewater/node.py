@@ -124,8 +124,8 @@ class Node:
         return self._json(dict, "GET", "/v1/status")
 
     def download(self, path: str) -> bytes:
-        """Fetches any other path of the API, such as a fate's `evidence`."""
-        return self.call("GET", path)
+        """Fetches any other path of the API, such as a fate's `evidence`. That and a batch come with the attestation that shows them to be final, if the node can get it."""
+        return self.call("GET", path, headers={"Prefer": "attestation"})
 
     def call(
         self, method: str, path: str, query: Json | None = None, *, timeout: float | None = None, trace: Callable[[str, Json], None] | None = None, **options: Any

@@ -132,10 +132,17 @@ func (b *Backbone) handle(service string, limit int, answer func(from int, reque
 		callers[i].turn, callers[i].budget = make(chan struct{}, 1), &budgets[i]
 	}
 	b.HandleStreams(service, func(from int, stream net.Conn) {
-		c := watched{stream}
-		if callers[from].serve(c, limit, func(request []byte) (File, error) { return answer(from, request) }) == nil {
-			_, _ = c.Read(make([]byte, 1)) // closing before the caller does could cut the reply short
-		}
+		callers[from].take(stream, limit, func(request []byte) (File, error) { return answer(from, request) })
+	})
+}
+
+// Answer serves one call of a node that is no builder, and closes the stream. Something else must bound such calls.
+func (b *Backbone) Answer(stream net.Conn, answer func(request []byte) ([]byte, error)) {
+	defer stream.Close()
+	stranger := caller{turn: make(chan struct{}, 1), budget: &Budget{bytesPerS: &b.share}}
+	stranger.take(stream, maxRequestBytes, func(request []byte) (File, error) {
+		reply, err := answer(request)
+		return InMemory(reply), err
 	})
 }
 
@@ -144,6 +151,12 @@ type caller struct {
 	calls  atomic.Int32
 	turn   chan struct{}
 	budget *Budget
+}
+
+func (c *caller) take(stream net.Conn, limit int, answer func(request []byte) (File, error)) {
+	if conn := (watched{stream}); c.serve(conn, limit, answer) == nil {
+		_, _ = conn.Read(make([]byte, 1)) // closing before the caller does could cut the reply short
+	}
 }
 
 func (c *caller) serve(conn watched, limit int, answer func(request []byte) (File, error)) error {

@@ -1,0 +1,44 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+)
+
+// preferAttestation is the preference, as in RFC 7240, of a client that can read an attestation. Older verifiers can't.
+const preferAttestation = "attestation"
+
+// An Attester has a quorum's signed word on the batches that are witnessed.
+type Attester interface {
+	// Get returns an attestation that reaches a height. It may wait for a few seconds.
+	Get(ctx context.Context, from fair.Source, height uint64) (chain.Attestation, error)
+}
+
+// downloadCertified sends a file that has a batch's commit, with an attestation before it if the client prefers that.
+// In a halt there may be none, and the file is still of use: a verifier then says what it lacks.
+func (s *Server) downloadCertified(w http.ResponseWriter, r *http.Request, height uint64, p payload) {
+	if w.Header().Add("Vary", "Prefer"); s.Attester != nil && prefers(r, preferAttestation) {
+		a, err := s.Attester.Get(r.Context(), callerOf(r).address, height)
+		if a, reaches := a.DownTo(height); err == nil && reaches {
+			w.Header().Set("Preference-Applied", preferAttestation)
+			p.data = append(batch.Attest(a.Bytes()), p.data...)
+		} else {
+			s.Log.Debug("serving a file without an attestation", "err", err)
+		}
+	}
+	s.download(w, r, "application/octet-stream", p)
+}
+
+func prefers(r *http.Request, preference string) bool {
+	for named := range strings.SplitSeq(strings.Join(r.Header.Values("Prefer"), ","), ",") {
+		if strings.EqualFold(strings.TrimSpace(named), preference) {
+			return true
+		}
+	}
+	return false
+}
