@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/node"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/spool"
@@ -133,27 +134,59 @@ func seatsBelow(count int, seats []int) bool {
 	return len(seats) == 0 || slices.Min(seats) >= 0 && slices.Max(seats) < count
 }
 
+// OpenWitnessed is OpenFinal, and also wants a quorum's attestation that the batch is witnessed, which client.Node.FinalBatch asks for.
+// It fails with ErrUnattested if the file has none. Fetch that file again, or from another builder.
+func OpenWitnessed(c Config, file []byte) (*batch.Batch, error) {
+	b, head, err := openCommitted(c, file)
+	if err != nil {
+		return nil, err
+	}
+	encoded, _, _ := batch.CutAttestation(file) // it has been cut once already
+	if encoded == nil {
+		return nil, ErrUnattested
+	}
+	a, err := chain.ParseAttestation(encoded)
+	if err == nil {
+		err = cmp.Or(a.Check(head), chain.TrustIn(roster.New(c.Genesis)).CheckAttestation(a, b.Network))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// ErrUnattested means that a batch was committed, and nothing shows that it can't be replaced.
+var ErrUnattested = chain.ErrUnattested
+
 // OpenFinal checks a batch's file, as a builder serves it with its commit, offline: its proof, its order, and that
 // c.Engine finalized just that. It uses only c.Genesis, c.Prover and c.Engine. For CometBFT's batches, see package client/verify.
+//
+// A batch that was replaced before it was witnessed passes too, so use [OpenWitnessed] for the files of a builder that may be hostile.
 func OpenFinal(c Config, file []byte) (*batch.Batch, error) {
+	b, _, err := openCommitted(c, file)
+	return b, err
+}
+
+func openCommitted(c Config, file []byte) (_ *batch.Batch, head chain.Head, _ error) {
 	if c.Genesis == nil || c.Engine == nil {
-		return nil, errors.New("embed: OpenFinal needs Genesis and Engine")
+		return nil, head, errors.New("embed: checking a batch needs Genesis and Engine")
 	}
 	if c.Prover == nil {
 		standIn, err := proof.NewStandIn(c.Genesis)
 		if err != nil {
-			return nil, err
+			return nil, head, err
 		}
 		c.Prover = standIn.Unmetered()
 	}
 	certificate, bare, err := batch.CutCertificate(file)
 	if err != nil {
-		return nil, err
+		return nil, head, err
 	}
 	network := c.Genesis.Network()
-	head, err := chain.OpenCertificate(certificate, guest{engine: c.Engine, network: network})
+	head, err = chain.OpenCertificate(certificate, guest{engine: c.Engine, network: network})
 	if err != nil {
-		return nil, err
+		return nil, head, err
 	}
-	return head.Open(bare, network, c.Prover, nil)
+	b, err := head.Open(bare, network, c.Prover, nil)
+	return b, head, err
 }

@@ -286,6 +286,39 @@ type quitter struct{ embed.Engine }
 
 func (quitter) Run(context.Context, *embed.Chain) error { return errors.New("it quit") }
 
+func TestOnlyAnAttestedBatchOpensAsWitnessed(t *testing.T) {
+	n := newNetwork(t, 2)
+	var builder *client.Node
+	for node := range n.genesis.Nodes() {
+		builder, _ = n.start(node)
+	}
+	attested := func(height uint64) (attestation, rest []byte) {
+		for attestation == nil {
+			if !wait.For(n.ctx, 100*time.Millisecond) {
+				t.Fatalf("batch %d came with no attestation", height)
+			}
+			file, _ := builder.FinalBatch(n.ctx, height)
+			attestation, rest, _ = batch.CutAttestation(file)
+		}
+		return attestation, rest
+	}
+	first, rest := attested(1)
+	if _, err := embed.OpenWitnessed(n.config(0), append(batch.Attest(first), rest...)); err != nil {
+		t.Error(err)
+	}
+	if _, err := embed.OpenWitnessed(n.config(0), rest); !errors.Is(err, embed.ErrUnattested) {
+		t.Errorf("with no attestation: %v", err)
+	}
+	second, later := attested(2)
+	if _, err := embed.OpenWitnessed(n.config(0), append(batch.Attest(second), rest...)); err == nil {
+		t.Error("it opens with an attestation that doesn't reach it")
+	}
+	second[len(second)-100] ^= 1
+	if _, err := embed.OpenWitnessed(n.config(0), append(batch.Attest(second), later...)); !errors.Is(err, embed.ErrUnattested) {
+		t.Errorf("with a false signature: %v", err)
+	}
+}
+
 func TestANodeNeedsTheEngineThatGenesisNames(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.start(0)

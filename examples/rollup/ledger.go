@@ -135,8 +135,8 @@ func (l *ledger) follow(ctx context.Context, node embed.Config) {
 		file, err := fetch(ctx, l.builder, next)
 		if err != nil { // most often, there is no such batch yet
 			time.Sleep(200 * time.Millisecond)
-		} else if b, err := embed.OpenFinal(node, file); err != nil || b.Height != next {
-			slog.Error("the builder served a false batch", "height", next, "err", err)
+		} else if b, err := embed.OpenWitnessed(node, file); err != nil || b.Height != next {
+			slog.Error("the builder served a batch that is not shown to be final", "height", next, "err", err)
 			time.Sleep(time.Second)
 		} else {
 			l.execute(b)
