@@ -104,6 +104,9 @@ func TestAReplicatedItemOutlivesABatchThatWasNeverDealt(t *testing.T) {
 	if told, served := j.heightOf(relay, body), j.heightOf(j.apis[juryBuilder], body); told != served {
 		t.Errorf("the relay says that the item is in batch %d, and the builder that it is in %d", told, served)
 	}
+	if c := j.awaitTicks(0, 0).Chain; c.LostHeight != 0 || c.LostUntil != 0 {
+		t.Errorf("the chain has given up batch %d, and bars items until %d", c.LostHeight, c.LostUntil)
+	}
 }
 
 // One builder of four shows relays the notice. It comes back with no batch, which to the others is the same as keeping the batch back.
