@@ -61,7 +61,11 @@ The bytes take a relay over a bound, which is [bug 110](bug-110-tags-and-pieces-
 
 A batch is lost, and some shard's part of its notice is at no builder, no relay and in no pieces that are in reach, until the items that it bars expire. Relays carry those to the end, and say `undecided`, never `expired`.
 `TestAnItemIsIncludedThoughEveryCopyOfABatchAndOfItsTagsIsGone` is expected to fail. A batch is now [witnessed only once it is dealt](bug-26-a-final-batch-is-gone.md), with its whole notice.
-So for a final batch this takes every builder's disk, over half of the relays' disks in each group that had the pieces, and the disk of each relay of that shard that had the notice. For one that is not yet final, the last may be none.
+So for a final batch this takes every builder's disk, over half of the relays' disks in each group that had the pieces, and the disk of each relay of that shard that had the notice. That is an edge of the fault model.
+
+A batch that was never dealt no longer bars anything by itself, since [no relay is shown its notice](bug-905-final-though-never-dealt.md#the-deal-comes-before-the-notice), and it is replaced (`TestAReplicatedItemOutlivesABatchThatWasNeverDealt`).
+What stays open is a lost batch that is not yet final, of which some node shows the head, and none the whole notice. A hostile builder can do that on purpose. Otherwise it takes a builder that kept only the commit, or the loss of a deal's pieces before the notice has reached every shard.
+
 
 1. Take an item x at a relay that never fails, and two histories. In one, x's sender also gave it to another relay, the lost batch included it, and a client was shown that. In the other the batch has another item in its place.
 2. Once every copy is gone, the nodes in reach have the same bytes in both, but for hashes that they can't open. So they do the same in both.
