@@ -47,7 +47,7 @@ A protocol developed against it would have had the same blind spots.
 - **The disk:** group commit at 4 ms a sync. The chain is [a model](chain.md) too.
 
 Left out: TCP's slow start and loss; the time that a waking thread waits for a core; pauses of the collector and the disk; a network card that a machine's
-nodes share; machines of unequal speed; the API's limits by source; the chain's own traffic; the time that batches' pieces take, though their bytes count; and the log's real files, which have crash tests of their own.
+nodes share; machines of unequal speed; the API's limits by source; the chain's own traffic; the time that batches' pieces take, though their bytes count, and so [the wait of notices for them](bugs/bug-905-final-though-never-dealt.md#the-deal-comes-before-the-notice); and the log's real files, which have crash tests of their own.
 
 With `--machines`, [several of these have since been added](simulator-prices.md).
 
