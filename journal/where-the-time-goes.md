@@ -65,7 +65,7 @@ Slots and copies that are ordered by distance, as they are, can take some of the
 | a block of 200,000 items | least | how |
 | --- | --- | --- |
 | gossip | 130 ms | 4 MB on the line, and the longest way |
-| two rounds of votes | 160 ms | twice the 70 ms within which two thirds of the builders lie, and two syncs of 10 ms at most |
+| two rounds of votes | 142 ms | twice the 70 ms within which two thirds of the builders lie, and two syncs |
 | dealing | 1.04 s | 130 MB on the line. Exports take 16 MB/s of that line too, which makes it 1.2 s |
 
 ## On one machine
@@ -100,7 +100,7 @@ Each of those relays has 250 times the items of one at full size, so that proves
 
 ## Wrong guesses
 
-- **That the path which an item took says why it was late.** With a builder's accepted links stalled, its items came by another way, and the stalled links were on no path.
+- **That the path which an item took says why it was late.** When another way overtakes a stalled link, that link is on no path.
   The tables now follow the direct way of a pair that came by the mesh, as far as that way had come.
 - **That the longest phase is the cause.** A third of the pairs behind a stalled wire were blamed on the wait for other feeds. A proof that is 120 ms late loses a whole tick to a missed slot. Both now pass the blame on.
 - **That a block ends with its pieces.** The notice and the witnessed height bring relays more work, up to two seconds later.
