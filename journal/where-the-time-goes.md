@@ -39,7 +39,7 @@ Real processes on 4 cores: 64 relays with 5 items a second each, 2 builders, the
 | p99, ticks | 1.19, 1.20, 1.26 | 1.20, 1.20, 1.20 |
 
 That is about 0.001 core at a relay, which counts towards its bound of 0.13. A builder at full size has about twice the proofs and fifty times the segments, and was not measured.
-Made-up traces of the full size add 0.5 MB to the record of a machine of relays, and 1.7 MB to a builder's. Their tables took 23 s on 4 cores, and under 6 GB (`BenchmarkFullSize`).
+Made-up traces of the full size add 0.5 MB to the record of a machine of relays, and 1.7 MB to a builder's. Their tables took 20 to 23 s on 4 cores, and up to 8 GB with the making of the traces (`BenchmarkFullSize`).
 
 ## The least time for each phase
 

@@ -185,7 +185,7 @@ func TestAPairWithAGapInItsTraceIsLeftOutAndCounted(t *testing.T) {
 	}
 }
 
-// BenchmarkFullSize studies as many traces as sharded.toml gives. It needs about 6 GB.
+// BenchmarkFullSize studies as many traces as sharded.toml gives. It needs about 8 GB.
 func BenchmarkFullSize(b *testing.B) {
 	s := newScript(fmt.Sprintf(scenarioOf, 4000, 40, 20_000, time.Minute))
 	records := s.play()
