@@ -8,16 +8,12 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
-
-// bulkLifetime is nearly the longest, since the first bundle of many waits while the others are folded. It leaves room for a fast clock.
-const bulkLifetime = item.MaxLifetime - 10*time.Second
 
 // After returns a client of the same relay whose submissions are never in an earlier batch than an item.
 // A relay that can't promise that refuses them as out_of_order, as the item's own relay does until the item is replicated.
@@ -44,7 +40,7 @@ func (w *Wallet) seek(ctx context.Context, relay *Node, b Bundle) (stories []Sto
 }
 
 // ProveAll signs and proves items as [Wallet.Prove] does, and folds them in order into as few bundles as the network allows.
-// An item without an expiry lives for 110 s from its signing. With the rated prover each takes 6 ms of a core, and all cores are used.
+// The first bundle ages while the others are folded. With the rated prover each takes 6 ms of a core, and all cores are used.
 func (w *Wallet) ProveAll(items ...item.Item) ([]Bundle, error) {
 	var bundles []Bundle
 	for part := range slices.Chunk(items, w.genesis.MaxBundle()) {
@@ -53,7 +49,7 @@ func (w *Wallet) ProveAll(items ...item.Item) ([]Bundle, error) {
 		proving.SetLimit(runtime.GOMAXPROCS(0))
 		for i, it := range part {
 			proving.Go(func() (err error) {
-				proven[i], err = w.ProveFor(bulkLifetime, it)
+				proven[i], err = w.Prove(it)
 				return err
 			})
 		}

@@ -3,11 +3,23 @@ package client
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/item"
 )
+
+var (
+	// firstNonce leaves room to count up within 63 bits, which is what a database's integers hold.
+	firstNonce  = rand.Uint64N(1 << 62)
+	noncesDrawn atomic.Uint64
+)
+
+// NewNonce returns a nonce for a sender that counts none. A program's nonces begin at a random number, so that its items are
+// no other program's. They rise from there, so that a batch keeps the items in the order in which their nonces were drawn.
+func NewNonce() uint64 { return firstNonce + noncesDrawn.Add(1) }
 
 // A dater chooses expiries. Equal bytes are one item, which is paid once, so it never gives equal payments the same expiry.
 type dater struct {

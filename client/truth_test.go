@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -118,9 +117,9 @@ func TestEqualPaymentsWithDifferentLifetimesAreDifferentItems(t *testing.T) {
 		w, _ := NewWallet(&genesis.Genesis{Prover: "free", SegmentItems: 4}, item.NewKey([32]byte{1}))
 		payment := item.Item{Amount: 5}
 		bundles, err := w.ProveAll(payment, payment, payment)
-		time.Sleep(bulkLifetime - DefaultLifetime)
+		time.Sleep(DefaultLifetime - time.Minute)
 		for i := range 20 { // the other payments make the wallet sweep what it remembers
-			s, failure := w.Prove(item.Item{Amount: uint64(i % 10)})
+			s, failure := w.ProveFor(time.Minute, item.Item{Amount: uint64(i % 10)})
 			bundles, err = append(bundles, s.bundle()), errors.Join(err, failure)
 		}
 		if err := errors.Join(err, checkDistinct(bundles...)); err != nil {
@@ -264,24 +263,6 @@ func TestTheDefaultsServeALineAsSlowAsARelayDoes(t *testing.T) {
 		if _, err := w.Submit(t.Context(), s); err != nil {
 			t.Error(err)
 		}
-	})
-}
-
-func TestWalletsThatShareNothingMakeDifferentItemsOfEqualPayments(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var ids [2]item.ID
-		for i := range ids {
-			expiries.mu.Lock()
-			clear(expiries.taken) // as in another program
-			expiries.mu.Unlock()
-			w, _ := walletOf(t)
-			s, err := w.Prove(item.Item{Amount: 5})
-			if err != nil {
-				t.Fatal(err)
-			}
-			ids[i] = s.Body.ID()
-		}
-		knownbug.Expect(t, 742, ids[0] == ids[1], "both made item %v", ids[0])
 	})
 }
 

@@ -19,8 +19,9 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// DefaultLifetime is how long an item lives if its expiry is left out.
-const DefaultLifetime = time.Minute
+// DefaultLifetime is how long an item lives if its expiry is left out. It is nearly the longest,
+// so that the item outlasts a halt, and leaves room for a clock that is up to 10 s fast.
+const DefaultLifetime = item.MaxLifetime - 10*time.Second
 
 const (
 	// A relay must answer within answerWithin or answerTicks, whichever is longer. The upload is given Wallet.UploadTime more.
@@ -101,6 +102,9 @@ func (s Submission) bundle() Bundle { return Bundle{Bodies: []item.Body{s.Body},
 // Prove signs and proves an item. It sets the network and the sender. An item
 // without a kind is a transaction, and one without an expiry gets DefaultLifetime.
 // Each call without an expiry makes another item, even of an equal payment.
+//
+// The nonce is signed as it is given, 0 too. If you count none, give [NewNonce]: two programs
+// that sign an equal payment with one nonce in the same millisecond make one item, which is paid once.
 func (w *Wallet) Prove(it item.Item) (Submission, error) { return w.ProveFor(DefaultLifetime, it) }
 
 // ProveFor is [Wallet.Prove] with another lifetime for an item that has no expiry.

@@ -101,7 +101,7 @@ func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
 		kong.Name("tidewater"),
 		kong.Description("A mempool relay network that sends one proof per peer per tick, however many items are pending."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"version": versionLine()},
+		kong.Vars{"version": versionLine(), "lifetime": client.DefaultLifetime.String()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	}, options...)...)
 }

@@ -9,10 +9,12 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -63,9 +65,10 @@ func TestInputThatMayMeanAnotherPaymentIsRefused(t *testing.T) {
 		`{"amount": "null"}`:              "line 3",
 		`null`:                            "line 3",
 		`{"amount": 1, "Amount": 2}`:      "line 3: amount is given twice",
-		`{"expiry_ms": 99}`:               "line 3 makes the same item as line 1",
+		`{"nonce": null}`:                 "line 3",
+		`{"nonce": 0, "expiry_ms": 99}`:   "line 3 makes the same item as line 1",
 	} {
-		typeLines(t, `{"expiry_ms": 99}`+"\n{}\n"+line)
+		typeLines(t, `{"nonce": 0, "expiry_ms": 99}`+"\n{}\n"+line)
 		if out, err := execute(t, "prove", "--bundle"); out != "" || err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: it wrote %d bytes: %v", line, len(out), err)
 		}
@@ -128,16 +131,37 @@ func TestAnUnknownFateCanBeFoundOut(t *testing.T) {
 	}
 }
 
-func TestCommandsThatShareAKeyFileMakeDifferentItemsOfEqualPayments(t *testing.T) {
-	inPayersFolder(t)
-	mustExecute(t, "keygen", "sender")
-	synctest.Test(t, func(t *testing.T) {
-		made := make(chan string)
-		for range 2 {
-			go func() { made <- fixture.Must(execute(t, "prove", "--sender", "sender.key", "--amount", "5")) }()
+func provenLines(t *testing.T, lines []string, flags ...string) (items []item.Item) {
+	typeLines(t, strings.Join(lines, "\n"))
+	rest := []byte(mustExecute(t, append([]string{"prove", "--bundle"}, flags...)...))
+	for range lines {
+		body, after, err := item.Cut(rest)
+		if err != nil {
+			t.Fatal(err)
 		}
-		if first, second := <-made, <-made; first[:item.HeaderSize] == second[:item.HeaderSize] {
-			t.Error("they made one item")
+		items, rest = append(items, body.Decode()), after
+	}
+	return items
+}
+
+func TestNoncesThatAreLeftOutRiseAndStatedOnesStay(t *testing.T) {
+	inPayersFolder(t)
+	items := provenLines(t, append([]string{`{"nonce": 0}`}, slices.Repeat([]string{"{}"}, 20)...))
+	for i := 1; i < len(items); i++ {
+		if items[0].Nonce != 0 || items[i].Nonce <= items[i-1].Nonce {
+			t.Errorf("line 1 has nonce %d, and line %d has %d after %d", items[0].Nonce, i+1, items[i].Nonce, items[i-1].Nonce)
+		}
+	}
+	if items := provenLines(t, []string{`{"nonce": 7}`, "{}"}, "--nonce", "0"); items[0].Nonce != 7 || items[1].Nonce != 0 {
+		t.Errorf("with --nonce 0, the nonces are %d and %d", items[0].Nonce, items[1].Nonce)
+	}
+}
+
+func TestAnItemLives110SecondsByDefault(t *testing.T) {
+	inPayersFolder(t)
+	synctest.Test(t, func(t *testing.T) {
+		if life := provenLines(t, []string{"{}"})[0].Expiry.Sub(item.TimeOf(time.Now())); life != 110*time.Second {
+			t.Errorf("it lives %v", life)
 		}
 	})
 }

@@ -31,10 +31,6 @@ import (
 type senderFlags struct {
 	Genesis string  `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	Sender  *string `placeholder:"FILE" help:"The sender's key file, from keygen sender. Without one, a new key is used and forgotten."`
-
-	seed     genesis.Key
-	given    map[item.Time]dated // in the last lifetime
-	lastTurn time.Time
 }
 
 func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
@@ -42,14 +38,15 @@ func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
+	var seed genesis.Key
 	if f.Sender == nil {
-		rand.Read(f.seed[:])
+		rand.Read(seed[:])
 	} else if *f.Sender == "" {
 		return nil, exitError{errors.New("--sender is empty: name a key file, or leave it out to sign with a new key"), usageStatus}
-	} else if f.seed, err = genesis.LoadKey(*f.Sender); err != nil {
+	} else if seed, err = genesis.LoadKey(*f.Sender); err != nil {
 		return nil, err
 	}
-	return client.NewWallet(g, item.NewKey(f.seed), relays...)
+	return client.NewWallet(g, item.NewKey(seed), relays...)
 }
 
 // wide is a number that JSON may give as a string, which is how JavaScript keeps all 64 bits.
@@ -64,26 +61,49 @@ func (w *wide) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
+// A nonce may be left out, which differs from 0.
+type nonce struct {
+	value  wide
+	stated bool
+}
+
+func (n *nonce) UnmarshalJSON(text []byte) error {
+	n.stated = true
+	return n.value.UnmarshalJSON(text)
+}
+
 // itemFields describe an item, as flags or as a line of JSON.
 type itemFields struct {
 	Blob     bool          `json:"blob" help:"Make a blob root, not a transaction."`
 	Target   item.Hash     `json:"target" placeholder:"HEX" help:"The recipient, or the blob's root: 64 hexadecimal digits."`
 	Amount   wide          `json:"amount" placeholder:"N" help:"What the transaction pays, or the blob's length."`
 	Fee      wide          `json:"fee" placeholder:"N" help:"What the sender offers for inclusion."`
-	Nonce    wide          `json:"nonce" placeholder:"N" help:"The sender's counter."`
+	Nonce    nonce         `json:"nonce" placeholder:"N" help:"The sender's counter. If it is left out it is random, and rises from line to line."`
 	Payload  string        `json:"payload" placeholder:"HEX" help:"Up to 405 bytes, in hexadecimal."`
-	Lifetime time.Duration `json:"-" default:"60s" help:"How long from now the item expires. Relays take 3s to 120s; with blocks over 3s apart, 3s more than that at least."`
+	Lifetime time.Duration `json:"-" default:"${lifetime}" help:"How long from now the item expires (${default}). Relays take 3s to 120s by their own clocks; with blocks over 3s apart, 3s more than that at least."`
 	Expiry   item.Time     `json:"expiry_ms" kong:"-"`
 }
 
-func (f itemFields) prove(w *client.Wallet) (client.Submission, error) {
+// item has the nonce 0 if none is stated.
+func (f itemFields) item() (item.Item, error) {
 	payload, err := text.Hex(f.Payload)
 	if err != nil {
-		return client.Submission{}, fmt.Errorf("payload: %w", err)
+		return item.Item{}, fmt.Errorf("payload: %w", err)
 	}
-	it := item.Item{Target: f.Target, Amount: uint64(f.Amount), Fee: uint64(f.Fee), Nonce: uint64(f.Nonce), Payload: payload, Expiry: f.Expiry}
+	it := item.Item{Target: f.Target, Amount: uint64(f.Amount), Fee: uint64(f.Fee), Nonce: uint64(f.Nonce.value), Payload: payload, Expiry: f.Expiry}
 	if f.Blob {
 		it.Kind = item.BlobRoot
+	}
+	return it, nil
+}
+
+func (f itemFields) prove(w *client.Wallet) (client.Submission, error) {
+	it, err := f.item()
+	if err != nil {
+		return client.Submission{}, err
+	}
+	if !f.Nonce.stated {
+		it.Nonce = client.NewNonce()
 	}
 	return w.ProveFor(f.Lifetime, it)
 }
@@ -103,7 +123,7 @@ func (*proveCmd) Help() string {
 
     tidewater prove --genesis genesis.json | curl --data-binary @- RELAY/v1/items
 
-With --stdin, each line is answered at once with one such body. To split them, read 107 bytes, whose last two are the payload's length (big-endian), and then that many and a proof's 131072 more, or the genesis file's max_proof_bytes. (Where proofs vary in size, run this once for each item.) A line may set blob, target, amount, fee, nonce, payload, expiry_ms, and seed (another sender's key, 64 hexadecimal digits). The flags fill in what it leaves out, and null is an error. Equal lines make different items, unless they set expiry_ms. A bad line is answered in the same shape, with 0 as the first byte and the reason as the payload.
+With --stdin, each line is answered at once with one such body. To split them, read 107 bytes, whose last two are the payload's length (big-endian), and then that many and a proof's 131072 more, or the genesis file's max_proof_bytes. (Where proofs vary in size, run this once for each item.) A line may set blob, target, amount, fee, nonce, payload, expiry_ms, and seed (another sender's key, 64 hexadecimal digits). The flags fill in what it leaves out, and null is an error. Equal lines make different items, unless they set both nonce and expiry_ms. A bad line is answered in the same shape, with 0 as the first byte and the reason as the payload.
 
     {"nonce": 7, "fee": 30, "payload": "cafe"}
 
@@ -116,7 +136,6 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	if c.Serve != "" {
 		return c.serve(ctx, k.Stdout)
 	}
-	defer c.finishTurns()
 	wallet, err := c.wallet()
 	if err != nil {
 		return err
@@ -125,14 +144,14 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 		return errors.New("the output is binary: pipe it to a program, or redirect it to a file")
 	}
 	if c.Bundle {
-		bundle, err := c.bundle(ctx, wallet, c.itemFields, text.Reader(os.Stdin))
+		bundle, err := c.bundle(ctx, wallet, text.Reader(os.Stdin))
 		if err == nil {
 			_, err = bundle.WriteTo(k.Stdout)
 		}
 		return err
 	}
 	if !c.Stdin {
-		s, err := c.proveInTurn(wallet, c.itemFields)
+		s, err := c.prove(wallet)
 		if err != nil {
 			return err
 		}
@@ -182,7 +201,7 @@ func (c *proveCmd) proveLines(wallet *client.Wallet, in io.Reader, out, complain
 		case len(line) == 0:
 			return nil
 		}
-		s, err := c.proveLine(wallet, c.itemFields, line)
+		s, err := c.proveLine(wallet, line)
 		if err != nil {
 			fmt.Fprintf(complaints, "line %d: %v\n", n, err)
 			s, bad = failure(err, len(sample.Proof)), bad+1
@@ -226,11 +245,11 @@ func checkFields(line []byte) error {
 }
 
 // proveLine makes the item that a line of JSON describes. The fields fill in what it leaves out.
-func (f *senderFlags) proveLine(wallet *client.Wallet, fields itemFields, line []byte) (client.Submission, error) {
+func (f itemFields) proveLine(wallet *client.Wallet, line []byte) (client.Submission, error) {
 	request := struct {
 		itemFields
 		Seed *item.Hash `json:"seed"`
-	}{itemFields: fields}
+	}{itemFields: f}
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&request); err != nil {
@@ -242,8 +261,8 @@ func (f *senderFlags) proveLine(wallet *client.Wallet, fields itemFields, line [
 	if err := checkFields(line); err != nil {
 		return client.Submission{}, err
 	}
-	if request.Seed != nil && genesis.Key(*request.Seed) != f.seed { // another sender's, so the key file has no turn for it
-		return request.prove(wallet.WithKey(item.NewKey(*request.Seed)))
+	if request.Seed != nil {
+		wallet = wallet.WithKey(item.NewKey(*request.Seed))
 	}
-	return f.proveInTurn(wallet, request.itemFields)
+	return request.prove(wallet)
 }

@@ -46,11 +46,10 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	}
 	wallet.UploadTime = c.UploadTime
 	wallet.OnFailure = func(err error) { fmt.Fprintln(k.Stderr, err) }
-	defer c.finishTurns()
 	if c.Bundle {
 		return c.submitBundle(ctx, k, wallet)
 	}
-	submission, err := c.proveInTurn(wallet, c.itemFields)
+	submission, err := c.prove(wallet)
 	if err != nil {
 		return err
 	}

@@ -97,7 +97,7 @@ def test_a_fast_clock_sends_no_item_with_other_terms(chain: Chain, monkeypatch: 
     chain.expiring = chain.pruned = {17}
     assert "Run this again" in run("pay_once", 17, OTHER, 7)
     sent: list[Bundle] = []
-    ahead = time.time() + 61
+    ahead = time.time() + 111
     monkeypatch.setattr(time, "time", lambda: ahead)
     monkeypatch.setattr(chain, "submit", sent.append)
     assert run("pay_once", 17, SHOP, 7)

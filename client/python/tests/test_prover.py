@@ -1,5 +1,5 @@
 import fcntl
-import zlib
+import os
 from hashlib import sha256
 from pathlib import Path
 
@@ -37,9 +37,9 @@ class Encoder(Prover):
 
 
 def test_equal_payments_are_different_items_or_an_error():
-    bundles = [*Encoder().prove_all([Payment(amount=5)] * 20, per_bundle=8), Encoder().prove(Payment(amount=5), lifetime=110)]
+    bundles = [*Encoder().prove_all([Payment(nonce=0, amount=5)] * 20, per_bundle=8), Encoder().prove(Payment(nonce=0, amount=5))]
     assert len({i for bundle in bundles for i in bundle.ids}) == 21
-    dated = Payment(expiry_ms=99)
+    dated = Payment(nonce=0, expiry_ms=99)
     with pytest.raises(ValueError, match="items 1 and 3 "):
         Encoder().prove(dated, Payment(), dated)
     with pytest.raises(ValueError, match="items 2 and 4 "):
@@ -49,25 +49,34 @@ def test_equal_payments_are_different_items_or_an_error():
 def test_equal_payments_with_different_lifetimes_are_different_items(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("tidewater.prover.DATER", Dater())
     monkeypatch.setattr("time.time", lambda: 1000.0)
-    bundles = Encoder().prove_all([Payment(amount=5)] * 3)
+    bundles = Encoder().prove_all([Payment(nonce=0, amount=5)] * 3)
     monkeypatch.setattr("time.time", lambda: 1050.0)
-    bundles += [Encoder().prove(Payment(amount=i % 10)) for i in range(20)]
+    bundles += [Encoder().prove(Payment(nonce=0, amount=i % 10), lifetime=60) for i in range(20)]
     assert len({i for bundle in bundles for i in bundle.ids}) == 23
 
 
-def test_the_key_file_is_locked_until_the_milliseconds_of_equal_payments_have_passed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    key, held = tmp_path / "sender.key", []
-    key.touch()
+def test_nonces_that_are_left_out_rise_and_stated_ones_stay() -> None:
+    bundles = [*Encoder().prove_all([Payment(nonce=0), *[Payment()] * 20], per_bundle=8), Encoder().prove(Payment())]
+    nonces = [body.nonce for bundle in bundles for body in bundle.bodies]
+    assert nonces[0] == 0 and nonces == sorted(set(nonces))
 
-    def sleep(seconds: float) -> None:
-        with key.open("r+") as other, pytest.raises(BlockingIOError):
-            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, zlib.crc32(b"1 2 3 " + b"0" * 64 + b" cafe"))  # as in the commands' test
-        held.append(seconds)
 
-    monkeypatch.setattr("time.sleep", sleep)
-    with pytest.raises(ProverError, match="no-such-program"):
-        CommandProver("genesis.json", key, program="no-such-program").prove(*[Payment(nonce=1, fee=2, amount=3, payload=b"\xca\xfe")] * 7, Payment())
-    assert held == [0.007]
+def test_processes_make_different_items_of_equal_payments_in_one_millisecond() -> None:
+    Encoder().prove(Payment())  # before the fork
+    ids = set()
+    for _ in range(4):
+        reading, writing = os.pipe()
+        if not (child := os.fork()):
+            os._exit(not os.write(writing, Encoder().prove(Payment(amount=5)).ids[0].encode()))
+        os.close(writing)
+        with open(reading) as told:
+            ids.add(told.read())
+        os.waitpid(child, 0)
+    assert len(ids) == 4
+
+
+def test_an_item_lives_110_seconds_by_default() -> None:
+    assert Encoder().prove(Payment()).life_left == pytest.approx(110, abs=0.01)
 
 
 @pytest.mark.parametrize("lock", ["flock", "lockf"])

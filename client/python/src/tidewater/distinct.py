@@ -1,11 +1,29 @@
-"""Equal bytes are one item, which is paid once. So equal payments must get different expiries, or be refused."""
+"""Equal bytes are one item, which is paid once. So equal payments must get different nonces or expiries, or be refused."""
 
+import os
+import secrets
 import threading
 import time
 from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import replace
 
 from .items import Payment
+
+
+class Nonces:
+    """Begins at a random number in each process, so that its items are no other's. Then it rises, so that a batch keeps the items in order."""
+
+    def __init__(self) -> None:
+        self._lock, self._process, self._last = threading.Lock(), 0, 0
+
+    def fill(self, payments: Sequence[Payment]) -> list[Payment]:
+        """Gives a nonce to each payment that has none."""
+        with self._lock:
+            if self._process != os.getpid():  # a forked child must not count on from its parent
+                self._process, self._last = os.getpid(), secrets.randbits(62)  # a database's integers hold 63 bits
+            first = self._last + 1
+            self._last += len(payments)
+        return [replace(payment, nonce=nonce) if payment.nonce is None else payment for nonce, payment in enumerate(payments, first)]
 
 
 class Dater:

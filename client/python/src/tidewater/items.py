@@ -10,6 +10,7 @@ from enum import IntEnum
 HEADER = struct.Struct(">B8sQ32sQQ32sQH")  # kind, network, expiry, sender, nonce, fee, target, amount, the payload's length
 MAX_PAYLOAD = 405
 MAX_BUNDLE = 1000
+DEFAULT_LIFETIME = 110.0  # seconds. Relays take 120, which leaves room for a clock that is up to 10 s fast.
 
 
 class Kind(IntEnum):
@@ -27,12 +28,12 @@ def hash_text(text: str) -> str:
 
 @dataclass(frozen=True, kw_only=True)
 class Payment:
-    """An item that has yet to be signed. Without `expiry_ms`, it gets the prover's lifetime."""
+    """An item that has yet to be signed. Without `expiry_ms`, it gets the prover's lifetime. Without `nonce`, it gets a random one."""
 
     target: str = "00" * 32
     amount: int = 0
     fee: int = 0
-    nonce: int = 0
+    nonce: int | None = None
     payload: bytes = b""
     kind: Kind = Kind.TRANSACTION
     expiry_ms: int | None = None
@@ -42,7 +43,7 @@ class Payment:
         object.__setattr__(self, "payload", memoryview(self.payload).tobytes())  # a bytearray can't be hashed
         if len(self.payload) > MAX_PAYLOAD:
             raise ValueError(f"a payload of {len(self.payload)} bytes, at most {MAX_PAYLOAD}")
-        for name in ("amount", "fee", "nonce"):
+        for name in ("amount", "fee") if self.nonce is None else ("amount", "fee", "nonce"):
             if not isinstance(value := getattr(self, name), int) or not 0 <= value < 2**64:
                 raise ValueError(f"{name}: want a whole number from 0 to 2**64 - 1, got {value!r}")
 

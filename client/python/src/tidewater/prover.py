@@ -7,42 +7,39 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from hashlib import sha256
 
-from .distinct import Dater, check_distinct
+from .distinct import Dater, Nonces, check_distinct
 from .errors import ProverError, TidewaterError
-from .items import HEADER, MAX_BUNDLE, Bundle, Kind, Payment
+from .items import DEFAULT_LIFETIME, HEADER, MAX_BUNDLE, Bundle, Kind, Payment
 from .node import Node, nodes_of
-from .turn import PER_TURN, turn
 
 Path = str | os.PathLike[str]
 SIGNING_CONTEXT = b"tidewater/item"
-DATER = Dater()  # one for all provers, since several may have the same key
+DATER, NONCES = Dater(), Nonces()  # one for all provers, since several may have the same key
 
 
 class Prover(ABC):
     """Turns payments into bundles. Threads may share one."""
 
-    def prove(self, *payments: Payment, lifetime: float = 60.0) -> Bundle:
+    def prove(self, *payments: Payment, lifetime: float = DEFAULT_LIFETIME) -> Bundle:
         """Signs 1 to 1,000 payments, and puts them under one proof. Those with no expiry live for `lifetime` seconds, 120 at most.
 
-        Equal payments become different items. If they state their expiry they can't, which raises `ValueError`.
+        Those with no nonce get random ones, which rise within a process, so a batch keeps them in the order in which they were proven.
+        Equal payments become different items. If they state both nonce and expiry they can't, which raises `ValueError`.
         """
         if not 1 <= len(payments) <= MAX_BUNDLE:
             raise ValueError(f"a bundle has 1 to {MAX_BUNDLE} items, and not {len(payments)}; prove_all makes several")
-        check_distinct(dated := self._date(payments, lifetime))
+        check_distinct(dated := DATER.date(NONCES.fill(payments), lifetime))
         return Bundle.from_bytes(self._prove(dated), len(payments))
 
-    def prove_all(self, payments: Sequence[Payment], *, per_bundle: int = MAX_BUNDLE, lifetime: float = 110.0) -> list[Bundle]:
+    def prove_all(self, payments: Sequence[Payment], *, per_bundle: int = MAX_BUNDLE, lifetime: float = DEFAULT_LIFETIME) -> list[Bundle]:
         """Proves any number, in order. The first bundle ages while the others are folded, which takes 6 ms of a core for each item.
 
         A network that is rated under 200 items a second may need a smaller `per_bundle`, which its `oversized` error gives.
         """
         if per_bundle < 1:
             raise ValueError(f"per_bundle: want 1 to {MAX_BUNDLE}, got {per_bundle}")
-        check_distinct(payment if payment.expiry_ms else position for position, payment in enumerate(payments))
+        check_distinct(payment if payment.expiry_ms and payment.nonce is not None else position for position, payment in enumerate(payments))
         return [self.prove(*payments[at : at + per_bundle], lifetime=lifetime) for at in range(0, len(payments), per_bundle)]
-
-    def _date(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
-        return DATER.date(payments, lifetime)
 
     @abstractmethod
     def _prove(self, payments: list[Payment]) -> bytes:
@@ -54,14 +51,6 @@ class CommandProver(Prover):
 
     def __init__(self, genesis: Path, sender: Path | None = None, *, program: Path = "tidewater") -> None:
         self._command = [program, "prove", "--bundle", "--genesis", genesis, *(["--sender", sender] if sender is not None else [])]
-        self._sender = sender
-
-    def _date(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
-        dated: list[Payment] = []
-        for at in range(0, len(payments), PER_TURN):
-            with turn(self._sender, some := payments[at : at + PER_TURN]):
-                dated += super()._date(some, lifetime)
-        return dated
 
     def _prove(self, payments: list[Payment]) -> bytes:
         lines = (
