@@ -370,7 +370,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [735](bugs/bug-735-pruned-just-before-a-kill.md) | batches that were pruned just before a kill counted as missing | closed |
 | [740](bugs/bug-740-an-answer-that-trickles.md) | a node that trickled its answer held a Python call for ever | closed |
 | [741](bugs/bug-741-a-checker-that-exits.md) | a checker that ended its goroutine let its item in | closed |
-| [742](bugs/bug-742-separate-signers-make-one-item.md) | separate signers make one item of equal payments | open |
+| [742](bugs/bug-742-separate-signers-make-one-item.md) | separate signers make one item of equal payments | closed |
 | [743](bugs/bug-743-a-second-tab-pays-twice.md) | a second tab of the browser's wallet paid twice | closed |
 | [744](bugs/bug-744-two-lifetimes-make-one-item.md) | equal payments with different lifetimes were paid once | closed |
 | [745](bugs/bug-745-a-fast-clock-pays-the-old-terms.md) | `pay_once.py` paid the wrong recipient, and said that nothing was paid | closed |
