@@ -1,4 +1,4 @@
-# Bug 1094: with no chain, the follower misses a payment that was sealed during a gap (open)
+# Bug 1094: with no chain, the follower misses a payment that was sealed during a gap (closed)
 
 **Found by** an independent test of the clients, on real processes.
 
@@ -6,6 +6,11 @@
 
 **Cause.** It reads batches only after a final one, and with no chain none is final.
 
-**Left to try.** No fix was attempted. With no chain each builder numbers its own batches, so the follower needs a height for each builder, and must read them all after a gap.
+**Fix.** After a gap it reads the batches that each builder has sealed since 10 s before the stream was last whole. It goes on asking a builder that is down, and warns if one has pruned those batches.
 
-**Test.** `test_with_no_chain_it_prints_what_was_sealed_during_a_gap` is expected to fail.
+**Tried first:** a height for each builder, and the account's list of included items. That passed the bug's test, whose scripted builder served such a list. A real builder with no chain answers `/v1/items` with a 404.
+Heights also fail behind a balancer, where one address has several builders, so the fix goes by the batches' times. Behind a balancer the follower still reads only the builder that it reaches.
+
+**Cost.** While a builder stays down after a gap, the follower forgets no ID.
+
+**Test.** `test_with_no_chain_it_prints_what_was_sealed_during_a_gap` now has two builders, which answer as real ones do.
