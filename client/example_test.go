@@ -38,6 +38,16 @@ func ExampleWallet() {
 	fmt.Println("included at height", story.Height)
 }
 
+func ExampleWallet_Pay() {
+	var wallet *client.Wallet // as in the first example
+	wallet.Trusted = []*client.Node{client.NewNode("http://my-own-relay:7400", nil)}
+	fate, err := wallet.Pay(context.Background(), client.Payment{Records: "payments", Name: "invoice-17", Item: item.Item{Amount: 250, Fee: 3}})
+	if err != nil {
+		log.Fatal(err) // it is safe to run this again
+	}
+	fmt.Println("included at height", fate.Height)
+}
+
 func ExampleWallet_SubmitBundle() {
 	var wallet *client.Wallet // as in the first example
 	ctx := context.Background()

@@ -55,13 +55,16 @@ var (
 // A Wallet gets one sender's items included. It is safe for concurrent use, and
 // holds submissions back, in turn, while its relays have as many as they can take.
 //
-// Retrying is safe because a wallet only ever sends the same bytes again, and
-// the chain includes an ID once, however many relays carry it.
+// Retrying is safe because a wallet sends the same bytes again, and the chain includes an ID
+// once, however many relays carry it. Only [Wallet.Pay] signs again, after an item has expired.
 type Wallet struct {
 	// OnFailure, if set before first use, is told of each failure that may be retried.
 	OnFailure func(error)
 	// UploadTime, if set before first use, is how long an upload may take on a slow line. By default that is 3 s, and 10 s once a try has run out of time.
 	UploadTime time.Duration
+	// Builders and Trusted, if set before first use, are more nodes that [Wallet.Pay] asks how an item has ended.
+	// Each of the builders must be another one. A trusted node is one whose word alone is believed, such as your own.
+	Builders, Trusted []*Node
 
 	key     *item.Key
 	genesis *genesis.Genesis
@@ -88,7 +91,7 @@ func NewWallet(g *genesis.Genesis, key *item.Key, relays ...*Node) (*Wallet, err
 
 // WithKey returns a wallet like w for another sender.
 func (w *Wallet) WithKey(key *item.Key) *Wallet {
-	return &Wallet{OnFailure: w.OnFailure, UploadTime: w.UploadTime, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays, window: w.window}
+	return &Wallet{OnFailure: w.OnFailure, UploadTime: w.UploadTime, Builders: w.Builders, Trusted: w.Trusted, key: key, genesis: w.genesis, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays, window: w.window}
 }
 
 // A Submission is an item with its proof.
@@ -149,8 +152,12 @@ func (w *Wallet) Submit(ctx context.Context, s Submission) (Receipt, error) {
 }
 
 // SubmitBundle is [Wallet.Submit] for a bundle from [Wallet.Fold]. If a relay turns it down for one of its items, [Problem.Item] says which.
-func (w *Wallet) SubmitBundle(ctx context.Context, b Bundle) (_ BundleReceipt, err error) {
-	placed, d, began := false, w.deliver(b), time.Now()
+func (w *Wallet) SubmitBundle(ctx context.Context, b Bundle) (BundleReceipt, error) {
+	return w.deliver(b).submit(ctx)
+}
+
+func (d *delivery) submit(ctx context.Context) (_ BundleReceipt, err error) {
+	w, b, placed, began := d.wallet, d.bundle, false, time.Now()
 	leave := func() {
 		if placed {
 			w.window.leave(err == nil)

@@ -37,7 +37,7 @@ type cli struct {
 	Version    versionCmd    `cmd:"" group:"Operating a network" help:"Print the version."`
 
 	// Wallets.
-	Submit submitCmd `cmd:"" group:"Sending items" help:"Sign, prove and submit an item or a bundle, and with --wait follow it until it is included."`
+	Submit submitCmd `cmd:"" group:"Sending items" help:"Sign, prove and submit an item or a bundle, and with --wait follow it. With --until-included, pay exactly once."`
 	Fate   fateCmd   `cmd:"" group:"Sending items" help:"Ask any node what has become of some items."`
 	Prove  proveCmd  `cmd:"" group:"Sending items" help:"Sign and prove items for another program to submit."`
 

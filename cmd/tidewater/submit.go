@@ -16,21 +16,26 @@ import (
 
 type submitCmd struct {
 	senderFlags `embed:""`
-	Relay       addresses     `required:"" placeholder:"URL" help:"A relay's API. Give several to fail over between them."`
-	Ack         client.Ack    `default:"replicated" enum:"replicated,logged" help:"Succeed once the item is replicated, and so outlives any one disk, or as soon as the relay has logged it."`
-	Wait        bool          `help:"Follow the item until it is included or expires."`
-	Bundle      bool          `help:"Make an item of each line of JSON on standard input, as prove --stdin does, and submit them all under one proof."`
-	Timeout     time.Duration `default:"150s" help:"Give up after this long (${default}), which outlasts any item."`
-	UploadTime  time.Duration `placeholder:"DURATION" help:"How long one upload may take on a slow line, before another relay is tried (3s, and 10s once a try has run out of time)."`
+	Relay       addresses      `required:"" placeholder:"URL" help:"A relay's API. Give several to fail over between them."`
+	Ack         client.Ack     `default:"replicated" enum:"replicated,logged" help:"Succeed once the item is replicated, and so outlives any one disk, or as soon as the relay has logged it."`
+	Wait        bool           `help:"Follow the item until it is included or expires."`
+	Bundle      bool           `help:"Make an item of each line of JSON on standard input, as prove --stdin does, and submit them all under one proof."`
+	Timeout     *time.Duration `placeholder:"DURATION" help:"Give up after this long (150s, which outlasts any item; with --until-included, never)."`
+	UploadTime  time.Duration  `placeholder:"DURATION" help:"How long one upload may take on a slow line, before another relay is tried (3s, and 10s once a try has run out of time)."`
 	itemFields  `embed:""`
+	payFlags    `embed:""`
 }
 
 func (c *submitCmd) Run(ctx context.Context, k *kong.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	if c.Timeout == nil && c.UntilIncluded {
+		return c.submit(ctx, k)
+	}
+	timeout := *cmp.Or(c.Timeout, new(150*time.Second))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := c.submit(ctx, k)
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return fmt.Errorf("--timeout: gave up after %v: %w", c.Timeout, err)
+		return fmt.Errorf("--timeout: gave up after %v: %w", timeout, err)
 	}
 	return err
 }
@@ -46,6 +51,9 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	}
 	wallet.UploadTime = c.UploadTime
 	wallet.OnFailure = func(err error) { fmt.Fprintln(k.Stderr, err) }
+	if c.UntilIncluded {
+		return c.pay(ctx, k, wallet)
+	}
 	if c.Bundle {
 		return c.submitBundle(ctx, k, wallet)
 	}

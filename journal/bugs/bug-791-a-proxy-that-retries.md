@@ -27,3 +27,6 @@ The first row could cost less. A refusal that comes before the wallet has sent a
 The trial was taken back, since it breaks programs that follow the API's page for the sake of a proxy that the same page forbids.
 
 **Verdict** of [an independent test](../reviews/review-of-appeals-and-retired-keys.md), by reasoning. The trial was a real one, and the two tests that it broke hold documented promises. It confirms a conflict between promises, and not that no fix is possible. The second row is untried.
+
+**[The call that pays](../paying.md) is safe behind such a proxy.** It takes no refusal for proof, and signs again only after `never`. `Submit` and Python's `submit` are as before.
+`TestBehindAProxyThatResendsAPaymentIsMadeOnce` and its twin in Python have scripted nodes, and `test_the_command_and_the_recipe_share_a_record_behind_a_proxy_that_resends` has real ones.

@@ -2,6 +2,7 @@
 
 A `Node` is one relay or builder, with no retries. A `Wallet` retries and fails over between relays,
 and `subscribe` between builders. A prover turns a `Payment`, or many, into a `Bundle` to send.
+`Wallet.pay` does all of it, and pays exactly once.
 """
 
 from .answers import (
@@ -17,8 +18,11 @@ from .answers import (
     Story,
 )
 from .errors import (
+    Forgotten,
+    NameTaken,
     NoAnswer,
     NotAccepted,
+    NotPaid,
     Problem,
     ProverError,
     TidewaterError,
@@ -28,11 +32,12 @@ from .errors import (
 from .items import Body, Bundle, Kind, Payment
 from .node import Ack, Filter, Node
 from .prover import CommandProver, Prover, ServiceProver
+from .record import Issue, Record
 from .stream import subscribe
 from .wallet import OutOfOrder, Stopped, Wallet
 
 __all__ = [
-    "Ack", "Alive", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Event", "Fate", "Fees", "Filter", "Gap", "Kind", "NoAnswer", "Node",
-    "NotAccepted", "OutOfOrder", "Payment", "PoolItem", "Problem", "Prover", "ProverError", "Question", "ServiceProver", "Stopped", "Story",
-    "TidewaterError", "Undecided", "Unreachable", "Wallet", "subscribe",
+    "Ack", "Alive", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Event", "Fate", "Fees", "Filter", "Forgotten", "Gap", "Issue", "Kind",
+    "NameTaken", "NoAnswer", "Node", "NotAccepted", "NotPaid", "OutOfOrder", "Payment", "PoolItem", "Problem", "Prover", "ProverError", "Question",
+    "Record", "ServiceProver", "Stopped", "Story", "TidewaterError", "Undecided", "Unreachable", "Wallet", "subscribe",
 ]  # fmt: skip

@@ -78,3 +78,22 @@ class Undecided(TidewaterError):
 
 class ProverError(TidewaterError):
     """The items could not be signed or proven."""
+
+
+class Forgotten(Undecided):
+    """Nodes no longer keep the batches that could show whether a payment was made. No other item is issued for it."""
+
+
+class NotPaid(TidewaterError):
+    """Some line of a payment is not paid, and none is on its way. `Record.lines` tells which. It is safe to call again."""
+
+
+class NameTaken(TidewaterError):
+    """A payment's name is that of another payment, which is made, or may be. They first differ at `line`."""
+
+    def __init__(self, reason: str, line: int) -> None:
+        super().__init__(reason, line)
+        self.reason, self.line = reason, line
+
+    def __str__(self) -> str:
+        return f"the name is another payment's: {self.reason}"

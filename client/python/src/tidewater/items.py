@@ -10,7 +10,8 @@ from enum import IntEnum
 HEADER = struct.Struct(">B8sQ32sQQ32sQH")  # kind, network, expiry, sender, nonce, fee, target, amount, the payload's length
 MAX_PAYLOAD = 405
 MAX_BUNDLE = 1000
-DEFAULT_LIFETIME = 110.0  # seconds. Relays take 120, which leaves room for a clock that is up to 10 s fast.
+MIN_LIFE, MAX_LIFE = 3.0, 120.0  # seconds, that a relay accepts
+DEFAULT_LIFETIME = 110.0  # seconds, which leaves room for a clock that is up to 10 s fast.
 
 
 class Kind(IntEnum):
@@ -92,6 +93,12 @@ class Body(bytes):
     @property
     def payload(self) -> bytes:
         return self[HEADER.size :]
+
+
+def encode(p: Payment, network: str, sender: str) -> Body:
+    """The payment must have its nonce and its expiry."""
+    fields = p.kind, bytes.fromhex(network), p.expiry_ms, bytes.fromhex(sender), p.nonce, p.fee, bytes.fromhex(p.target), p.amount, len(p.payload)
+    return Body(HEADER.pack(*fields) + p.payload)
 
 
 def cut(data: bytes, at: int, most: int) -> tuple[list[Body], int]:

@@ -56,6 +56,8 @@ class Node:
         self._http, self._owns_http = http or httpx.Client(), http is None
         self.name = _host_of(self._base)
         """The host and port, without any password."""
+        self.address = self.name + httpx.URL(self._base).path
+        """The same with the path, by which a gateway may tell its nodes apart."""
         self.timeout = timeout
 
     def close(self) -> None:

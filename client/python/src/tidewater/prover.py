@@ -9,7 +9,7 @@ from hashlib import sha256
 
 from .distinct import Dater, Nonces, check_distinct
 from .errors import ProverError, TidewaterError
-from .items import DEFAULT_LIFETIME, HEADER, MAX_BUNDLE, Bundle, Kind, Payment
+from .items import DEFAULT_LIFETIME, MAX_BUNDLE, Bundle, Kind, Payment, encode
 from .node import Node, nodes_of
 
 Path = str | os.PathLike[str]
@@ -19,6 +19,9 @@ DATER, NONCES = Dater(), Nonces()  # one for all provers, since several may have
 
 class Prover(ABC):
     """Turns payments into bundles. Threads may share one."""
+
+    keeps_key = True
+    """Whether all its items have one sender."""
 
     def prove(self, *payments: Payment, lifetime: float = DEFAULT_LIFETIME) -> Bundle:
         """Signs 1 to 1,000 payments, and puts them under one proof. Those with no expiry live for `lifetime` seconds, 120 at most.
@@ -51,6 +54,7 @@ class CommandProver(Prover):
 
     def __init__(self, genesis: Path, sender: Path | None = None, *, program: Path = "tidewater") -> None:
         self._command = [program, "prove", "--bundle", "--genesis", genesis, *(["--sender", sender] if sender is not None else [])]
+        self.keeps_key = sender is not None
 
     def _prove(self, payments: list[Payment]) -> bytes:
         lines = (
@@ -78,10 +82,7 @@ class ServiceProver(Prover):
         self.sender = sha256(public_key).hexdigest()
 
     def _prove(self, payments: list[Payment]) -> bytes:
-        bodies = [
-            HEADER.pack(p.kind, self._network, p.expiry_ms, bytes.fromhex(self.sender), p.nonce, p.fee, bytes.fromhex(p.target), p.amount, len(p.payload)) + p.payload
-            for p in payments
-        ]  # fmt: skip
+        bodies = [encode(payment, self._network.hex(), self.sender) for payment in payments]
         signed = b"".join(body + self._public_key + self._sign(body, SIGNING_CONTEXT) for body in bodies)
         try:
             proven = self._service.call("POST", "/bundle", content=signed, timeout=self._timeout)

@@ -1,15 +1,19 @@
-"""Retries, failover and waiting. They are safe because a wallet only ever sends the same bytes again."""
+"""Retries, failover and waiting. They are safe because a wallet sends the same bytes again. Only `pay` and `pay_all` sign again."""
 
+import json
 import logging
 import math
+import os
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import pairwise
+from pathlib import Path
 from typing import Self
 
 from .answers import Fate, Fees, Question, Story
 from .distinct import check_distinct
+from .errand import Errand, clock_complaint
 from .errors import (
     NoAnswer,
     NotAccepted,
@@ -19,15 +23,18 @@ from .errors import (
     Unreachable,
 )
 from .failover import MIN_PAUSE, Failover
-from .items import Body, Bundle
+from .items import DEFAULT_LIFETIME, MAX_LIFE, MIN_LIFE, Body, Bundle, Payment
 from .node import Ack, Node, nodes_of
+from .panel import panels_of
+from .prover import Prover
+from .record import Record
+
+Nodes = str | Node | Sequence[str | Node]
 
 MAX_QUESTIONS = 1000
 MAX_SEEKS = 8  # finds one relay of four behind a balancer that picks at random, nine times in ten
 NEVER_VALID = ("truncated", "malformed", "oversized", "bad_proof")
 # All in seconds.
-MIN_LIFE = 3.0  # that a relay accepts
-MAX_LIFE = 120.0
 SLOW_UPLOAD = 10.0  # that a relay allows by default: a proof at 13 KB/s
 OVERDUE = 10.0  # for a logged item to reach the builders, even in a shortage
 UNSEEN_PATIENCE = 2.0  # before an item that nobody has is sent again
@@ -63,10 +70,14 @@ class _NeverValid(NotAccepted):
 
 
 class Wallet:
-    """Gets items included through any of some relays. It stays with one for as long as that works. Threads may share it."""
+    """Gets items included through any of some relays. It stays with one for as long as that works. Threads may share it.
 
-    def __init__(self, relays: str | Node | Sequence[str | Node], *, ack: Ack = "replicated") -> None:
+    `builders` and `trusted` are more nodes that `pay` asks how an item has ended. A trusted node is one whose word alone is believed, such as your own.
+    """
+
+    def __init__(self, relays: Nodes, *, ack: Ack = "replicated", builders: Nodes = (), trusted: Nodes = ()) -> None:
         self.relays, self.ack = nodes_of(relays), ack
+        self.builders, self.trusted = (nodes_of(nodes) if nodes else [] for nodes in (builders, trusted))
         self._failover = Failover(self.relays)
 
     def check_clock(self) -> None:
@@ -81,20 +92,50 @@ class Wallet:
             except TidewaterError:
                 continue
             if status.get("ready"):
-                if abs(slow := status["time_ms"] / 1000 - time.time()) > MAX_LIFE:
-                    side = "behind" if slow > 0 else "ahead of"
-                    raise ValueError(f"this machine's clock is {abs(slow):.0f} s {side} that of {relay.name}; set it, and try again")
+                if complaint := clock_complaint(relay, status):
+                    raise ValueError(complaint)
                 return
 
     def close(self) -> None:
-        for relay in self.relays:
-            relay.close()
+        for node in *self.relays, *self.builders, *self.trusted:
+            node.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def pay(
+        self, record: Record, payment: Payment, *, prover: Prover, genesis: str | os.PathLike[str], lifetime: float = DEFAULT_LIFETIME, timeout: float = math.inf
+    ) -> Fate:
+        """Gets a payment included exactly once, however often it is called with that record, killed, or run twice at once.
+
+        It records each item before it signs it, and issues another only once the last one's fate is a final `never`. So it outlasts any halt.
+        It takes no refusal for proof, and believes an ending only from a trusted node, from over a third of the builders, or from over a tenth of
+        the relays. `genesis` is the network's file, which says how many those are. docs/paying.md has all that the call trusts.
+
+        After any error it is safe to call again. After `Undecided` the payment may be made, so don't make it under another name.
+        """
+        return self.pay_all(record, [payment], prover=prover, genesis=genesis, lifetime=lifetime, timeout=timeout)[0]
+
+    def pay_all(
+        self, record: Record, payments: Sequence[Payment], *,
+        prover: Prover, genesis: str | os.PathLike[str], lifetime: float = DEFAULT_LIFETIME, timeout: float = math.inf,
+    ) -> list[Fate]:  # fmt: skip
+        """Is `pay` for a list of lines, which it sends in bundles and in order. It pays no line behind one that every relay rejects.
+
+        A line whose item expires while a later line's is included is paid after that line. The fates' heights show it.
+        """
+        network, current = json.loads(Path(genesis).read_bytes()), self.relays.index(self._failover.current)
+        relays = self.relays[current:] + self.relays[:current]
+        couriers = [Wallet(relays[at:] + relays[:at], ack=self.ack) for at in range(len(relays))]  # each stays with a relay of its own
+
+        def submit(bundle: Bundle, after: str | None, patience: float, passed: int) -> object:
+            return couriers[passed % len(couriers)].submit(bundle, after=after, timeout=patience)
+
+        panels = partial(panels_of, network, relays, self.builders, self.trusted)
+        return Errand(record, payments, prover, network, lifetime, time.monotonic() + timeout, relays, panels, submit).run()
 
     def submit(self, bundle: Bundle, *, after: str | None = None, timeout: float = math.inf) -> list[Story]:
         """Tries one relay after another until one accepts the bundle, all that can be reached reject it, or its life or `timeout` runs out.

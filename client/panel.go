@@ -1,0 +1,111 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// ErrTooFewNodes means that every node that a wallet knows may be lying, so that it could believe no ending.
+var ErrTooFewNodes = errors.New("too few nodes to ask how a payment has ended")
+
+// A panel is some nodes of one kind. No evidence shows a `never`, so a wallet must hear it from more of them than may lie.
+type panel struct {
+	kind  string
+	nodes []*Node
+	liars int // the most that the fault model allows
+}
+
+// panels are those of a wallet's that have an honest node. Liars are counted from seats, since those are fixed, and only nodes could say which are taken.
+func (w *Wallet) panels() ([]panel, error) {
+	var able []panel
+	var wants []string
+	for _, p := range []panel{
+		{"trusted nodes", w.Trusted, 0},
+		{"builders", w.Builders, (len(w.genesis.Builders) - 1) / 3},
+		{"relays", w.relays, len(w.genesis.Relays) / 10},
+	} {
+		p.nodes = slices.SortedFunc(slices.Values(p.nodes), func(a, b *Node) int { return cmp.Compare(a.URL(), b.URL()) })
+		if p.nodes = slices.CompactFunc(p.nodes, func(a, b *Node) bool { return a.URL() == b.URL() }); len(p.nodes) > p.liars {
+			able = append(able, p)
+		}
+		wants = append(wants, fmt.Sprintf("%s: %d of %d", p.kind, len(p.nodes), p.liars+1))
+	}
+	if able == nil {
+		return nil, fmt.Errorf("%w. The wallet needs enough of one kind, and has %s", ErrTooFewNodes, strings.Join(wants, "; "))
+	}
+	return able, nil
+}
+
+// A poll is what nodes have said of one item. Those that gave no answer, or `unknown`, are left out.
+type poll map[*Node]Fate
+
+func (w *Wallet) poll(ctx context.Context, panels []panel, body item.Body) poll {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	said := poll{}
+	for _, p := range panels {
+		for _, node := range p.nodes {
+			asking.Go(func() {
+				fates, err := fatesAtAny(ctx, []*Node{node}, About(body), cmp.Or(w.UploadTime, uploadTime))
+				mu.Lock()
+				defer mu.Unlock()
+				if err != nil {
+					w.complain(ctx, err)
+				} else if fates[0].State != StateUnknown {
+					said[node] = fates[0]
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return said
+}
+
+func (said poll) count(p panel, is func(Fate) bool) (n int) {
+	for _, node := range p.nodes {
+		if f, ok := said[node]; ok && is(f) {
+			n++
+		}
+	}
+	return n
+}
+
+// ending is the final fate that more of some panel tell than may lie, unless a panel disputes it.
+func (said poll) ending(panels []panel) (Fate, bool) {
+	for _, end := range said {
+		alike := func(f Fate) bool { return f.Final && f.State == end.State && f.Height == end.Height }
+		bearsOut := func(p panel) bool { return said.count(p, alike) > p.liars }
+		// Honest nodes come to agree, so this costs only a wait. It guards a network that is too small to be allowed a liar.
+		disputes := func(p panel) bool {
+			against := said.count(p, func(f Fate) bool { return !alike(f) && f.State != StatePruned })
+			return against > p.liars && against >= said.count(p, alike)
+		}
+		if (end.State == StateIncluded || end.State == StateNever) && slices.ContainsFunc(panels, bearsOut) && !slices.ContainsFunc(panels, disputes) {
+			return end, true
+		}
+	}
+	return Fate{}, false
+}
+
+// forgotten reports whether so many have pruned the item's batches that no panel is left to tell its ending.
+func (said poll) forgotten(panels []panel) bool {
+	pruned := func(p panel) int { return said.count(p, func(f Fate) bool { return f.State == StatePruned }) }
+	return !slices.ContainsFunc(panels, func(p panel) bool { return len(p.nodes)-pruned(p) > p.liars && pruned(p) <= p.liars })
+}
+
+// carried reports whether all that answered know the item to be on its way, or in a batch.
+func (said poll) carried() bool {
+	for _, f := range said {
+		if f.State != StatePending && f.State != StateIncluded {
+			return false
+		}
+	}
+	return len(said) > 0
+}

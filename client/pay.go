@@ -1,0 +1,262 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+const (
+	// mostResendPause gives an item several more tries within its life, each at another relay.
+	mostResendPause = 16 * time.Second
+	// mostPollPause is how late a wallet may learn that a halt is over.
+	mostPollPause = 2 * time.Second
+)
+
+var (
+	// ErrForgotten means that nodes no longer keep the batches that could show whether a payment was made. It comes with ErrUndecided.
+	ErrForgotten = errors.New("the nodes have forgotten its fate, so no other item is issued; ask a trusted builder that keeps more batches")
+	// ErrNameTaken means that a payment's name is that of another payment, which is made, or may be.
+	ErrNameTaken = errors.New("the name is another payment's")
+)
+
+// A Payment is for [Wallet.Pay].
+type Payment struct {
+	// Records is a folder on a disk that you won't lose or roll back. Without it, the payment would be made again.
+	Records string
+	// Name tells the payment from the others in that folder, as an invoice's number does. It has up to 80 bytes.
+	Name string
+	// Item is what to pay. It has no expiry. A nonce of 0 is replaced by [NewNonce], unless ZeroNonce is set.
+	Item      item.Item
+	ZeroNonce bool
+	// Lifetime is that of each item that is issued, or 0 for DefaultLifetime.
+	Lifetime time.Duration
+	// OnItem, unless it is nil, is told of each item that the call waits for, before the item is sent.
+	OnItem func(item.Body)
+}
+
+// Pay gets a payment included exactly once, however often it is called with that name, killed, or run twice at once. It returns the included item's fate.
+//
+// It records each item before it signs it, and issues another only once the last one's fate is a final `never`. So it outlasts any halt, until ctx ends.
+// It takes no refusal for proof, and believes an ending only from a node in [Wallet.Trusted], from over a third of the builders, or from
+// over a tenth of the relays. docs/paying.md has the record's format, and all that the call trusts.
+//
+// After any error it is safe to call Pay again. ErrExpired means that nothing is paid: every relay rejected the item, and it has ended.
+// With ErrUndecided the payment may be made, so don't make it under another name.
+func (w *Wallet) Pay(ctx context.Context, p Payment) (Fate, error) {
+	return w.pay(ctx, p, text.OnDisk())
+}
+
+func (w *Wallet) pay(ctx context.Context, p Payment, writer text.Writer) (Fate, error) {
+	p.Lifetime = cmp.Or(p.Lifetime, DefaultLifetime)
+	p.Item.Network, p.Item.Sender, p.Item.Kind = w.network, w.key.Sender(), cmp.Or(p.Item.Kind, item.Transaction)
+	if err := w.checkPayment(p); err != nil {
+		return Fate{}, err
+	}
+	r, err := openRecord(p.Records, p.Name, writer)
+	if err != nil {
+		return Fate{}, err
+	}
+	errand := &errand{wallet: w.WithKey(w.key), payment: p, record: r}
+	errand.wallet.first.Store(w.first.Load())
+	for err == nil && (r.last.State != StateIncluded || !p.isMadeBy(r.last.body)) {
+		err = errand.step(ctx)
+	}
+	if err != nil && r.last.State == stateIssued && !errors.Is(err, ErrUndecided) {
+		err = fmt.Errorf("%w (item %v): %w", ErrUndecided, r.last.ID, err)
+	}
+	if err != nil {
+		return Fate{}, err
+	}
+	w.first.Store(errand.wallet.first.Load())
+	evidence := fmt.Sprintf("/v1/batches/%d/items/%v", r.last.Height, r.last.ID)
+	return Fate{ID: r.last.ID, State: StateIncluded, Final: true, Expiry: r.last.body.Expiry(), Height: r.last.Height, Evidence: evidence}, nil
+}
+
+func (w *Wallet) checkPayment(p Payment) error {
+	switch {
+	case !w.chain:
+		return ErrNoChain
+	case len(w.relays) == 0:
+		return errors.New("the wallet has no relays")
+	case p.Item.Expiry != 0:
+		return errors.New("a payment has no expiry, since each of its items gets its own")
+	case p.Lifetime <= w.minLife || p.Lifetime > item.MaxLifetime:
+		return fmt.Errorf("a lifetime of %v, want over %v and at most %v", p.Lifetime, w.minLife, item.MaxLifetime)
+	}
+	_, err := p.Item.Encode()
+	return err
+}
+
+func (p Payment) statesNonce() bool { return p.Item.Nonce != 0 || p.ZeroNonce }
+
+// isMadeBy passes over the fee, so that a later call may offer another for the next item.
+func (p Payment) isMadeBy(body item.Body) bool {
+	it, issued := p.Item, body.Decode()
+	if it.Expiry, it.Fee = issued.Expiry, issued.Fee; !p.statesNonce() {
+		it.Nonce = issued.Nonce
+	}
+	same, _ := it.Encode() // the payment has been checked
+	return bytes.Equal(same, body)
+}
+
+// An errand is one call of Pay.
+type errand struct {
+	wallet  *Wallet // its own copy, so that it can leave a relay that other calls stay with
+	payment Payment
+	record  *record
+	own     item.ID // the last item that this call tried to issue
+}
+
+// step adds a page to the record, or finds that another process has.
+func (e *errand) step(ctx context.Context) error {
+	last := e.record.last
+	open := last.State == stateIssued
+	if (open || last.State == StateIncluded) && !e.payment.isMadeBy(last.body) {
+		// Another payment's item frees the name by ending as `never`.
+		if it := last.body.Decode(); !open || lifeLeft(last.body) > 0 || it.Network != e.wallet.network {
+			return fmt.Errorf("%w: item %v is %s, and pays %d from %v to %v with nonce %d on network %v", ErrNameTaken, last.ID, last.State, it.Amount, it.Sender, it.Target, it.Nonce, it.Network)
+		}
+	}
+	panels, err := e.wallet.panels()
+	switch {
+	case err != nil:
+		return err
+	case open:
+		return e.settle(ctx, panels)
+	}
+	if err := e.wallet.awaitRelay(ctx); err != nil {
+		return err
+	}
+	next := issueOf(e.nextItem())
+	e.own = next.ID
+	return e.record.add(next)
+}
+
+// nextItem keeps the nonce of the payment's earlier items, so that an application which refuses used nonces is a second guard.
+func (e *errand) nextItem() item.Body {
+	it := e.payment.Item
+	if last := e.record.last; last.body != nil && e.payment.isMadeBy(last.body) {
+		it.Nonce = last.body.Nonce()
+	} else if !e.payment.statesNonce() {
+		it.Nonce = NewNonce()
+	}
+	undated, _ := it.Encode() // the payment has been checked
+	it.Expiry = expiries.expiry(undated.ID(), e.payment.Lifetime)
+	body, _ := it.Encode()
+	return body
+}
+
+// settle sends the record's open item for as long as it lives and may be missing, and records its ending.
+func (e *errand) settle(ctx context.Context, panels []panel) error {
+	open, said := e.record.last, poll{}
+	if e.payment.OnItem != nil {
+		e.payment.OnItem(open.body)
+	}
+	c := courier{wallet: e.wallet, body: open.body, pause: patience}
+	for pause, polls := pollInterval, 0; ; pause, polls = min(pause+pause/8, mostPollPause), polls+1 {
+		// An earlier call may have got the item in, so that is asked first.
+		if (polls > 0 || open.ID == e.own) && !said.carried() && e.payment.isMadeBy(open.body) {
+			if err := c.sendIfDue(ctx); err != nil {
+				return err
+			}
+		}
+		if !wait.For(ctx, pause) {
+			return ctx.Err()
+		}
+		said = e.wallet.poll(ctx, panels, open.body)
+		if end, ok := said.ending(panels); ok {
+			open.State, open.Height = end.State, end.Height
+			err := e.record.add(open)
+			if err == nil && e.record.last.State == StateNever && open.ID == e.own && c.rejection != nil {
+				err = fmt.Errorf("%w, and another would fare no better: %w", ErrExpired, c.rejection)
+			}
+			return err
+		}
+		if pages := e.record.pages; e.record.read() != nil || e.record.pages > pages { // another process may know better nodes
+			return e.record.read()
+		}
+		if said.forgotten(panels) {
+			return ErrForgotten
+		}
+	}
+}
+
+// A courier takes one item to one relay after another, since a relay that accepts it may be lying.
+type courier struct {
+	wallet    *Wallet
+	body      item.Body
+	proven    Submission // once it has been sent
+	due       time.Time
+	pause     time.Duration
+	rejection error // unless some relay has ever answered otherwise
+}
+
+// sendIfDue fails only if the item can't be proven.
+func (c *courier) sendIfDue(ctx context.Context) (err error) {
+	w, first := c.wallet, c.proven.Body == nil
+	if time.Now().Before(c.due) || lifeLeft(c.body) <= w.minLife && !first || lifeLeft(c.body) <= 0 {
+		return nil
+	}
+	if !first {
+		w.first.Store((w.first.Load() + 1) % int64(len(w.relays)))
+	} else if c.proven, err = w.Prove(c.body.Decode()); err != nil {
+		return err
+	}
+	d := w.deliver(c.proven.bundle())
+	if _, err := d.submit(ctx); !d.rejectedByAll() {
+		c.rejection = nil
+	} else if w.complain(ctx, err); first {
+		c.rejection = d.failure()
+	}
+	c.due, c.pause = time.Now().Add(c.pause), min(2*c.pause, mostResendPause)
+	return nil
+}
+
+// awaitRelay returns once some relay could take an item. An item that is issued with none in reach, or by a clock that
+// is hours off, could be forgotten before the wallet can ask about it, and would then hold its payment up for ever.
+func (w *Wallet) awaitRelay(ctx context.Context) error {
+	for pause := pollInterval; ; pause = min(2*pause, maxPause) {
+		var unfit []error
+		for i := range w.relays {
+			at := (int(w.first.Load()) + i) % len(w.relays)
+			asking, cancel := context.WithTimeout(ctx, answerWithin+uploadTime)
+			status, err := w.relays[at].Status(asking)
+			cancel()
+			switch lead, url := item.TimeOf(time.Now()).Sub(status.Time), w.relays[at].URL(); {
+			case err != nil:
+				w.complain(ctx, err)
+			case status.Network != w.network:
+				unfit = append(unfit, fmt.Errorf("relay %s is of network %v, and not of %v", url, status.Network, w.network))
+			case !status.Ready:
+				w.complain(ctx, fmt.Errorf("relay %s is not ready: %s", url, status.NotReady))
+			case lead.Abs() > item.MaxLifetime:
+				unfit = append(unfit, fmt.Errorf("this machine's clock is %v off that of relay %s; set it, and try again", lead.Round(time.Second), url))
+			default:
+				w.first.Store(int64(at))
+				return nil
+			}
+		}
+		if err := errors.Join(unfit...); len(unfit) == len(w.relays) {
+			return err
+		} else if err != nil {
+			w.complain(ctx, err)
+		}
+		if !wait.For(ctx, pause) {
+			return fmt.Errorf("no relay was ready: %w", ctx.Err())
+		}
+	}
+}
+
+func (w *Wallet) complain(ctx context.Context, err error) {
+	if w.OnFailure != nil && ctx.Err() == nil {
+		w.OnFailure(err)
+	}
+}

@@ -1,0 +1,121 @@
+"""What has been issued for one payment, as docs/paying.md lays it out: a folder of numbered pages, which never change.
+
+Invariant: a page is written only by a process that has read all the pages before it, and only one process gets each number.
+So two can't both issue, and there is no lock for a kill or a pause to leave behind.
+"""
+
+import json
+import os
+import re
+import secrets
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from .answers import Json
+from .errors import Undecided
+from .items import Body
+
+FORMAT = 1
+MAX_NAME_BYTES = 80  # so that an escaped name is within the 255 that a file system allows
+
+
+@dataclass(frozen=True, slots=True)
+class Issue:
+    """One item of a payment's line, and how it ended. Lines count from 1."""
+
+    line: int
+    body: Body
+    state: Literal["issued", "included", "never"] = "issued"
+    height: int | None = None
+
+    @classmethod
+    def of(cls, written: Json) -> "Issue":
+        if (body := Body.fromhex(written["item"])).id != written["id"]:
+            raise ValueError(f"item {written['id']} is damaged")
+        return cls(written["line"], body, written["state"], written.get("height"))
+
+    def written(self) -> Json:
+        return {"line": self.line, "id": self.body.id, "item": self.body.hex(), "state": self.state} | ({"height": self.height} if self.height else {})
+
+    def may_follow(self, last: "Issue | None") -> bool:
+        if self.state == "issued":
+            return last is None or last.state == "never"
+        return self.state in ("included", "never") and last == Issue(self.line, self.body)
+
+
+class Record:
+    """The record of the payment with this name. `folder` must be on a disk that you won't lose or roll back, or the payment would be made again.
+
+    Any processes may use one payment's record at once, but each thread needs a `Record` of its own.
+    """
+
+    def __init__(self, folder: str | os.PathLike[str], name: str) -> None:
+        if not os.fspath(folder) or not 1 <= len(name.encode()) <= MAX_NAME_BYTES:
+            raise ValueError(f"a payment needs a folder, and a name of 1 to {MAX_NAME_BYTES} bytes; got {folder!r} and {name!r}")
+        # Capitals are escaped too, since some file systems take them for small letters.
+        self.path = Path(folder, re.sub(rb"[^a-z0-9_-]", lambda byte: b"%%%02X" % ord(byte[0]), name.encode()).decode())
+        self.lines: list[Issue] = []
+        """Each line's last issue, as of the last `read`."""
+        self._pages = 0
+        for made in self.path.parent, self.path:
+            made.mkdir(exist_ok=True)
+            _sync(made / "..")
+        self.read()
+
+    def read(self) -> bool:
+        """Takes in the new pages, and reports whether there were any. It syncs their names, since their writer may have been killed before it could."""
+        known = self._pages
+        newest = max((int(page.stem) for page in self.path.iterdir() if re.fullmatch(r"[0-9]+\.json", page.name)), default=0)
+        while self._pages < newest:
+            try:
+                page = json.loads(self._next_page.read_bytes())
+                if page["format"] != FORMAT or not page["issues"]:
+                    raise ValueError(f"it has format {page['format']} and {len(page['issues'])} issues, and this client reads format {FORMAT}")
+                self.lines = self._after([Issue.of(issue) for issue in page["issues"]])
+            except (OSError, ValueError, LookupError, TypeError) as error:
+                raise Undecided(f"the record can't be read at {self._next_page}: {error!r}") from error
+            self._pages += 1
+        _sync(self.path)
+        return newest > known
+
+    def add(self, issues: Sequence[Issue]) -> None:
+        """Writes the next page, unless another process has. Either way the record is then up to date, and on the disk."""
+        self._after(issues)
+        partial = self.path / f".{secrets.token_hex(16)}.partial"
+        try:
+            with partial.open("x") as file:
+                print(json.dumps({"format": FORMAT, "issues": [issue.written() for issue in issues]}), file=file, flush=True)
+                os.fsync(file.fileno())
+            with suppress(FileExistsError):
+                os.link(partial, self._next_page)
+        finally:
+            partial.unlink(missing_ok=True)
+        self.read()
+
+    def adopt(self, earlier: Sequence[Issue]) -> None:
+        """Begins an empty record with the last item that was signed in some other way for each line, and any ending that is known."""
+        if earlier and not self.lines:
+            self.add([*(Issue(issue.line, issue.body) for issue in earlier), *(issue for issue in earlier if issue.state != "issued")])
+
+    @property
+    def _next_page(self) -> Path:
+        return self.path / f"{self._pages + 1}.json"
+
+    def _after(self, issues: Sequence[Issue]) -> list[Issue]:
+        lines = dict(enumerate(self.lines, 1))
+        for issue in issues:
+            if not 1 <= issue.line <= len(lines) + 1 or not issue.may_follow(lines.get(issue.line)):
+                raise ValueError(f"item {issue.body.id} can't be {issue.state} at line {issue.line} now")
+            lines[issue.line] = issue
+        return list(lines.values())
+
+
+def _sync(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,273 @@
+"""`Wallet.pay` against a chain that includes an item 3 s after a relay took it or a halt ended, if the item lives so long."""
+
+import itertools
+import json
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import httpx
+import pytest
+from tidewater import (
+    Body,
+    Bundle,
+    CommandProver,
+    Fate,
+    Forgotten,
+    NameTaken,
+    Node,
+    NotPaid,
+    Payment,
+    Prover,
+    Record,
+    Undecided,
+    Wallet,
+)
+from tidewater.items import encode
+
+NETWORK = "01" * 8
+Handler = Callable[[httpx.Request], httpx.Response]
+
+
+class Encoder(Prover):
+    def _prove(self, payments: list[Payment]) -> bytes:
+        return b"".join(encode(payment, NETWORK, "02" * 32) for payment in payments) + b"proof"
+
+
+class Killed(BaseException):
+    pass
+
+
+def bodies_in(request: httpx.Request) -> tuple[Body, ...]:
+    return Bundle.from_bytes(request.content, int(request.url.params.get("items", 1))).bodies
+
+
+def stories(bodies: tuple[Body, ...]) -> httpx.Response:
+    told = [{"id": body.id, "state": "accepted"} for body in bodies]
+    return httpx.Response(200, json=told[0] if len(told) == 1 else {"items": told})
+
+
+def telling(request: httpx.Request, state: Callable[[str, int], str]) -> httpx.Response:
+    asked = [(Body.fromhex(q["body"]).id, Body.fromhex(q["body"]).expiry_ms) if "body" in q else (q["id"], q["expiry_ms"]) for q in json.loads(request.content)["items"]]
+    told = [(i, state(i, expiry)) for i, expiry in asked]
+    return httpx.Response(200, json={"items": [{"id": i, "state": s, "final": s in ("included", "never"), "height": 7 if s == "included" else None} for i, s in told]})
+
+
+class Ledger:
+    def __init__(self, relays: int = 4, halt: float = 0) -> None:
+        Path("genesis.json").write_text(json.dumps({"block_interval_ms": 2000, "relays": [{}] * relays, "builders": [{}] * 4, "segment_items": 100}))
+        self.taken: dict[str, tuple[Body, float]] = {}
+        self.uploads: list[tuple[tuple[Body, ...], str | None]] = []
+        self.resumes, self.on_upload = time.time() + halt, lambda _: None
+
+    def state(self, item: str, expiry_ms: int) -> str:
+        if item in self.taken and (due := max(self.taken[item][1], self.resumes) + 3) < expiry_ms / 1000 and time.time() >= due:
+            return "included"
+        return "never" if time.time() > max(expiry_ms / 1000, self.resumes) + 3 else "pending" if item in self.taken else "unseen"
+
+    def paid(self) -> list[Body]:
+        time.sleep(max(0, self.resumes - time.time()) + 240)
+        return [body for body, _ in self.taken.values() if self.state(body.id, body.expiry_ms) == "included"]
+
+    def __call__(self, request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/v1/status":
+            return httpx.Response(200, json={"network": NETWORK, "ready": True, "time_ms": int(1000 * time.time())})
+        if request.url.path == "/v1/fates":
+            return telling(request, lambda item, expiry: "pruned" if time.time() > max(expiry / 1000, self.resumes) + 2000 else self.state(item, expiry))
+        self.on_upload(bodies := bodies_in(request))
+        self.uploads.append((bodies, request.url.params.get("after")))
+        for body in bodies:
+            self.taken.setdefault(body.id, (body, time.time()))
+        self.on_upload(bodies)
+        return stories(bodies)
+
+    def liar(self, lie: str) -> Handler:
+        """It accepts every item, and passes it on only if the lie is that it is not included."""
+
+        def lying(request: httpx.Request) -> httpx.Response:
+            if request.url.path == "/v1/fates":
+                return telling(request, lambda *_: lie)
+            return stories(bodies_in(request)) if request.method == "POST" and lie in ("included", "pending") else self(request)
+
+        return lying
+
+    def turning_down(self, status: int, code: str, *, resends: bool = False, when: Callable[[tuple[Body, ...]], object] = bool) -> Handler:
+        """If it resends, it is a proxy that has lost another relay's success."""
+
+        def relay(request: httpx.Request) -> httpx.Response:
+            if request.url.path not in ("/v1/items", "/v1/bundles") or not when(bodies_in(request)):
+                return self(request)
+            if resends:
+                self(request)
+            return httpx.Response(status, json={"type": f"urn:tidewater:problem:{code}", "code": code})
+
+        return relay
+
+
+def unreachable(_: httpx.Request) -> httpx.Response:
+    raise httpx.ConnectError("refused")
+
+
+def nodes(kind: str, *handlers: Handler) -> list[Node]:
+    return [Node(f"{kind}{i}", http=httpx.Client(transport=httpx.MockTransport(handler), trust_env=False)) for i, handler in enumerate(handlers)]
+
+
+def pay(*relays: Handler, payments: tuple[Payment, ...] = (Payment(amount=250),), timeout: float = 3000, name: str = "Invoice/17", **others: Any) -> list[Fate]:
+    return Wallet(nodes("relay", *relays), **others).pay_all(Record("payments", name), payments, prover=Encoder(), genesis="genesis.json", timeout=timeout)
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def test_a_payment_outlasts_a_halt_and_is_remembered_for_ever() -> None:
+    ledger = Ledger(halt=900)
+    (fate,) = pay(ledger)
+    first, second = (body for body, _ in ledger.taken.values())
+    assert ledger.paid() == [second] and fate.id == second.id and first.nonce == second.nonce != 0
+    assert pay(unreachable) == [fate]
+    assert json.loads(Path("payments/%49nvoice%2F17/4.json").read_text()) == {
+        "format": 1, "issues": [{"line": 1, "id": second.id, "item": second.hex(), "state": "included", "height": 7}],
+    }  # fmt: skip
+
+
+def killed_at(fatal: int, monkeypatch: pytest.MonkeyPatch) -> bool:
+    ledger, steps, synced, link = Ledger(halt=120), itertools.count(), set[str](), os.link
+
+    def step() -> None:
+        if next(steps) == fatal:
+            raise Killed
+
+    def sync(descriptor: int) -> None:
+        step()
+        if (record := Path("payments", str(fatal))).exists() and os.path.samestat(os.fstat(descriptor), record.stat()):
+            synced.update(issue["id"] for page in record.glob("*.json") for issue in json.loads(page.read_text())["issues"])
+
+    def upload(bodies: tuple[Body, ...]) -> None:
+        step()
+        assert bodies[0].id in synced, "a power cut could take the item from the record"
+
+    ledger.on_upload = upload
+    with monkeypatch.context() as patched:
+        patched.setattr(os, "fsync", sync)
+        patched.setattr(os, "link", lambda *paths: link(*paths) or step())
+        with suppress(Killed):
+            pay(ledger, name=str(fatal))
+        pay(ledger, name=str(fatal)) if (killed := next(steps) > fatal) else None
+    assert len(ledger.paid()) == 1
+    return killed
+
+
+def test_a_wallet_that_is_killed_at_any_step_pays_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    assert next(fatal for fatal in itertools.count() if not killed_at(fatal, monkeypatch)) > 20
+
+
+def test_a_process_that_is_overtaken_issues_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+    ledger, link = Ledger(), os.link
+
+    def paused(*paths: Path) -> None:
+        monkeypatch.setattr(os, "link", link)
+        pay(ledger)
+        link(*paths)
+
+    monkeypatch.setattr(os, "link", paused)
+    assert [fate.id for fate in pay(ledger)] == list(ledger.taken)
+
+
+@pytest.mark.parametrize(("status", "code"), [(429, "over_rating"), (429, "fee_too_low"), (422, "declined"), (422, "expired"), (422, "expires_too_soon")])
+def test_behind_a_proxy_that_resends_a_payment_is_made_once(status: int, code: str) -> None:
+    ledger = Ledger()
+    assert [fate.id for fate in pay(ledger.turning_down(status, code, resends=True))] == list(ledger.taken)
+
+
+def test_a_payment_whose_fate_is_forgotten_stops() -> None:
+    ledger = Ledger()
+    with pytest.raises(Undecided):
+        pay(ledger, timeout=1)
+    time.sleep(3600)
+    for _ in range(2):
+        with pytest.raises(Forgotten):
+            pay(ledger)
+    assert [fate.id for fate in pay(ledger, trusted=nodes("archive", ledger.liar("included")))] == list(ledger.taken)
+
+
+@pytest.mark.parametrize("lie", ["never", "included", "pruned", "pending", "unseen"])
+@pytest.mark.parametrize("halt", [0, 150])
+@pytest.mark.parametrize("builders", [False, True])
+def test_no_liars_within_the_fault_model_change_a_payment(lie: str, halt: float, builders: bool) -> None:
+    ledger = Ledger(relays=20, halt=halt)
+    liar = ledger.liar(lie)
+    fates = pay(liar, ledger, builders=nodes("builder", liar, ledger, ledger)) if builders else pay(liar, liar, ledger, ledger, ledger)
+    assert [fate.id for fate in fates] == [body.id for body in ledger.paid()]
+
+
+@pytest.mark.parametrize("seats", [4, 10])
+def test_a_liar_is_not_believed_for_lack_of_others(seats: int) -> None:
+    ledger = Ledger(relays=seats)
+    with pytest.raises(Undecided):
+        pay(ledger.liar("never"), ledger if seats == 4 else unreachable, timeout=300)
+    assert len(ledger.taken) == 1
+
+
+def test_nothing_is_issued_that_could_not_be_followed() -> None:
+    ledger = Ledger(relays=10)
+    with pytest.raises(ValueError, match="relays: 1 of 2"):
+        pay(ledger)
+    with pytest.raises(NotPaid):
+        pay(unreachable, unreachable, timeout=60)
+    with pytest.raises(ValueError, match="key file"):
+        Wallet(nodes("relay", ledger, ledger)).pay(Record("payments", "1"), Payment(), prover=CommandProver("genesis.json"), genesis="genesis.json")
+    assert not list(Path("payments").glob("*/*"))
+
+
+def test_a_name_is_one_payments() -> None:
+    ledger = Ledger()
+    with pytest.raises(Undecided):
+        pay(ledger, timeout=1)
+    for _ in range(3):  # while it lives, before its ending is recorded, and after
+        with pytest.raises(NameTaken):
+            pay(ledger, payments=(Payment(amount=251),))
+        assert len(ledger.paid()) == 1
+
+
+def test_no_damage_to_a_record_pays_twice() -> None:
+    ledger = Ledger(halt=150)
+    pay(ledger, name="1")
+    Path("payments/1/4.json").unlink()
+    issued = (page := Path("payments/1/3.json")).read_bytes()
+    for damaged in b"", *(issued[:at] + bytes([issued[at] ^ 1]) + issued[at + 1 :] for at in range(len(issued))):
+        page.write_bytes(damaged)
+        with pytest.raises(Undecided):
+            pay(ledger, name="1")
+    page.write_bytes(issued)
+    Path("payments/1/2.json").unlink()
+    with pytest.raises(Undecided):
+        pay(ledger, name="1")
+    assert len(ledger.taken) == 2
+
+
+LINES = tuple(Payment(amount=amount) for amount in range(250))
+
+
+@pytest.mark.parametrize("most", [100, 30, 1])
+def test_lines_go_in_order_in_bundles_that_the_relays_take(most: int) -> None:
+    ledger = Ledger(halt=150)
+    fates = pay(ledger.turning_down(413, "oversized", when=lambda bodies: len(bodies) > most), payments=LINES)
+    paid = ledger.paid()
+    assert [body.id for body in paid] == [fate.id for fate in fates] and [body.amount for body in paid] == list(range(250))
+    assert [body.nonce for body in paid] == sorted({body.nonce for body in paid})
+    assert all(after == (paid[bodies[0].amount - 1].id if bodies[0].amount else None) for bodies, after in ledger.uploads if bodies[0] in paid)
+
+
+def test_no_line_is_paid_behind_one_that_every_relay_rejects() -> None:
+    ledger = Ledger()
+    relay = ledger.turning_down(422, "declined", when=lambda bodies: any(body.amount == 123 for body in bodies))
+    with pytest.raises(NotPaid, match="declined"):
+        pay(relay, relay, payments=LINES)
+    assert [issue.state for issue in Record("payments", "Invoice/17").lines] == ["included"] * 123 + ["never"] * 127
+    pay(relay, relay, payments=(*LINES[:123], Payment(amount=999), *LINES[124:]))
+    assert [body.amount for body in ledger.paid()] == [*range(123), 999, *range(124, 250)]

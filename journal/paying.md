@@ -1,0 +1,57 @@
+# One call that pays
+
+**The problem.** In a halt of 300 s, 159 of 216 payments expired, and each needed its payer to sign again. Doing that safely took a recipe of 89 lines, or 166 in bulk.
+Both recipes stopped at the first expiry, and both signed again on one node's `never`. So one lying relay could make them pay twice. [docs/paying.md](../docs/paying.md) has the call that replaces them.
+
+## The record
+
+| option | |
+| --- | --- |
+| SQLite, as the recipes had | Go's client would need a database, and a paused process would hold the lock. |
+| one file, appended to under a lock | The same lock, and a torn last line looks like damage. |
+| the item with its proof | 131 KB for each item, where the item has 107 to 512 bytes. And the loser of a race has signed an item that is in no record. |
+| **numbered pages, each made by a hard link, with the item alone** | Chosen. The link is a compare-and-swap. An item is recorded first and signed afterwards, and the same bytes are signed again after a kill. |
+
+A reader syncs the folder too. Otherwise it could send an item whose writer was killed between the link and the sync, and a power cut could then take the page.
+Each page has the item's ID. Without it, a flipped bit in the item asks about another item, which is truly `never`.
+
+## Whose `never`
+
+| option | |
+| --- | --- |
+| verify it | Builders' denials have MACs for one relay, so a wallet can check none. It could fetch and verify every batch of the item's life: 660 MB at the rated load, with a verifier that Python lacks. |
+| one node's word | A lying relay passes the item on and says `never`, as often as it likes. |
+| every node that the wallet has | One dead relay stops all payments, and a wallet with one address is as before. |
+| **more nodes than may lie** | Chosen: a third of the builders' seats, over a tenth of the relays' seats, or one node that the caller names as trusted. |
+
+Roles come from the caller, since a relay can call itself a builder. Counts come from the seats in genesis, since only nodes could say which are taken.
+**That has a price.** A wallet with one address works only on a network of up to 9 relay seats, unless it trusts that address. And if genesis gets thousands of spare seats, only trusted nodes will do, until wallets verify the roster or builders sign a `never`. A quorum's signed `never` would let one address be enough.
+
+`included` needs as many, or a liar could drop the item and have it recorded as paid. A liar's `pending` is met by sending to the next relay whenever another node lacks the item.
+
+## What else could hold a payment up for ever
+
+An item whose fate is pruned blocks its name, so the call issues none while no relay is ready, or by a clock that is over 120 s off.
+It still can't save a payer that is cut off for 33 minutes just after it has issued. Recording "not sent yet" would be no help, since a kill can come between the send and the record.
+
+The call stops if every relay rejected an item at every try, once that item is `never`. Otherwise a declined payment would be signed for ever. Refusals for load, `fee_too_low` among them, never stop it.
+
+## The seam for signed orders
+
+An order is one signature over a payment's terms and a far deadline, from which its holder proves short items. It is not built. The call needs three things from a signer, and an order can give each:
+
+| the call needs | from a key, today | from an order |
+| --- | --- | --- |
+| the terms, with network and sender | `Payment.Item`; Python's `_sample` | the order's own, with the nonce stated |
+| the next expiry | `errand.nextItem`; `Errand._issue` | the same, but never past the deadline. With too little time left, the call ends as not paid |
+| a proof of a recorded item | `courier.sendIfDue`; `Courier._send` | the prover, with the order's signature as its private input |
+
+The record needs no change: it holds no signature, and all items of a payment already have one nonce. An order's name should be its hash, so that nobody can pay it under two names.
+
+**Open for orders: a restored record.** A copy that ends at an item which became `never` issues again, though a later item was included. The nonce lets an application refuse the second.
+Expiries on a grid from the first item's would let the wallet ask about every item that it could have issued. But a wallet that was away for over 33 minutes could then never go on, even after a recorded `never`. That was not tried.
+
+## What the bulk recipe lost
+
+It used to pay the expired lines of a file while other lines' fates were forgotten. The call issues nothing while any fate of its record is forgotten.
+It also made bundles smaller from run to run. The call cuts a bundle in ten as soon as a relay turns down its size or one of its items, and sends the same items again.
