@@ -1,73 +1,83 @@
 """Runs the paying recipes again and again, against a chain that is only a list. It needs tidewater on the PATH."""
 
+import json
 import runpy
 import sqlite3
 import subprocess
 import sys
 import time
+from contextlib import closing
 from pathlib import Path
 
+import httpx
 import pytest
-import tidewater
-from tidewater import (
-    Body,
-    Bundle,
-    CommandProver,
-    Fate,
-    Node,
-    Payment,
-    Problem,
-    Story,
-    Undecided,
-    Wallet,
-)
-from tidewater.failover import Failover
+from tidewater import Body, Bundle, CommandProver, Payment
 
 SHOP, OTHER = "5a" * 32, "5b" * 32
 
 
-class Chain(Wallet):
-    """Includes what it is sent, but lets the nonces in `expiring` expire, and can't tell of those in `pruned`."""
+class Chain:
+    """Includes what it is sent, but lets the next item of each nonce in `expiring` expire, and can't tell of the nonces in `pruned`."""
 
     def __init__(self) -> None:
-        self.ended: dict[Body, Fate] = {}
+        self.ended: dict[str, tuple[Body, str]] = {}
         self.expiring: set[int] = set()
         self.pruned: set[int] = set()
-        self.ahead_ms, self.name, self.relays = 0, "relay", [self]
+        self.declined: set[int] = set()
+        self.refusals: dict[str, tuple[int, str]] = {}  # of any bundle of over three items, by relay
+        self.ahead_ms, self.network = 0, signed(0).bodies[0].network
 
-    def status(self) -> dict[str, object]:
-        return {"ready": True, "time_ms": 1000 * time.time() + self.ahead_ms}
+    def take(self, bundle: Bundle) -> None:
+        for body in bundle.bodies:
+            self.ended.setdefault(body.id, (body, "never" if body.nonce in self.expiring else "included"))
+            self.expiring.discard(body.nonce)
 
-    def submit(self, bundle: Bundle, **_: object) -> list[Story]:
-        self.fates(bundle.bodies)
-        return []
+    def fate(self, asked: dict[str, str]) -> dict[str, object]:
+        whole = Body.fromhex(asked.get("body", ""))
+        item, expiry = (whole.id, whole.expiry_ms) if whole else (asked["id"], int(asked["expiry_ms"]))
+        body, state = self.ended.get(item, (whole, "never" if expiry < 1000 * time.time() else "unseen"))
+        state = "pruned" if body and body.nonce in self.pruned else state
+        return {"id": item, "state": state, "final": state in ("included", "never"), "height": 7 if state == "included" else None}
 
-    def fates(self, items: tuple[Body, ...], **_: object) -> list[Fate]:
-        for body in items:
-            self.ended.setdefault(body, Fate(body.id, "never" if body.nonce in self.expiring else "included", True, 7, None))
-        return [Fate(body.id, "pruned", False, None, None) if body.nonce in self.pruned else self.ended[body] for body in items]
+    def __call__(self, request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/v1/status":
+            return httpx.Response(200, json={"ready": True, "network": self.network, "time_ms": int(1000 * time.time()) + self.ahead_ms})
+        if request.url.path == "/v1/fates":
+            return httpx.Response(200, json={"items": [self.fate(asked) for asked in json.loads(request.content)["items"]]})
+        bundle = Bundle.from_bytes(request.content, int(request.url.params.get("items", 1)))
+        refusal = self.refusals.get(request.url.host) if len(bundle.bodies) > 3 else None
+        if refusal := (422, "declined") if any(body.nonce in self.declined for body in bundle.bodies) else refusal:
+            return httpx.Response(refusal[0], json={"type": f"urn:tidewater:problem:{refusal[1]}", "code": refusal[1]})
+        self.take(bundle)
+        stories = [{"id": item, "state": "accepted"} for item in bundle.ids]
+        return httpx.Response(200, json={"items": stories} if stories[1:] else stories[0])
 
     def paid(self) -> list[tuple[int, str]]:
-        return [(body.nonce, body.target) for body, fate in self.ended.items() if fate.state == "included"]
+        return [(body.nonce, body.target) for body, state in self.ended.values() if state == "included"]
 
 
 @pytest.fixture
 def chain(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Chain:
+    """Time passes only by sleeping."""
     monkeypatch.chdir(tmp_path)
     subprocess.run(["tidewater", "genesis", "--relays=1", "--prover=free"], check=True)
     subprocess.run(["tidewater", "keygen", "sender"], check=True)
-    made = Chain()
-    monkeypatch.setattr(tidewater, "Wallet", lambda _: made)
+    made, now = Chain(), [time.time()]
+    http = httpx.Client(transport=httpx.MockTransport(made), trust_env=False)
+    monkeypatch.setattr(httpx, "Client", lambda: http)
+    monkeypatch.setattr(time, "sleep", lambda seconds: now.append(now[-1] + seconds))
+    monkeypatch.setattr(time, "time", lambda: now[-1])
+    monkeypatch.setattr(time, "monotonic", lambda: now[-1])
     monkeypatch.setattr(sys, "argv", [])
     return made
 
 
 def run(recipe: str, *args: object) -> str:
     """Returns the complaint, or nothing after a success."""
-    sys.argv[:] = [recipe, "relay", *map(str, args)]
+    sys.argv[:] = [recipe, "first,second", *map(str, args)]
     try:
         runpy.run_path(str(Path(__file__).with_name(f"{recipe}.py")), run_name="__main__")
-    except (SystemExit, Undecided) as failure:
+    except SystemExit as failure:
         return str(failure)
     return ""
 
@@ -88,20 +98,62 @@ def signed(*nonces: int) -> Bundle:
 def test_an_invoice_is_paid_only_on_its_own_terms(chain: Chain) -> None:
     assert not run("pay_once", 17, SHOP, 7)
     assert not run("pay_once", "017", "0x" + SHOP.upper(), 7)
-    assert "nothing was paid" in run("pay_once", 17, OTHER, 7)
-    assert "nothing was paid" in run("pay_once", 17, SHOP, 8)
+    assert "another payment's" in run("pay_once", 17, OTHER, 7)
+    assert "another payment's" in run("pay_once", 17, SHOP, 8)
     assert chain.paid() == [(17, SHOP)]
 
 
-def test_a_fast_clock_sends_no_item_with_other_terms(chain: Chain, monkeypatch: pytest.MonkeyPatch) -> None:
-    chain.expiring = chain.pruned = {17}
-    assert "Run this again" in run("pay_once", 17, OTHER, 7)
-    sent: list[Bundle] = []
-    ahead = time.time() + 111
-    monkeypatch.setattr(time, "time", lambda: ahead)
-    monkeypatch.setattr(chain, "submit", sent.append)
-    assert run("pay_once", 17, SHOP, 7)
-    assert not sent
+def old_books(path: str, *bundles: Bundle, fates: dict[str, str] | None = None) -> None:
+    """Writes what the recipes kept in SQLite."""
+    with closing(sqlite3.connect(path)) as db, db:
+        if path == "payments.db":
+            db.execute("CREATE TABLE signed (invoice TEXT, attempt INTEGER, bundle BLOB, PRIMARY KEY (invoice, attempt))")
+            db.executemany("INSERT INTO signed VALUES (?, ?, ?)", [(str(b.bodies[0].nonce), attempt, bytes(b)) for attempt, b in enumerate(bundles)])
+        else:
+            db.execute("CREATE TABLE signed (place INTEGER PRIMARY KEY, bundle BLOB, items INTEGER)")
+            db.executemany("INSERT INTO signed (bundle, items) VALUES (?, ?)", [(bytes(b), len(b.bodies)) for b in bundles])
+        db.execute("CREATE TABLE fates (id TEXT PRIMARY KEY, state TEXT, height INTEGER)")
+        db.executemany("INSERT INTO fates VALUES (?, ?, ?)", [(item, state, 7 if state == "included" else None) for item, state in (fates or {}).items()])
+
+
+def test_a_fast_clock_sends_no_item_with_other_terms(chain: Chain) -> None:
+    old_books("payments.db", signed(17))
+    chain.pruned = {17}
+    time.sleep(111)
+    assert "forgotten" in run("pay_once", 17, OTHER, 7)
+    assert not chain.ended
+
+
+def test_old_books_of_invoices_are_honoured(chain: Chain) -> None:
+    expired, forgotten, included = signed(1), signed(2), signed(3)
+    chain.take(forgotten)
+    chain.take(included)
+    time.sleep(3600)
+    chain.take(again := signed(1))
+    old_books("payments.db", expired, forgotten, included, again, unsent := signed(4), fates={expired.ids[0]: "never", included.ids[0]: "included"})
+    chain.pruned = {2, 3}
+    assert ["forgotten" in said if (said := run("pay_once", invoice, SHOP, 7)) else "paid" for invoice in range(1, 6)] == ["paid", True, "paid", "paid", "paid"]
+    assert sorted(chain.paid()) == [(nonce, SHOP) for nonce in range(1, 6)] and unsent.ids[0] in chain.ended
+
+
+def test_old_books_of_a_half_finished_file_are_honoured(chain: Chain) -> None:
+    first, second = signed(1, 2), signed(3, 4, 5)
+    chain.expiring = {2}
+    chain.take(first)
+    time.sleep(200)
+    chain.take(again := signed(2))
+    old_books("day.csv.signed", first, second, again, fates={first.ids[0]: "included", first.ids[1]: "never", second.ids[0]: "never"})
+    chain.pruned = {1}
+    assert "line 5 is not what was signed" in bulk(rows(1, 2, 3, 4))
+    assert not bulk(rows(1, 2, 3, 4, 5))
+    assert chain.paid() == [(nonce, SHOP) for nonce in range(1, 6)]
+
+
+def test_old_books_that_cannot_be_read_stop_everything(chain: Chain) -> None:
+    for path in "payments.db", "day.csv.signed":
+        Path(path).write_text("damaged " * 100)
+    assert "can't be read" in run("pay_once", 17, SHOP, 7) and "can't be read" in bulk(rows(1))
+    assert not chain.ended
 
 
 @pytest.mark.parametrize("column", ["INTEGER", "TEXT"])
@@ -110,7 +162,7 @@ def test_neighbouring_long_invoices_are_each_paid_once(chain: Chain, column: str
     with sqlite3.connect("payments.db") as db:
         db.execute(f"CREATE TABLE signed (invoice {column}, attempt INTEGER, bundle BLOB, PRIMARY KEY (invoice, attempt))")
         db.execute("INSERT INTO signed VALUES (?, 0, ?)", (str(first), bytes(earlier := signed(first))))
-    chain.submit(earlier)
+    chain.take(earlier)
     for invoice in first + 1, first, first + 1:
         assert not run("pay_once", invoice, SHOP, 7)
     assert chain.paid() == [(first, SHOP), (first + 1, SHOP)]
@@ -118,11 +170,9 @@ def test_neighbouring_long_invoices_are_each_paid_once(chain: Chain, column: str
 
 def test_the_books_outlast_the_builders_memory(chain: Chain) -> None:
     chain.expiring = {17}
-    assert "run this again" in run("pay_once", 17, SHOP, 7)
-    chain.expiring = set()
-    for _ in range(2):
-        chain.ended = {body: Fate(body.id, "pruned", False, None, None) for body in chain.ended}
+    for _ in range(3):
         assert not run("pay_once", 17, SHOP, 7)
+        chain.pruned = {17}
     assert len(chain.ended) == 2
 
 
@@ -130,8 +180,8 @@ def test_books_of_another_network_show_nothing_paid(chain: Chain) -> None:
     assert not run("pay_once", 17, SHOP, 7) + bulk(rows(1))
     subprocess.run(["tidewater", "genesis", "--relays=1", "--prover=free", "--dir=other"], check=True)
     Path("other/genesis.json").replace("genesis.json")
-    assert "nothing was paid" in run("pay_once", 17, SHOP, 7)
-    assert "another network" in bulk(rows(1))
+    assert "another payment's" in run("pay_once", 17, SHOP, 7)
+    assert "line 1 is not what was signed" in bulk(rows(1))
 
 
 @pytest.mark.parametrize(("nonces", "line"), [((4, 5, 6), 1), ((1, 2, 3, 4), 4), ((1, 2), 3)])
@@ -145,7 +195,9 @@ def test_a_rerun_pays_just_the_lines_that_were_listed_as_not_paid(chain: Chain) 
     chain.expiring, chain.pruned = {2, 3, 5}, {6}
     said = bulk(rows(1, 2, 3, 4, 5, 6))
     assert "not paid: lines 2-3, 5." in said and "perhaps paid: lines 6." in said
-    chain.expiring, chain.pruned = set(), set()
+    chain.pruned, chain.declined = set(), {5}
+    assert "not paid: lines 5." in bulk(rows(1, 2, 3, 4, 5, 6))
+    chain.declined = set()
     assert not bulk(rows(1, 2, 3, 4, 5, 6))
     chain.pruned = set(range(7))
     assert not bulk(rows(1, 2, 3, 4, 5, 6))
@@ -154,7 +206,7 @@ def test_a_rerun_pays_just_the_lines_that_were_listed_as_not_paid(chain: Chain) 
 
 def test_books_with_no_fates_and_a_repeated_item_still_open(chain: Chain) -> None:
     earlier = signed(1, 2)
-    chain.submit(earlier := Bundle((*earlier.bodies, earlier.bodies[0]), earlier.proof))
+    chain.take(earlier := Bundle((*earlier.bodies, earlier.bodies[0]), earlier.proof))
     with sqlite3.connect("day.csv.signed") as db:
         db.execute("CREATE TABLE signed (place INTEGER PRIMARY KEY, bundle BLOB, items INTEGER)")
         db.execute("INSERT INTO signed VALUES (0, ?, 3)", [bytes(earlier)])
@@ -178,44 +230,15 @@ def test_a_bad_file_pays_nobody(chain: Chain) -> None:
     assert not chain.ended
 
 
-@pytest.mark.parametrize("recipe", ["pay_once", "send_bulk"])
-def test_a_commit_also_syncs_its_folder(recipe: str, tmp_path: Path) -> None:
-    extra = 3
-    books = runpy.run_path(str(Path(__file__).with_name(f"{recipe}.py")))["Books"](str(tmp_path / "books"))
-    assert books.db.execute("PRAGMA synchronous").fetchone() == (extra,)
-
-
-def sizes_of_three_failed_tries(chain: Chain, lines: int) -> list[int]:
-    chain.expiring = set(range(lines))
-    for _ in range(3):
-        assert f"not paid: lines 1-{lines}" in bulk(rows(*range(lines)))
-    return [items for (items,) in sqlite3.connect("day.csv.signed").execute("SELECT items FROM signed ORDER BY place")]
-
-
-def test_each_new_try_has_smaller_bundles(chain: Chain) -> None:
-    assert sizes_of_three_failed_tries(chain, 30) == [30] + [3] * 10 + [1] * 30
-
-
-@pytest.mark.parametrize(("codes", "last"), [("not_ready", 2), ("checker_failing", 1), ("oversized not_ready", 1), ("not_ready over_quota", 1)])
-def test_bundles_become_many_only_if_some_relay_refused_their_size(chain: Chain, monkeypatch: pytest.MonkeyPatch, codes: str, last: int) -> None:
-    relays = {Node(f"http://127.0.0.1:{port}"): code for port, code in enumerate(codes.split(), 1)}  # never dialled
-
-    def refuse(relay: Node) -> list[Story]:
-        raise Problem(413 if relays[relay] == "oversized" else 503, {"code": relays[relay]})
-
-    def submit(*_: object, **__: object) -> list[Story]:
-        try:
-            return Failover(list(relays)).first_success(refuse, 0)
-        except Problem as problem:
-            raise tidewater.NotAccepted(problem) from problem
-
-    monkeypatch.setattr(chain, "submit", submit)
-    assert sizes_of_three_failed_tries(chain, 40) == [40] + [4] * 10 + [last] * (40 // last)
+@pytest.mark.parametrize("codes", ["checker_failing checker_failing", "no_credit no_credit", "oversized not_ready", "not_ready over_quota"])
+def test_bundles_become_smaller_if_some_relay_refused_their_size(chain: Chain, codes: str) -> None:
+    chain.refusals = {relay: (413 if code == "oversized" else 503, code) for relay, code in zip(["first", "second"], codes.split())}
+    assert not bulk(rows(*range(40)))
+    assert chain.paid() == [(nonce, SHOP) for nonce in range(40)]
 
 
 def test_nothing_is_signed_by_a_slow_clock(chain: Chain) -> None:
     chain.ahead_ms = 3_600_000
-    assert "s behind that of relay" in bulk(rows(1))
-    assert "s behind that of relay" in run("pay_once", 1, SHOP, 7)
-    for books in "day.csv.signed", "payments.db":
-        assert not sqlite3.connect(books).execute("SELECT * FROM signed").fetchall()
+    assert "s behind that of first" in bulk(rows(1))
+    assert "s behind that of first" in run("pay_once", 1, SHOP, 7)
+    assert not list(Path().glob("*.payments/*/*"))

@@ -19,7 +19,7 @@ from types import SimpleNamespace
 import httpx
 import pytest
 import tidewater
-from tidewater import CommandProver, Node, Payment, Wallet
+from tidewater import CommandProver, Node, Payment, Record, Wallet
 
 HERE = Path(__file__).parent
 REPO = HERE.parent.parent
@@ -136,6 +136,70 @@ def test_a_payer_signs_again_for_an_item_that_reached_no_relay(net, proxy):
     subprocess.run([sys.executable, HERE / "pay_once.py", proxy.relay, "17", shop, "250"], timeout=PATIENCE_S, check=True)
     assert [fate.state for fate in Wallet(proxy.relay).wait(unsent)] == ["never"]
     assert chain(net, shop) == [17]
+
+
+@contextmanager
+def resending(relay: str):
+    """A proxy that loses a relay's answer to each submission, and passes on a second relay's rejection."""
+
+    class Resender(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            with suppress(OSError, httpx.HTTPError):  # its client may have been killed
+                body = self.rfile.read(int(self.headers["Content-Length"] or 0))
+                answer = httpx.request(self.command, f"http://{relay}{self.path}", content=body, trust_env=False)
+                if self.path.startswith("/v1/items?"):
+                    answer = httpx.Response(422, json={"type": "urn:tidewater:problem:declined", "code": "declined", "status": 422})
+                self.send_response_only(answer.status_code)
+                self.end_headers()
+                self.wfile.write(answer.content)
+
+        do_POST = do_GET
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Resender) as server:
+        Thread(target=server.serve_forever).start()
+        try:
+            yield f"127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("proxy", ["round-robin"], indirect=True)
+def test_the_command_and_the_recipe_share_a_record_behind_a_proxy_that_resends(net, proxy):
+    shop = os.urandom(32).hex()
+    subprocess.run(["tidewater", "keygen", "sender"], check=True)
+    with resending(proxy.relay) as front, ThreadPoolExecutor(12) as pool:
+        runs = []
+        for invoice in "1", "2", "3":
+            recipe = [sys.executable, HERE / "pay_once.py", front, invoice, shop, "250"]
+            command = ["tidewater", "submit", "--until-included", "--sender=sender.key", f"--relay={front}", f"--name={invoice}", f"--nonce={invoice}", f"--target={shop}", "--amount=250"]
+            for payer in {"1": [recipe], "2": [command], "3": []}[invoice]:  # each begins a record for the other
+                with running(*payer) as process:
+                    until(Path("sender.key.payments", invoice, "1.json").exists)
+                    process.kill()
+            runs += [pool.submit(subprocess.check_output, payer, text=True, timeout=PATIENCE_S) for payer in (recipe, command) * 2]
+        assert len({run.result().splitlines()[-1] for run in runs}) == 3
+    assert sorted(chain(net, shop)) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("proxy", ["round-robin"], indirect=True)
+def test_payments_outlast_a_halt_that_is_longer_than_a_life(net, proxy):
+    shop = os.urandom(32).hex()
+    subprocess.run(["tidewater", "keygen", "sender"], check=True)
+    wallet, prover = Wallet(proxy.relay, ack="logged"), CommandProver("genesis.json", "sender.key")
+    command = ["tidewater", "submit", "--until-included", "--sender=sender.key", f"--relay={proxy.relay}", "--name=go", "--nonce=0", f"--target={shop}", "--lifetime=6s"]
+    with ThreadPoolExecutor() as pool:
+        with killed(net, 6), killed(net, 7):
+            lines = [Payment(nonce=nonce, target=shop) for nonce in range(1, 21)]
+            runs = [
+                pool.submit(subprocess.run, command, check=True, timeout=PATIENCE_S),
+                pool.submit(wallet.pay_all, Record("sender.key.payments", "python"), lines, prover=prover, genesis="genesis.json", lifetime=6, timeout=PATIENCE_S),
+            ]
+            until(lambda: len(list(Path().glob("sender.key.payments/*/1.json"))) == 2)
+            time.sleep(10)
+        for run in runs:
+            run.result()
+    assert all(Path("sender.key.payments", name, "4.json").exists() for name in ("go", "python"))  # each has issued again
+    assert sorted(chain(net, shop)) == list(range(21))
 
 
 def test_bundles_keep_their_order_though_their_relay_is_killed(net, proxy):
