@@ -45,7 +45,7 @@ type Payment struct {
 // Pay gets a payment included exactly once, however often it is called with that name, killed, or run twice at once. It returns the included item's fate.
 //
 // It records each item before it signs it, and issues another only once the last one's fate is a final `never`. So it outlasts any halt, until ctx ends.
-// It takes no refusal for proof, and believes an ending only from a node in [Wallet.Trusted], from over a third of the builders, or from
+// It takes no refusal for proof, and believes an ending only from a node in [Wallet.Trusted], from a third of the builders, or from
 // over a tenth of the relays. docs/paying.md has the record's format, and all that the call trusts.
 //
 // After any error it is safe to call Pay again. ErrExpired means that nothing is paid: every relay rejected the item, and it has ended.
@@ -180,8 +180,9 @@ func (e *errand) settle(ctx context.Context, panels []panel) error {
 			}
 			return err
 		}
-		if pages := e.record.pages; e.record.read() != nil || e.record.pages > pages { // another process may know better nodes
-			return e.record.read()
+		pages := e.record.pages
+		if err := e.record.read(); err != nil || e.record.pages > pages { // another process may know better nodes
+			return err
 		}
 		if said.forgotten(panels) {
 			return ErrForgotten

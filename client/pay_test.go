@@ -149,7 +149,7 @@ func within(t *testing.T, limit time.Duration) context.Context {
 
 func wantPaidOnce(t *testing.T, l *ledger, w *Wallet, p Payment) {
 	t.Helper()
-	fate, err := w.Pay(within(t, 100*time.Hour), p)
+	fate, err := w.Pay(within(t, max(0, time.Until(l.resumes))+5*time.Minute), p)
 	if paid := l.paid(); err != nil || paid != 1 || fate.Height != 7 {
 		t.Fatalf("%d items are included, and the wallet says %+v, %v", paid, fate, err)
 	}
@@ -215,9 +215,14 @@ func TestAWalletThatIsKilledAtAnyStepPaysOnce(t *testing.T) {
 func TestProcessesThatShareARecordIssueOneItem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, p := ledgerOf(4, 4, 5*time.Minute), invoice(t)
-		slow := text.Writer{Link: os.Link, Sync: func(*os.File) error { time.Sleep(3 * time.Second); return nil }} // all are about to write before any has
 		var processes sync.WaitGroup
-		for range 5 {
+		for i := range time.Duration(5) {
+			slow := text.Writer{Link: os.Link, Sync: func(f *os.File) error { // all are about to write, and each has sent before the next goes on
+				if strings.HasSuffix(f.Name(), ".partial") {
+					time.Sleep((1 + i) * time.Second)
+				}
+				return nil
+			}}
 			processes.Go(func() {
 				if _, err := l.wallet(l).pay(within(t, time.Hour), p, slow); err != nil {
 					t.Error(err)

@@ -24,7 +24,7 @@ type payFlags struct {
 	UntilIncluded bool      `help:"Pay exactly once, through any halt or kill: record each item, and sign another only once it has expired. Needs --name and --sender. Exits with 3 if the payment may or may not be made."`
 	Name          string    `help:"The payment's name, such as an invoice's number. A second run with that name pays no second time."`
 	Records       string    `placeholder:"DIR" help:"The folder of the payments' records (the key file's name and .payments). Without it, a second run pays again."`
-	Builder       addresses `placeholder:"URL" help:"A builder to ask how an item ended. That is believed from over a third of the builders, or over a tenth of the relays."`
+	Builder       addresses `placeholder:"URL" help:"A builder to ask how an item ended. That is believed from a third of the builders, or over a tenth of the relays."`
 	Trust         addresses `placeholder:"URL" help:"A node whose word alone is believed, such as your own."`
 }
 

@@ -157,7 +157,8 @@ def killed_at(fatal: int, monkeypatch: pytest.MonkeyPatch) -> bool:
         patched.setattr(os, "link", lambda *paths: link(*paths) or step())
         with suppress(Killed):
             pay(ledger, name=str(fatal))
-        pay(ledger, name=str(fatal)) if (killed := next(steps) > fatal) else None
+        if killed := next(steps) > fatal:
+            pay(ledger, name=str(fatal))
     assert len(ledger.paid()) == 1
     return killed
 
@@ -202,6 +203,12 @@ def test_no_liars_within_the_fault_model_change_a_payment(lie: str, halt: float,
     ledger = Ledger(relays=20, halt=halt)
     liar = ledger.liar(lie)
     fates = pay(liar, ledger, builders=nodes("builder", liar, ledger, ledger)) if builders else pay(liar, liar, ledger, ledger, ledger)
+    assert [fate.id for fate in fates] == [body.id for body in ledger.paid()]
+
+
+def test_more_liars_in_a_row_than_an_item_has_tries_are_passed() -> None:
+    ledger = Ledger(relays=400)
+    fates = pay(*[ledger.liar("pending")] * 12, ledger, trusted=nodes("own", ledger))
     assert [fate.id for fate in fates] == [body.id for body in ledger.paid()]
 
 

@@ -3,8 +3,9 @@
 import logging
 import math
 import time
-from collections.abc import Callable, Container
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
+from typing import Protocol
 
 from .errors import NotAccepted, Problem, ProverError, Undecided
 from .failover import REJECTIONS
@@ -17,6 +18,12 @@ BUNDLE_PATIENCE = 10.0  # seconds of refusals before that
 FIRST_PAUSE, MOST_PAUSE = 2.0, 16.0  # seconds between sends, so that an item has several tries within its life
 
 log = logging.getLogger(__name__)
+
+
+class Sender(Protocol):
+    """A wallet's `submit`."""
+
+    def __call__(self, bundle: Bundle, *, after: str | None, timeout: float) -> object: ...
 
 
 @dataclass
@@ -39,22 +46,22 @@ class Parcel:
 
 
 class Courier:
-    """Sends items in order. `submit` takes a bundle, the item that it follows, a timeout, and how many relays to pass over."""
+    """Sends items in order. Each round of sends takes the next of `senders`, and each of those has so many `relays`."""
 
-    def __init__(self, bodies: list[Body], per_bundle: int, prover: Prover, submit: Callable[[Bundle, str | None, float, int], object], relays: int) -> None:
+    def __init__(self, bodies: list[Body], per_bundle: int, prover: Prover, senders: Iterator[Sender], relays: int) -> None:
         self.parcels = _parcels(bodies, per_bundle)
-        self._prover, self._submit, self._relays = prover, submit, relays
+        self._prover, self._senders, self._relays = prover, senders, relays
         self._sends, self._due = 0, 0.0
 
     def send_if_due(self, carried: Container[Body], deadline: float) -> None:
-        """Sends the parcels that may be missing, up to the first that no relay takes. Each time it begins at another relay, since the last may be lying."""
+        """Sends the parcels that may be missing, up to the first that no relay takes."""
         if time.monotonic() < self._due:
             return
-        at, after = 0, None
+        at, after, submit = 0, None, next(self._senders)
         while at < len(self.parcels) and time.monotonic() < deadline:
             parcel = self.parcels[at]
             if parcel.life_left > 0:
-                if parcel.last not in carried and (problems := self._send(parcel, after, deadline - time.monotonic())) is not None:
+                if parcel.last not in carried and (problems := self._send(submit, parcel, after, deadline - time.monotonic())) is not None:
                     if len(parcel.bodies) == 1 or not any(problem.code in OF_THE_SIZE for problem in problems):
                         break
                     self.parcels[at : at + 1] = _parcels(parcel.bodies, math.ceil(len(parcel.bodies) / SPLIT))
@@ -63,7 +70,7 @@ class Courier:
             at += 1
         self._due, self._sends = time.monotonic() + min(MOST_PAUSE, FIRST_PAUSE * 2 ** min(self._sends, 8)), self._sends + 1
 
-    def _send(self, parcel: Parcel, after: str | None, timeout: float) -> list[Problem] | None:
+    def _send(self, submit: Sender, parcel: Parcel, after: str | None, timeout: float) -> list[Problem] | None:
         """Returns None if a relay has accepted, and otherwise what the relays said."""
         first, rejected = parcel.proven is None, parcel.rejection is not None
         if parcel.proven is None:
@@ -72,7 +79,7 @@ class Courier:
                 raise ProverError("the prover has made other items than those in the record")
         parcel.rejection = None
         try:
-            self._submit(parcel.proven, after, min(timeout, BUNDLE_PATIENCE), self._sends)
+            submit(parcel.proven, after=after, timeout=min(timeout, BUNDLE_PATIENCE))
         except (NotAccepted, Undecided) as failure:  # neither shows that no relay has the items
             log.warning("item %s is not accepted yet: %s", parcel.bodies[0].id, failure.__cause__)
             problems = [cause, *cause.others] if isinstance(cause := failure.__cause__, Problem) else []

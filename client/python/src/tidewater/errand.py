@@ -2,15 +2,15 @@
 
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
 from .answers import Fate, Json
-from .courier import Courier
+from .courier import Courier, Sender
 from .distinct import check_distinct
 from .errors import Forgotten, NameTaken, NotPaid, TidewaterError, Undecided
 from .failover import MAX_PAUSE, MIN_PAUSE
-from .items import MAX_BUNDLE, MAX_LIFE, MIN_LIFE, Body, Bundle, Payment, encode
+from .items import MAX_BUNDLE, MAX_LIFE, MIN_LIFE, Body, Payment, encode
 from .node import Node
 from .panel import Panel, poll
 from .prover import DATER, NONCES, Prover
@@ -33,7 +33,7 @@ class Errand:
     deadline: float
     relays: list[Node]
     panels: Callable[[], list[Panel]]
-    submit: Callable[[Bundle, str | None, float, int], object]
+    senders: Iterator[Sender]
     _sample: Body = field(init=False)  # shows the prover's network and sender
     _own: set[Body] = field(default_factory=set)  # the items that this call last tried to issue
 
@@ -124,7 +124,7 @@ class Errand:
     def _settle(self, panels: list[Panel]) -> None:
         """Sends the record's open items for as long as they live and may be missing, until each has an ending in the record."""
         ours = [issue.body for issue in self.record.lines if issue.state == "issued" and self._is_made_by(issue)]
-        courier = Courier(ours, min(MAX_BUNDLE, self.genesis.get("segment_items") or MAX_BUNDLE), self.prover, self.submit, len(self.relays))
+        courier = Courier(ours, min(MAX_BUNDLE, self.genesis.get("segment_items") or MAX_BUNDLE), self.prover, self.senders, len(self.relays))
         awaited = {issue.body for issue in self.record.lines if issue.state == "issued"}
         pause, carried = MIN_PAUSE, set() if awaited <= self._own else awaited  # an earlier call may have got them in, so that is asked first
         while waiting := [issue for issue in self.record.lines if issue.state == "issued" and issue.body in awaited]:

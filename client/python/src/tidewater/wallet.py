@@ -7,7 +7,7 @@ import os
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import pairwise
+from itertools import cycle, pairwise
 from pathlib import Path
 from typing import Self
 
@@ -112,7 +112,7 @@ class Wallet:
         """Gets a payment included exactly once, however often it is called with that record, killed, or run twice at once.
 
         It records each item before it signs it, and issues another only once the last one's fate is a final `never`. So it outlasts any halt.
-        It takes no refusal for proof, and believes an ending only from a trusted node, from over a third of the builders, or from over a tenth of
+        It takes no refusal for proof, and believes an ending only from a trusted node, from a third of the builders, or from over a tenth of
         the relays. `genesis` is the network's file, which says how many those are. docs/paying.md has all that the call trusts.
 
         After any error it is safe to call again. After `Undecided` the payment may be made, so don't make it under another name.
@@ -129,13 +129,10 @@ class Wallet:
         """
         network, current = json.loads(Path(genesis).read_bytes()), self.relays.index(self._failover.current)
         relays = self.relays[current:] + self.relays[:current]
-        couriers = [Wallet(relays[at:] + relays[:at], ack=self.ack) for at in range(len(relays))]  # each stays with a relay of its own
-
-        def submit(bundle: Bundle, after: str | None, patience: float, passed: int) -> object:
-            return couriers[passed % len(couriers)].submit(bundle, after=after, timeout=patience)
-
+        # A relay that accepts may be lying, so each round of sends begins at the next relay.
+        senders = (Wallet(relays[at:] + relays[:at], ack=self.ack).submit for at in cycle(range(len(relays))))
         panels = partial(panels_of, network, relays, self.builders, self.trusted)
-        return Errand(record, payments, prover, network, lifetime, time.monotonic() + timeout, relays, panels, submit).run()
+        return Errand(record, payments, prover, network, lifetime, time.monotonic() + timeout, relays, panels, senders).run()
 
     def submit(self, bundle: Bundle, *, after: str | None = None, timeout: float = math.inf) -> list[Story]:
         """Tries one relay after another until one accepts the bundle, all that can be reached reject it, or its life or `timeout` runs out.
