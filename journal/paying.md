@@ -55,3 +55,15 @@ Expiries on a grid from the first item's would let the wallet ask about every it
 
 It used to pay the expired lines of a file while other lines' fates were forgotten. The call issues nothing while any fate of its record is forgotten.
 It also made bundles smaller from run to run. The call cuts a bundle in ten as soon as a relay turns down its size or one of its items, and sends the same items again.
+
+## On real processes
+
+One run, with 10 relays, 4 builders and the `free` prover on four cores. Two builders were down for 180 s, and items had the default life.
+Meanwhile 20 runs of the command and 4 of `pay_once.py` were killed every 5 to 45 s and started again, and `send_bulk.py` had 3,000 lines to pay.
+All 24 payers issued a second item. Everything had ended 13 s after the builders' return, each payment was in the batches once, and the lines were in order.
+Before the halt, the recipes of 5d0383a8 were killed with an invoice and a file of 4,000 lines unfinished. The new recipes took over their books, and paid each once.
+
+## Wrong guesses
+
+- The first test of two processes on one record passed with `rename` in place of `link`, since in virtual time all wrote before any read. Each now sends before the next writes.
+- Python first began each new item at the wallet's first relay. An item has about nine tries, so ten liars in a row would have dropped every item.
