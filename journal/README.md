@@ -37,6 +37,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [waiting](waiting.md) | Why did healthy relays refuse, what does a short wait buy, and whose word sets a relay's terms? |
 | [asking](asking.md) | What does a round trip to a builder buy, and why do small ratings still pass 125%? |
 | [clients](clients.md) | How does a searcher get every body, and a sender keep its order through a balancer? |
+| [paying](paying.md) | How does one call pay exactly once through halts, kills and liars, and where do signed orders fit? |
 | [bundles](bundles.md) | How can a client send many items under one proof, and who lends the credit for them? |
 | [gateways](gateways.md), [the-ceiling](the-ceiling.md) | How much can one relay take, and what does that cost against floods? |
 | [large-on-real-machines](large-on-real-machines.md), [sifts](sifts.md) | What breaks at 100,000 items a second, and when a gateway restarts? |

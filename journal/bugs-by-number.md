@@ -526,5 +526,6 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1091](bugs/bug-1091-an-even-fork-with-an-amendment.md) | an even fork raised no alarm if the shorter chain had an amendment | closed |
 | [1092](bugs/bug-1092-an-idle-builder-replays-old-items.md) | an idle builder replayed old items to a subscriber that came from another | closed |
 | [1093](bugs/bug-1093-an-archive-that-once-pruned.md) | an archive that had once pruned took a later loss for pruning | closed |
-| [1094](bugs/bug-1094-the-follower-misses-a-sealed-payment.md) | with no chain, the follower misses a payment that was sealed during a gap | open |
+| [1094](bugs/bug-1094-the-follower-misses-a-sealed-payment.md) | with no chain, the follower misses a payment that was sealed during a gap | closed |
+| [1140](bugs/bug-1140-a-follower-begins-late.md) | a follower that started out of reach skipped payments in silence | closed |
 | [1180](bugs/bug-1180-the-page-repeats-a-payment.md) | the example page paid twice for a double click on a resend | closed |
