@@ -14,3 +14,4 @@ Heights also fail behind a balancer, where one address has several builders, so 
 **Cost.** While a builder stays down after a gap, the follower forgets no ID.
 
 **Test.** `test_with_no_chain_it_prints_what_was_sealed_during_a_gap` now has two builders, which answer as real ones do.
+On real processes, in one run, a payment was sealed while the follower was paused, its builder dead and the next builder then restarted. The follower printed it once, and that of 5d0383a8 did not.
