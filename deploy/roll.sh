@@ -6,12 +6,13 @@
 #
 #   deploy/roll.sh ./wipe-builder http://builder0:7400 http://builder1:7400 ...
 #   deploy/roll.sh --keeps-disks ./upgrade-builder http://builder0:7400 http://builder1:7400 ...
+#   deploy/roll.sh --wait http://builder0:7400 http://builder1:7400 ...    # only waits so, before a wipe by hand
 #
 # The command gets the builder's URL, and must not end before it has stopped the old process.
 set -eu
 keeps_disks=false
 [ "${1-}" != --keeps-disks ] || { keeps_disks=true; shift; }
-[ $# -ge 2 ] || { echo "usage: $0 [--keeps-disks] COMMAND BUILDER_URL..." >&2; exit 2; }
+[ $# -ge 2 ] || { echo "usage: $0 [--keeps-disks] COMMAND BUILDER_URL..., or $0 --wait BUILDER_URL..." >&2; exit 2; }
 command=$1
 shift
 began=$(date +%s)
@@ -47,6 +48,7 @@ has_stand_in() {
 }
 
 for builder; do
+	[ "$command" != --wait ] || break
 	until all_synced "$@"; do sleep 2; done
 	$keeps_disks || has_stand_in "$builder" "$@" || exit 1
 	"$command" "$builder"

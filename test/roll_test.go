@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
 func TestRollGoesOnOnlyOnABuildersOwnWord(t *testing.T) {
@@ -53,5 +57,27 @@ func TestRollWipesNoBuilderThatKeepsMoreThanTheOthers(t *testing.T) {
 		if got := len(strings.Fields(string(out))); got != rolled || (err == nil) != (rolled == len(args)-1) {
 			t.Errorf("of builders that keep %s, it has wiped %d, want %d: %v", keeps, got, rolled, err)
 		}
+	}
+}
+
+// A plain probe passes a builder whose batch has a flipped bit: bug 733.
+func TestTheGuidesStepBeforeAWipeByHandWaitsForAFreshRead(t *testing.T) {
+	var asked atomic.Int32
+	builder := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Tidewater-Read-Within") != "" && asked.Add(1) == 1 {
+			http.Error(w, "it is still reading", http.StatusServiceUnavailable)
+		} else {
+			fmt.Fprintln(w, `{"ok":true}`)
+		}
+	}))
+	defer builder.Close()
+	step := regexp.MustCompile("By hand, first run `(.*?) OTHER_BUILDERS").FindSubmatch(fixture.Must(os.ReadFile("../docs/operations.md")))
+	if step == nil {
+		t.Fatal("the guide has no such step")
+	}
+	cmd := exec.CommandContext(start(t), "sh", "-c", fmt.Sprintf("%s %s", step[1], builder.URL))
+	cmd.Dir = ".."
+	if out, err := cmd.CombinedOutput(); err != nil || asked.Load() != 2 {
+		t.Errorf("it asked for a fresh read %d times, want 2: %v\n%s", asked.Load(), err, out)
 	}
 }

@@ -23,3 +23,6 @@ An operator needs only that every batch was read after the decision to wipe. A b
 **That is now built.** A probe with the header `Tidewater-Read-Within` fails until a whole round has begun within so many seconds, and `deploy/roll.sh` asks for one since its own start.
 Meanwhile reading takes a fifth of the time: ten minutes for those 60 GB, by arithmetic. Anybody may ask, so a stranger can cost a builder that fifth, but fails nobody else's probe. A rollout begins up to 10 s later even with few batches.
 `TestAProbeThatAsksForAFreshReadPassesNoFlippedBit` fails without it. A plain probe is as before, since a readiness check can't wait for a round. Nor does a read bypass the kernel's cache.
+
+**A wipe by hand** still went by the plain probe. The guide's rule now asks for a fresh read, and `deploy/roll.sh --wait` waits for one. `TestTheGuidesStepBeforeAWipeByHandWaitsForAFreshRead` runs the guide's own command.
+What a plain probe can miss is an edge of the fault model.
