@@ -17,6 +17,9 @@ Pacing consensus's gossip made the rise shorter, but hardly lower. All else that
 | the collector | any phase that computes | | most blamed pairs are in a collection |
 | the lab | the client, or the stream to the lab | as it opens the batch | |
 
+Two more questions go to the same machines, since one machine can't show them either. With 1 s blocks, which stage of the time to `final` is longest? And what does it cost at full size that relays now hear of a batch only after its deal?
+So the runs are `sharded-10s.toml` and `sharded-1s.toml`, once each, on 160 machines of 8 cores. The rise has never shown on fewer.
+
 ## The method
 
 A proof's first 8 bytes name it at every node, so no message needs a field for the trace. Each node notes when each proof passes each point, and which segments each step covered (`lab/tracer`).
