@@ -248,3 +248,31 @@ The last changes were judged by a reader who had not written them. Each old test
 The outside check failed five ways on a healthy system. A builder that had just started turned down a chain service that it did not offer yet, in a hello that the protocol says is unsigned; the
 tap took that for a forgery and exited, which cut every link. It now passes a refusal on. A reader who had not written the change found it as strict, since nothing follows a refusal, and
 named two gaps that remain: refusals are not recorded, and the range of a beat's level and spare is not checked.
+
+## Which items expired?
+
+**The problem.** In a run of `sharded-faults` at 5d0383a8, on 160 real machines, 247 of 1,036,713 accepted items expired. The report gave only that number, and the records were not kept. Had any been `replicated`?
+
+**What the report shows.** The audit failed a run for a `replicated` item that two honest proposers had held, and for any late pair whose item expired. It found neither, and no pair that was never covered.
+An item that was `replicated` before the kill at 15 s was at ten or more surviving builders. It was due at all the rest by 18 s, and lived through the blocks of about 27 and 37 s.
+
+**Arithmetic.** The relays that died took 6,600 items a second, half of them as `logged`. An item waits a quarter of a second or a little more for its relay's tick, so 800 to 1,000 such items were only on dead relays' disks.
+Their lives ended evenly between 40 and 75 s. The relays were started at 37 s and ready by 44, and the next block came at about 49. That is too late for 27% of the items, or 220 to 270.
+On processes, a request for `replicated` that the kill cuts off counts as unanswered, and not as accepted.
+
+**The same faults again,** with a report that splits the expired items:
+
+| | accepted | expired: `replicated` | `logged` | taken, and not confirmed |
+| --- | --- | --- | --- | --- |
+| simulated at full size, with the same seed | 1,047,117 | 0 | **267** | 253 |
+| simulated, 400 relays and 20 builders, three seeds | about 104,000 each | 0 | 12, 9 and 5 | 19, 22 and 2 |
+| real processes, 24 relays and 10 builders, `free` prover | 31,550 | 0 | 3 | 0 |
+| the same, starved on two cores, which failed on time | 30,915 | 0 | 4 | 0 |
+
+The simulator also counts what a relay had synced when it died without answering, which is the last column. The full-size simulation, whose builders had two cores, failed the bounds on `unconfirmed`.
+
+So by all of this the 247 were only `logged`, at relays that died, though no record is left to name them. **One guess was wrong:** that those relays stayed down until the items expired. In every run above each came back first, and no block came in the time that was left.
+That is lateness and no loss, since a longer life would have saved every item.
+
+**What changed.** A report's `expiries` splits the expired items by their answer and by their relay's fate.
+And a `replicated` item that expires after two honest proposers have held it is a violation of its own. It used to count among the verdicts on timing, which fail neither a void run nor one with `--safety`. It rests on no deadline, so it now fails both.
