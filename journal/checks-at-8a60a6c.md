@@ -15,8 +15,8 @@ The family `traitors` had been broken since the exit queue: a draw that changed 
 **It failed** ([report](../docs/results/soak-2.json), [series](../docs/results/soak-2.csv)). It had 8 cores to itself, with `--seed 81407`. Promises 1, 2 and 4 held for 316,318 accepted items.
 
 The first failure that the report shows is at minute 23:53. Half a minute earlier we had started the gate on the other 24 cores, beside full-size simulations, and on the same disk. That was our mistake.
-The load generator then fell 71 s behind. There were 1,320 late pairs, 290 never covered, 6,266 late answers, a chain that stood still, and 8 times a node "down without a fault". Two items that were owed a place were never included.
-We think that the starved machine explains these, but did not trace any of them. The run never settled, and we interrupted it after 54 minutes. The six nodes that we asked were then ready, at one height.
+The load generator then fell 71 s behind. There were 1,320 late pairs, 290 never covered, 6,266 late answers, a chain that stood still, and 8 times a node "down without a fault". Two items that were owed a place were never included; [they have been traced since](soak.md#the-two-items-that-were-never-included).
+We think that the starved machine explains these, but did not trace the others. The run never settled, and we interrupted it after 54 minutes. The six nodes that we asked were then ready, at one height.
 
 Memory and disks were level. Relays' goroutines and open files grew by 25 and 35% in the last quarter, which had the starvation. So this run does not rule out a leak. **It needs repeating on a quiet machine.**
 

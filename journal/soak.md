@@ -28,3 +28,41 @@ of 96 MB, since even an empty census takes 360 KB. It stopped after nine minutes
 Someone who had not written these three changes reviewed each. The half hour was not run again: its record and series were
 judged again. A later run of the first 15 minutes, at `4fc501f`, began before the check of stories was replaced; it failed that
 check 14 times, and its record passes the new one. With the settlement copied, its builder stopped at 306 MB, against 374.
+
+## The two items that were never included
+
+[The soak at 8a60a6c](checks-at-8a60a6c.md#the-soak) owed items 332734 and 334194 a place by height 785, and no batch had them. Its record is gone, but its seed gives its plan, and its report has a timeline.
+
+| | item 332734 | item 334194 |
+| --- | --- | --- |
+| its client asked for | `logged` | `logged` |
+| synced | by relay 12, at 27:23.909 | by relay 14, at 27:29.959 |
+| then | The scenario paused relay 12 from 27:24 to 27:31. | |
+| from 27:30 to about 28:40 | The whole machine stood still: relays took in next to no bytes, and no batch became final. | The same. |
+| at 27:51 by the plan, and at 28:28 in fact | The scenario wiped relay 12. | It wiped relay 14. |
+
+So neither relay ran for a tick between the item's sync and the loss of its disk. The audit goes by the plan, in which both had 20 s to pass the items on, and so it called them owed.
+
+**Played again.** The soak's faults from 26:30 to 29:00 ran on real processes, with the `free` prover. In two runs every process was stopped from outside at 27:30, the lab for 58 s and the nodes for 70.
+
+| | not stopped | stopped | stopped, another seed |
+| --- | --- | --- | --- |
+| verdict | pass | fail | fail |
+| items that were owed, and never included | 0 | 7 | 5 |
+| of those, only `logged`, at a relay that was wiped, and never at any builder | | 7 | 5 |
+
+Eleven of the twelve were synced in the last half second before the stop, as item 334194 was. The other was synced by relay 12 just before its pause, as item 332734 was.
+The stopped runs also had the soak's other failures: pairs that were never covered, a chain that stood still, and nodes that were "down without a fault". Another 251 and 332 items, some of them `replicated`, expired before the chain went on.
+
+**It is no loss within the fault model.** A `logged` item does not outlive the only disk that holds it. The audit was right to fail the run, since a stall that the scenario did not ask for excuses nothing. So neither was changed.
+No record can now show that no peer held the two original items. That rests on the times above, and on the replay.
+
+## The whole soak again
+
+Seed 81407 ran for the whole half hour on real processes ([report](results/soak-free-1.json)). It had two cores of a busy machine, so it used the `free` prover, and nobody sampled its memory or files.
+**Of 335,331 accepted items, 107 expired. Each was only `logged`, at a relay whose disk was then lost.** No pair was late, and no item missed its two blocks.
+
+The run failed all the same. 25 old stories took over 10 s, which is [bug 843](bugs/bug-843-thousands-of-old-stories.md). And 34 answers took over 2 s, which was not traced; the report's five examples are refusals, late by 45 ms at most.
+After its load the run took four more minutes, in which the lab asks for every story. That round may be why the run at 8a60a6c never ended on its starved machine.
+
+In the simulator, with the `rated` prover, the same seed kept the five promises and missed no block. It failed only by stories that were withheld, as in bugs 843 and [950](bugs/bug-950-a-full-disk-withholds-an-ending.md).

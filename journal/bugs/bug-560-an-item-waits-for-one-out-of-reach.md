@@ -116,6 +116,6 @@ This is the mildest form, and no whole cure: a quorum's disks can be lost too, a
 **Neither was kept.** The first refuses half of a healthy load, and leaves each side of a cut far below its 90%. A patch that let items wait for a quorum's vouchers might mend the healthy case, but not the cut, where no quorum comes.
 
 The second was expected to make new items late behind a backlog, and in these runs it did not. It ends the audit's verdict, and **saves no item:** exactly as many expire, and they only no longer count as delivered.
-A builder would also deny holding a body that it holds, which three tests of the relay forbid. To call that a fix would change a word and hide the loss.
+A builder would also deny holding a body that it holds, and three tests of the relay fail when they ask it for B. To call that a fix would change a word and hide the loss.
 
 So the order is kept, and the bug stays open and listed.
