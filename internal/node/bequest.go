@@ -15,15 +15,16 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // bequeath makes one call to a builder, and tells the machine how that went.
 func (n *node) bequeath(offer bequest.Offer) {
-	give := func(call func([]byte) ([]byte, error)) {
+	give := func(call p2p.Call) {
 		var err error
-		outcome := offer.Make(func(request []byte) (answer []byte, _ error) {
-			answer, err = call(request)
+		outcome := offer.Make(func(request []byte, carried proof.Proof) (answer []byte, _ error) {
+			answer, err = call(request, carried)
 			return answer, err
 		})
 		outcome.Stalled = errors.Is(err, p2p.ErrStalled)
@@ -40,12 +41,13 @@ func (n *node) bequeath(offer bequest.Offer) {
 // resubmit makes one call to a relay, likewise.
 func (n *node) resubmit(c resubmit.Call) {
 	request, err := c.Request(n.prover)
-	if err != nil {
+	bundle, malformed := resubmit.Parse(n.self, request)
+	if err = cmp.Or(err, malformed); err != nil {
 		n.post(c.Outcome(nil, err))
 		return
 	}
-	n.host.Bequeath(c.Relay, func(call func([]byte) ([]byte, error)) {
-		outcome := c.Outcome(call(request))
+	n.host.Bequeath(c.Relay, func(call p2p.Call) {
+		outcome := c.Outcome(call(request, bundle.Proof))
 		n.log.Debug("submitted a removed relay's items", "relay", n.opts.Genesis.Describe(c.Relay), "items", len(c.Bodies), "taken", outcome.Taken)
 		n.post(outcome)
 	})

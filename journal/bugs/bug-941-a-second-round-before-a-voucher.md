@@ -10,4 +10,4 @@
 
 **Left to try.** The late requests were not traced. A builder could tell the others unasked when a segment is secured.
 
-**Expected failures:** `a-gateway-returns-among-hostile-builders` and `seed-56016-a-gateway-returns`, in `scenarios/open`.
+**Expected failure:** `open/seed-56016-a-gateway-returns`. `a-gateway-returns-among-hostile-builders` showed it too, until [calls' proofs took turns](../proofs-in-calls.md). That is chance and no fix: of its seeds 1 to 5, two showed the bug before, and another does now.

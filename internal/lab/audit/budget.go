@@ -123,7 +123,7 @@ func (a *audit) checkNewLinks(earlier, normal record.Time) {
 		}
 		var ups []record.Time
 		for _, l := range a.world.nodes[node].links {
-			if a.plan.IsBuilder(l.Peer) == a.plan.IsBuilder(node) {
+			if a.plan.IsBuilder(l.Peer) == a.plan.IsBuilder(node) || l.Up == never {
 				continue
 			}
 			if ups = append(ups, l.Up); a.plan.IsBuilder(node) {

@@ -16,8 +16,8 @@ const (
 	repairLasts        = 10 * second
 )
 
-// checkProofRates checks promise 4. Two nodes have one link between them, however
-// often it is redialled.
+// checkProofRates checks promise 4. All proofs from one node to another count together, on
+// any link or in any call.
 func (a *audit) checkProofRates() {
 	for from := range a.world.nodes {
 		n, sent := &a.world.nodes[from], map[int][]record.Time{}

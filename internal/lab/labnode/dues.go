@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -80,10 +81,13 @@ func (d *dues) sent(message wire.Message) {
 
 // step notes the proof that an event brings, and puts the tasks among its effects on account.
 func (d *dues) step(event core.Event, effects []core.Effect) {
-	if e, ok := event.(core.Received); ok {
+	switch e := event.(type) {
+	case core.Received:
 		if m, isProof := e.Message.(*wire.Proof); isProof {
 			d.raise(m.Proof, received)
 		}
+	case bequest.Received:
+		d.raise(e.Proof, received)
 	}
 	for i, effect := range effects {
 		if task, ok := effect.(core.Task); ok {

@@ -109,8 +109,14 @@ func (r *Recorder) LinkDown(node, peer int, at Time) {
 	r.withLink(node, peer, func(l *Link) { l.Down = min(l.Down, at) })
 }
 
-// ProofSent notes that a proof left node for peer.
+// ProofSent notes that a proof left node for peer, on a link or in a call. Two nodes that have had only calls get a link that was never up.
 func (r *Recorder) ProofSent(node, peer int, at Time, isItemProof bool) {
+	r.With(func(rec *Record) {
+		if _, linked := r.links[[2]int{node, peer}]; !linked {
+			r.links[[2]int{node, peer}] = len(rec.Links)
+			rec.Links = append(rec.Links, Link{Node: node, Peer: peer, Up: Never, Down: Never})
+		}
+	})
 	r.withLink(node, peer, func(l *Link) {
 		l.Proofs = append(l.Proofs, at)
 		if isItemProof {

@@ -7,9 +7,11 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // A parked connection is one that a builder keeps for its next call to an heir's process, as package p2p does.
@@ -53,37 +55,55 @@ func (p *process) bequeath(offer bequest.Offer) {
 					if ended || giver.process != p || giver.plan.Cut(giver.node, heir.node, giver.now) {
 						return
 					}
-					p.countOut(heir, outcome.Bytes)
-					p.later(trip, func() { end(outcome) })
-					p.post(heir.actor, trip/2, func() {
-						heir.countIn(giver, listed+outcome.Bytes)
-						to.later(0, func() { to.step(bequest.Received{From: key, Bequest: b}) })
+					p.prove(heir.node, b.Proof, func() {
+						p.countOut(heir, outcome.Bytes)
+						p.later(trip, func() { end(outcome) })
+						p.post(heir.actor, trip/2, func() {
+							heir.countIn(giver, listed+outcome.Bytes)
+							to.later(0, func() { to.step(bequest.Received{From: key, Bequest: b}) })
+						})
 					})
 				})
 			})
 			return
 		}
-		if heir.countIn(giver, listed+outcome.Bytes); outcome.Bytes > 0 {
-			to.later(trip, func() { to.step(bequest.Received{From: key, Bequest: b}) })
-		} else if !ok {
+		if heir.countIn(giver, listed+outcome.Bytes); !ok {
 			outcome = offer.Failure()
 		}
-		back := trip / 2
-		if outcome.Bytes > 0 {
-			back += trip
-		}
-		to.post(giver.actor, back, func() {
+		finish := func() {
 			if ok && p.builder != nil {
 				p.park(to)
 			}
 			p.countOut(heir, outcome.Bytes)
 			p.do(func() { end(outcome) })
+		}
+		to.post(giver.actor, trip/2, func() {
+			if outcome.Bytes == 0 {
+				finish()
+				return
+			}
+			p.prove(heir.node, b.Proof, func() {
+				p.post(heir.actor, trip/2, func() { to.do(func() { to.step(bequest.Received{From: key, Bequest: b}) }) })
+				p.after(trip, finish)
+			})
 		})
 	}
 	p.post(heir.actor, time.Duration(handshakes*handshakeLegs+1)*trip/2, func() {
 		if to := heir.process; to != nil && to.running() && !heir.plan.HostileAt(heir.node, heir.now) {
 			to.network.start(heir.charge(cost.Handshake, handshakes), func() { to.do(func() { answer(to) }) })
 		}
+	})
+}
+
+// prove sends a call's proof in the next turn that the proofs to a node have, as package p2p does.
+func (p *process) prove(to genesis.Node, carried proof.Proof, sent func()) {
+	p.timer(max(0, p.soonestProof[to]-(p.now-p.started)), func() {
+		if !p.admitsProof(to) {
+			p.prove(to, carried, sent)
+			return
+		}
+		p.tap.Left(to, &wire.Proof{Proof: carried})
+		sent()
 	})
 }
 
@@ -105,7 +125,7 @@ func (p *process) resubmit(c resubmit.Call) {
 	if err != nil || malformed != nil || p.plan.Cut(p.node, relay.node, p.now) || p.plan.Cut(relay.node, p.node, p.now) {
 		return
 	}
-	p.post(relay.actor, (handshakeLegs+1)*trip/2, func() {
+	arrive := func() {
 		if to := relay.process; to != nil && to.running() && !relay.plan.HostileAt(relay.node, relay.now) {
 			e.Request = firstResubmission + uint64(len(to.resubmitted))
 			to.resubmitted = append(to.resubmitted, func(r *core.Refusal) {
@@ -113,7 +133,8 @@ func (p *process) resubmit(c resubmit.Call) {
 			})
 			to.do(func() { to.step(e) })
 		}
-	})
+	}
+	p.timer(handshakeLegs*trip/2, func() { p.prove(relay.node, e.Proof, func() { p.post(relay.actor, trip/2, arrive) }) })
 }
 
 // bequestPatience is how long a giver waits for an heir that does not answer.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
@@ -192,21 +193,25 @@ func (s *socket) take() (b burst) {
 // passes spaces an honest node's proofs as package p2p does. One that is too early
 // waits a whole tick, and is dropped if an offer overtakes it.
 func (s *socket) passes(f frame) bool {
-	p := s.process
 	switch f.message.(type) {
 	case *wire.Offer, *wire.Export:
 		s.early = nil
 	case *wire.Proof:
-		steady, soonest := p.now-p.started, p.soonestProof[s.peer()]
-		if steady < soonest {
+		if !s.process.admitsProof(s.peer()) {
 			s.holdBack(f)
 			return false
 		}
-		if p.spaced() {
-			p.soonestProof[s.peer()] = max(soonest+s.process.genesis.Tick().Length(), steady+p2p.SpacingMargin)
-		}
 	}
 	return true
+}
+
+// admitsProof reports whether a proof may leave for a node now, and if so counts it.
+func (p *process) admitsProof(to genesis.Node) bool {
+	steady, soonest := p.now-p.started, p.soonestProof[to]
+	if steady >= soonest && p.spaced() {
+		p.soonestProof[to] = max(soonest+p.genesis.Tick().Length(), steady+p2p.SpacingMargin)
+	}
+	return steady >= soonest
 }
 
 func (s *socket) holdBack(f frame) {

@@ -156,7 +156,7 @@ func (t *Tap) endTick(peer genesis.Node, l *link) {
 	l.sinceBeat = 0
 }
 
-// Left is for a link to call, from any goroutine, once it has written a message. A link
+// Left is to be called, from any goroutine, once a link has written a message, or a call a proof. A link
 // may hold a proof back, or drop it, so what the machine asked for is not what counts.
 func (t *Tap) Left(peer genesis.Node, message wire.Message) {
 	t.mu.Lock()

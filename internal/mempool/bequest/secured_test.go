@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -45,7 +46,7 @@ func TestWordThatASegmentIsSecuredSpreadsBeforeAnyVoucher(t *testing.T) {
 		will.Tick([]bequest.Asset{{Segment: excess, Inherited: c.rationed}}, roster.New(n.Genesis))
 		for i, answer := range c.answers {
 			heir := bequest.Heir{Read: func([]bequest.Listed) (bequest.Answer, bool) { return answer, true }}
-			will.Offered(offers[i].Make(heir.Answer))
+			will.Offered(offers[i].Make(func(request []byte, _ proof.Proof) ([]byte, error) { return heir.Answer(request) }))
 		}
 		if secured, vouches := will.Secured(excess.Digest()), will.Released() != nil; secured != c.secured || vouches != c.vouches {
 			t.Errorf("when %s, secured is %v, and vouched for is %v", name, secured, vouches)

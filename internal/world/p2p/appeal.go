@@ -24,7 +24,7 @@ const (
 )
 
 // Appeal is Bequeath for a relay that has its seat. A request may fail early, with ErrStalled.
-func (h *Host) Appeal(heir genesis.Node, patience time.Duration, give func(call func(request []byte) ([]byte, error))) {
+func (h *Host) Appeal(heir genesis.Node, patience time.Duration, give func(Call)) {
 	h.giveBy(appealService, heir, patience, give)
 }
 

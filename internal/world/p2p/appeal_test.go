@@ -18,9 +18,9 @@ func TestOnlyABuilderHearsAnAppealAndOnlyTwoRequestsOfIt(t *testing.T) {
 			}}
 		})
 		answered := 0
-		giver.Appeal(heir, callTimeout, func(call func([]byte) ([]byte, error)) {
+		giver.Appeal(heir, callTimeout, func(call Call) {
 			for range appealRequests + 1 {
-				if answer, err := call([]byte("list")); err == nil && string(answer) == "list" {
+				if answer, err := call([]byte("list"), nil); err == nil && string(answer) == "list" {
 					answered++
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // bequestService is how segments reach a builder outside the mesh, and a void segment's items a relay. It is offered to any builder's key, and to a relay's once that
@@ -43,17 +44,20 @@ func (cfg Config) giverSeat(key item.Hash) (genesis.Node, bool) {
 	return cfg.formerSeat(key)
 }
 
+// A Call sends one request, and returns its answer. A request that ends with a proof names it, and waits for its turn among all the proofs to that node.
+type Call func(request []byte, carried proof.Proof) ([]byte, error)
+
 // Bequeath calls a node, and has give make its requests. Each fails if the node was not reached.
-func (h *Host) Bequeath(heir genesis.Node, give func(call func(request []byte) ([]byte, error))) {
+func (h *Host) Bequeath(heir genesis.Node, give func(Call)) {
 	h.giveBy(bequestService, heir, callTimeout, give)
 }
 
-func (h *Host) giveBy(service string, heir genesis.Node, patience time.Duration, give func(call func(request []byte) ([]byte, error))) {
+func (h *Host) giveBy(service string, heir genesis.Node, patience time.Duration, give func(Call)) {
 	ctx, cancel := context.WithTimeout(h.ctx, patience)
 	defer cancel()
 	c, err := h.callHeir(ctx, service, heir)
 	if err != nil {
-		give(func([]byte) ([]byte, error) { return nil, err })
+		give(func([]byte, proof.Proof) ([]byte, error) { return nil, err })
 		return
 	}
 	var stalled atomic.Bool
@@ -64,8 +68,8 @@ func (h *Host) giveBy(service string, heir genesis.Node, patience time.Duration,
 		}()
 	}
 	inTime := context.AfterFunc(ctx, c.close)
-	give(func(request []byte) (answer []byte, _ error) {
-		if err = writeSized(c.stream, request); err == nil {
+	give(func(request []byte, carried proof.Proof) (answer []byte, _ error) {
+		if err = h.writeRequest(ctx, c, request, carried); err == nil {
 			answer, err = readSized(c.stream, maxBequestAnswer)
 		}
 		if err != nil && stalled.Load() {
@@ -78,6 +82,29 @@ func (h *Host) giveBy(service string, heir genesis.Node, patience time.Duration,
 	} else {
 		c.close()
 	}
+}
+
+// writeRequest holds back only the last byte of a proof, so that a call on a thin line keeps no link's proofs waiting.
+func (h *Host) writeRequest(ctx context.Context, c *conn, request []byte, carried proof.Proof) error {
+	if carried == nil {
+		return writeSized(c.stream, request)
+	}
+	whole := sized(request)
+	if _, err := c.stream.Write(whole[:len(whole)-1]); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	spacing := h.spacingOf(c.peer)
+	h.mu.Unlock()
+	if !spacing.await(ctx) {
+		return ctx.Err()
+	}
+	_, err := c.stream.Write(whole[len(whole)-1:])
+	if err == nil && h.cfg.Wrote != nil {
+		h.cfg.Wrote(c.peer, &wire.Proof{Proof: carried})
+	}
+	spacing.called(time.Now())
+	return err
 }
 
 func (h *Host) betweenBuilders(c *conn) bool {
@@ -144,8 +171,10 @@ func (h *Host) answerCall(c *conn) (again bool) {
 	}
 }
 
+func sized(b []byte) []byte { return append(binary.BigEndian.AppendUint32(nil, uint32(len(b))), b...) }
+
 func writeSized(w io.Writer, b []byte) error {
-	_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(b))), b...))
+	_, err := w.Write(sized(b))
 	return err
 }
 

@@ -37,8 +37,8 @@ func TestABuildersCallsToAnHeirShareAConnectionUntilOneFails(t *testing.T) {
 		request string
 		dials   int32
 	}{{"list", 1}, {"list", 1}, {"bad", 1}, {"list", 2}} {
-		giver.Bequeath(3, func(call func([]byte) ([]byte, error)) {
-			answer, err := call([]byte(step.request))
+		giver.Bequeath(3, func(call Call) {
+			answer, err := call([]byte(step.request), nil)
 			if failed := err != nil; failed != (step.request == "bad") || !failed && answer[0] != 1 {
 				t.Errorf("call %d was answered %v, %v; each must begin afresh", i, answer, err)
 			}

@@ -325,11 +325,8 @@ func (h *Host) adopt(c *conn) bool {
 	h.unreached.note(time.Now(), c.peer, false)
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
 	link.wrote, link.passed = h.cfg.Wrote, h.cfg.Passed
-	if h.spacings[c.peer] == nil {
-		h.spacings[c.peer] = &spacing{tick: h.cfg.Genesis.Tick().Length(), lifted: h.cfg.Unspaced}
-		h.quotas[c.peer] = NewReadQuota(h.cfg.Genesis, h.cfg.Self, c.peer)
-	}
-	link.spacing, link.quota, h.links[c.peer] = h.spacings[c.peer], h.quotas[c.peer], link
+	link.spacing = h.spacingOf(c.peer)
+	link.quota, h.links[c.peer] = h.quotas[c.peer], link
 	if old != nil {
 		old.cancel(errReplaced)
 	}
