@@ -103,16 +103,32 @@ func TestAWipedRelayTellsTheStoriesOfManyBatchesAtOnce(t *testing.T) {
 	}
 }
 
-// endsAfterAHalt gives relay 0 one link, no verdicts, and so many stories that expire in a halt. It counts those that have ended 25 s after the halt.
-func (s *saga) endsAfterAHalt(stories int) int {
+// haltWith starts relay 0 again with so many stories, which expire in a halt of 25 s.
+func (s *saga) haltWith(stories int) {
 	s.Kill(0)
-	s.cut(func(low, high int) bool { return low == 0 && high != sagaBuilder })
 	disk := &s.Nodes[0].Disk
 	for i := range stories {
 		disk.Stories = append(disk.Stories, core.Story{ID: sha256.Sum256(fmt.Append(nil, i)), State: core.StateUndecided, Expiry: s.Time().Add(time.Second)})
 	}
 	s.Start(0)
 	s.Ticks(50)
+}
+
+// By their fates alone, at 6,000 a second, these would take 10 s.
+func TestTheCensusEndsTheStoriesOfAHaltFasterThanFatesCould(t *testing.T) {
+	t.Parallel()
+	const stories = 60_000
+	s := newSaga(t)
+	s.haltWith(stories)
+	if s.blocks(4); s.Relay(0).Status().Expired != stories {
+		t.Errorf("4 s after the halt, %d have ended", s.Relay(0).Status().Expired)
+	}
+}
+
+// endsAfterAHalt gives relay 0 one link, no verdicts, and so many stories that expire in a halt. It counts those that have ended 25 s after the halt.
+func (s *saga) endsAfterAHalt(stories int) int {
+	s.cut(func(low, high int) bool { return low == 0 && high != sagaBuilder })
+	s.haltWith(stories)
 	s.withOnlyFates()
 	s.blocks(25)
 	return int(s.Relay(0).Status().Expired)
