@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -114,9 +115,10 @@ func (v *vectors) addSecret() {
 	keys := vouch.NewKeys(core.Config{Self: builder, Keyring: keyring(builder)}, 0, builder)
 	derive, _ := keys.Refresh(roster.New(g), roster.Epoch{})
 	keys.Derived(derive.Run(nil).(vouch.Derived))
-	tag, _ := keys.VoucherTag(0, v.a.Digest())
+	check := chain.Check{Depth: chain.Current, Height: 300, Repeats: 2}
+	tag, _ := keys.VoucherTag(0, v.a.Digest(), check)
 	v.add("digest of A", "%v", v.a.Digest())
-	v.addMessages(&wire.Vouchers{List: []wire.Voucher{{Builder: builder, Row: v.a.Name().Tick, Tag: tag}}})
+	v.addMessages(&wire.Vouchers{List: []wire.Voucher{{Builder: builder, Row: v.a.Name().Tick, Check: check, Tag: tag}}})
 	live, _ := keys.ShowingTag(0, v.a.Name().Tick, keys.VersionOf(0, v.a))
 	expired, _ := keys.ShowingTag(0, v.a.Name().Tick, vouch.Version{})
 	v.add("answer for an old A", "%x", live[:])

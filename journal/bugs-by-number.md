@@ -518,7 +518,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1057](bugs/bug-1057-the-page-stops-counting.md) | the live page counted nothing that was accepted during a halt | closed |
 | [1058](bugs/bug-1058-the-gate-did-not-wait-for-its-tools.md) | the gate began its tests before their tools were installed | closed |
 | [1060](bugs/bug-1060-a-pull-before-the-keys.md) | a builder that had just started dropped relays' pulls for their secrets | closed |
-| [1061](bugs/bug-1061-refused-as-a-relay-turns-ready.md) | a relay can refuse new items just as it turns ready | open |
+| [1061](bugs/bug-1061-refused-as-a-relay-turns-ready.md) | a relay can refuse new items just as it turns ready | fixed |
 | [1062](bugs/bug-1062-no-voucher-after-a-missed-batch.md) | a builder that missed a batch vouches for none of the items that follow it | open |
 | [1070](bugs/bug-1070-a-halt-after-the-cure-for-a-fork.md) | the steps for a fork could end in a halt | closed |
 | [1085](bugs/bug-1085-the-outside-check-drains-too-early.md) | the outside check drained relays that could not hand on yet | closed |

@@ -1,5 +1,7 @@
 # A busy relay that has just started
 
+Vouchers and fates have since [taken the place of sifts and searches](one-question.md).
+
 **The problem.** No relay can tell an old disk from its latest, so after a start it can't know that an item is new. With shards it lacks the other shards' tags too.
 It takes such an item blind, and says `replicated` only once builders have denied that a batch has it. A search clears 64 items, and a relay has a few in a tick.
 `large-faults` restarts a third of the relays. In a simulated stand-in with 640 relays, 3.9% of all requests for `replicated` ended `unconfirmed`, nearly all at those relays. The bound is 1%.

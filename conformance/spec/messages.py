@@ -86,7 +86,10 @@ class Speaker:
 
     def _vouchers(self, reader):
         for _ in range(reader.uint()):
-            reader.uint(), reader.uint(), reader.int(), reader.raw(TAG_BYTES)
+            if reader.uint() % 2:
+                require(reader.uint() <= 3, "a voucher's check has no such depth")
+                reader.uint(), reader.uint()
+            reader.uint(), reader.int(), reader.raw(TAG_BYTES)
         return 0, 0
 
     def _secret_pull(self, reader):

@@ -56,11 +56,12 @@ def _voucher(genesis, vectors):
     pair = Domain.of(genesis).network + builder.to_bytes(4, "big") + bytes(4) + bytes.fromhex(genesis["relays"][0]["member_key"])
     secret = hmac.digest(seed, pair + b"\x01", "sha256")  # the first block of HKDF-Expand
     yield "a secret", secret, vectors["secret of node 0"]
-    tag = sha256(secret + b"V" + bytes.fromhex(vectors["digest of A"]))[:16]
-    yield "a voucher's tag", tag, vectors["vouchers"][-32:]
+    of_a, unchecked = secret + b"V" + bytes.fromhex(vectors["digest of A"]), bytes(17)
+    yield "a voucher's tag", sha256(of_a + b"\x03" + (300).to_bytes(8, "big") + (2).to_bytes(8, "big"))[:16], vectors["vouchers"][-32:]
+    tag = sha256(of_a + unchecked)
     tick = int(vectors["names of A, B and C"].split("/")[0]).to_bytes(8, "big")
     for name, version in ("answer for an old A", tag[:8]), ("answer for an expired A", bytes(8)):
-        yield name, version + sha256(secret + b"V" + sha256(b"W" + tick + version))[:8], vectors[name]
+        yield name, version + sha256(secret + b"V" + sha256(b"W" + tick + version) + unchecked)[:8], vectors[name]
 
 
 def _network(title, genesis, vectors):

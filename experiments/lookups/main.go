@@ -51,7 +51,7 @@ func (x buckets) add(b *batch.Batch) {
 }
 
 func (x buckets) count(ids []item.ID) int {
-	return len(fixture.Must(x.Locate(context.Background(), ids, 0)))
+	return len(fixture.Must(x.Locate(context.Background(), ids)))
 }
 
 // bodyOf has one of a million senders, by Zipf's law, and a recipient of its own. It has no payload, which no index reads.

@@ -42,6 +42,9 @@ type Chain interface {
 	// Deferring lists the notices whose deferred segments have nothing more to give for now.
 	Deferring() []*chain.Notice
 
+	// Check is what a builder's ledger says of a segment's items.
+	Check(*set.Segment) chain.Check
+
 	// Witnessed is the newest notice that no reorg can replace.
 	Witnessed() *chain.Notice
 	// Firm reports whether a recent notice is witnessed, or leads by hashes to a witnessed one.
@@ -64,8 +67,6 @@ type Gossip interface {
 	// BeforeBeats and AfterBeats come once in each tick.
 	BeforeBeats()
 	AfterBeats(now item.Time)
-	// Wake comes a few times between ticks.
-	Wake()
 	// Beat fills in finality's fields of a beat that is about to go out.
 	Beat(to genesis.Node, b *wire.Beat)
 	// Heard takes a peer's beat. Chosen says that the layout gave this node that peer.

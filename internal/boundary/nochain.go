@@ -24,6 +24,7 @@ func (noChain) AllKept() []*chain.Notice            { return nil }
 func (noChain) Kept(uint64) *chain.Notice           { return nil }
 func (noChain) Settling(*set.Segment) *chain.Notice { return nil }
 func (noChain) Deferring() []*chain.Notice          { return nil }
+func (noChain) Check(*set.Segment) chain.Check      { return chain.Check{} }
 func (noChain) Witnessed() *chain.Notice            { return nil }
 func (noChain) Firm(*chain.Notice) bool             { return false }
 func (noChain) FirmEpoch() roster.Epoch             { return roster.Epoch{} }
@@ -34,7 +35,6 @@ func (noChain) RosterAsOf() item.Time               { return 0 }
 func (noChain) Missed(uint64)                        {}
 func (noChain) BeforeBeats()                         {}
 func (noChain) AfterBeats(item.Time)                 {}
-func (noChain) Wake()                                {}
 func (noChain) Beat(genesis.Node, *wire.Beat)        {}
 func (noChain) Heard(genesis.Node, bool, *wire.Beat) {}
 func (noChain) Unlinked(genesis.Node)                {}

@@ -12,33 +12,49 @@ type Standings interface {
 	Standing(item.ID) Standing
 	// RulesOut returns the answer for items with an expiry that the chain would not include now, or nil.
 	RulesOut(expiry item.Time) *core.Refusal
-	// LookBack returns a test of which items a batch from before the relay's start may have, or nil if there is no such batch.
-	// The test is slow, and is safe in a task. It is blind if the relay lacks what it would need to tell.
-	LookBack([]item.ID, []item.Body) (mayInclude func() map[item.ID]bool, blind bool)
-	// Copies returns a test of which items a final batch probably has, from another relay. The test is for a task.
-	Copies([]item.ID, []item.Body) func() map[item.ID]bool
-	// Copied notes that such an item was taken, so that it is not called pending.
-	Copied(item.ID)
-	// Seek has the builders searched for an item whose standing is unsure.
-	Seek(item.ID)
-	// LeftOpen reports whether the last search could not rule out that a lost batch has an item.
-	LeftOpen(item.Body) bool
-	// Doubt notes that an item was taken blind, so that it is searched for afterwards.
-	Doubt(item.ID)
-	// Receipt is the story for the answer to a submission. With a refusal, a client may not hear the story yet.
-	Receipt(item.ID) (core.Story, *core.Refusal)
+	// Vet asks whether a submission's items are new. If the application has objected, any that may be included must first be ruled out.
+	Vet(ids []item.ID, bodies []item.Body, objected bool) Vetting
+	// Receipt is what the answer to a submission says of an item.
+	Receipt(item.ID) Receipt
 }
 
 // Standing is what a relay knows of an item that is submitted. The zero value is a new item's.
 type Standing struct {
-	Saved    bool // it is held or included, so success is the right answer
-	Known    bool // it has a story
-	Unsure   bool // a search could tell of an inclusion that the relay has forgotten
-	Predates bool // its story began before the relay's start
-	Blank    bool // the relay has yet to learn what it accepted before its start
+	Saved bool // it is held or included, so success is the right answer
+	Known bool // it has a story
 
 	// Verdict is the answer to any copy of the item, or nil.
 	Verdict *core.Refusal
+}
+
+// A Vetting finds out whether one submission's items are new.
+type Vetting interface {
+	// Doubtful reports whether an earlier life of the relay may have seen some included. If not, it never Waits.
+	Doubtful() bool
+	// Look reads the tags of recent batches. It is slow, and is safe in a task. It comes before the next two.
+	Look()
+	// Waits reports whether the submission must wait for the builders' word, and sets about getting that.
+	Waits() bool
+	// Took notes that the relay has logged those of the items that it lacked.
+	Took([]item.ID)
+}
+
+// A Receipt is an item's story, for the answer to a submission.
+type Receipt struct {
+	core.Story
+	Withheld *core.Refusal // a client may not hear the story yet
+	// Suspect says that the item may be included, though its story is pending. An answer that has time should wait to hear.
+	Suspect bool
+}
+
+// Novelty is what enough builders' vouchers say of a segment's items. All but the height has a bit for each chain.GroupOf those.
+type Novelty struct {
+	Height   uint64 // the relay's tip when it first had the segment
+	Repeated uint64 // they have found an item in a batch
+	Passed   uint64 // they have found none, if they have looked
+	Level    uint64 // and know of no batch above the height
+	Likely   uint64 // or have looked in every batch up to the height, and in all that they know of
+	Sure     uint64 // and have caught up with the chain
 }
 
 // Progress is how a relay tells its items' status how far each has come.

@@ -72,6 +72,7 @@ func (c side) AllKept() []*chain.Notice              { return c.Follower.AllKept
 func (c side) Kept(height uint64) *chain.Notice      { return c.Follower.Kept(height) }
 func (c side) Settling(s *set.Segment) *chain.Notice { return c.Follower.Settling(s) }
 func (c side) Deferring() []*chain.Notice            { return c.Follower.Deferring() }
+func (c side) Check(s *set.Segment) chain.Check      { return c.Follower.Check(s) }
 func (c side) Witnessed() *chain.Notice              { return c.Tally.Witnessed() }
 func (c side) Firm(n *chain.Notice) bool             { return c.Tally.Firm(n) }
 func (c side) FirmEpoch() roster.Epoch               { return c.Tally.FirmEpoch() }
@@ -82,7 +83,6 @@ func (c side) RosterAsOf() item.Time                 { return c.Follower.RosterA
 func (c side) Missed(ticks uint64)      { c.Tally.Missed(ticks) }
 func (c side) BeforeBeats()             { c.Tally.Tick() }
 func (c side) AfterBeats(now item.Time) { c.Follower.Tick(now) }
-func (c side) Wake()                    { c.Follower.Wake() }
 
 func (c side) Beat(to genesis.Node, b *wire.Beat) {
 	b.Height = c.Follower.Shown(to)

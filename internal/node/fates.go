@@ -18,9 +18,9 @@ func (r *relayRole) Fates(ctx context.Context, from fair.Source, questions []cha
 }
 
 // Evidence implements api.Relay.
-func (r *relayRole) Evidence(ctx context.Context, id item.ID, fate chain.Fate) (file []byte, err error) {
-	err = r.awaitBuilders(ctx, core.ErrCatchingUp, searchWait, func() error {
-		if err := r.call(ctx, func() { file = r.relay.Evidence(id, fate) }); err != nil || file != nil {
+func (r *relayRole) Evidence(ctx context.Context, id item.ID) (file []byte, err error) {
+	err = r.awaitBuilders(ctx, core.ErrCatchingUp, fateWait, func() error {
+		if err := r.call(ctx, func() { file = r.relay.Evidence(id) }); err != nil || file != nil {
 			return err
 		}
 		return core.ErrCatchingUp

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // records is a builder's disk as a chain.Records. Its reads fail once the builder is draining, so that none holds up its end.
@@ -29,6 +30,14 @@ func runOf(h validator.History) (first, last uint64) {
 		return h.Applied + 1, h.Applied
 	}
 	return h.Heights[0], h.Heights[len(h.Heights)-1]
+}
+
+func (r records) Check(s *set.Segment) chain.Check {
+	c := r.b.chain.app.Check(s)
+	if c.Depth == chain.Complete && r.b.chain.caughtUp(min(c.Height, r.b.Witnessed())) {
+		c.Depth = chain.Current
+	}
+	return c
 }
 
 func (r records) Served() uint64 { return r.b.chain.app.Served() }
@@ -63,13 +72,13 @@ func (r records) KeepCensus(height uint64, c *chain.Census) { r.b.chain.censuses
 // indexWait is how long a search waits for batches to be indexed. That is enough for the newest, and a draining builder waits as long.
 const indexWait = time.Second
 
-func (r records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place, error) {
+func (r records) Places(ids []item.ID) (map[item.ID]chain.Place, error) {
 	if r.b.draining.Load() {
 		return nil, errStopped
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), indexWait)
 	defer cancel()
-	hits, err := r.b.lookups.Locate(ctx, ids, since)
+	hits, err := r.b.lookups.Locate(ctx, ids)
 	places := make(map[item.ID]chain.Place, len(hits))
 	for id, hit := range hits {
 		places[id] = chain.Place{Height: hit.Height, Body: hit.Body}

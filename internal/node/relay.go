@@ -33,13 +33,13 @@ const (
 	// pullTime lets the last proof reach the peers, and their pulls be answered.
 	pullTime set.Ticks = 1
 
-	// A client that asks for a story waits up to searchWait for a builder's search, which begins at the
-	// next tick. At most maxSearchers do, and each looks every searchPoll; the rest are told to try again.
-	searchWait   = ingress.AnswerWithin
-	searchPoll   = 50 * time.Millisecond
-	maxSearchers = 256
+	// A client that asks for a story waits up to fateWait for the item's fate, which is asked for at the
+	// next tick. At most maxAskers do, and each looks every fatePoll; the rest are told to try again.
+	fateWait  = ingress.AnswerWithin
+	fatePoll  = 50 * time.Millisecond
+	maxAskers = 256
 	// A submission that the relay's clock would reject has nothing else to wait for, so it may wait for nearly all the time that the API has.
-	clockWait = api.AnswerTimeout - 2*searchPoll
+	clockWait = api.AnswerTimeout - 2*fatePoll
 )
 
 type relayRole struct {
@@ -50,8 +50,8 @@ type relayRole struct {
 	vault   *deposit.Vault // likewise
 	checker *app.Checker   // nil if there is no application
 
-	searchers atomic.Int32
-	lead      atomic.Int64 // of the machine's time over the steady clock, in milliseconds
+	askers atomic.Int32
+	lead   atomic.Int64 // of the machine's time over the steady clock, in milliseconds
 
 	// These belong to the loop.
 	relay       *relay.Relay
@@ -212,7 +212,7 @@ func (r *relayRole) close() error {
 }
 
 func (r *relayRole) story(ctx context.Context, id item.ID) (story core.Story, err error) {
-	err = r.awaitBuilders(ctx, core.ErrCatchingUp, searchWait, func() (err error) {
+	err = r.awaitBuilders(ctx, core.ErrCatchingUp, fateWait, func() (err error) {
 		story, err = r.tell(ctx, id)
 		return err
 	})
@@ -225,11 +225,11 @@ func (r *relayRole) awaitBuilders(ctx context.Context, passing error, patience t
 	if !errors.Is(err, passing) {
 		return err
 	}
-	defer r.searchers.Add(-1)
-	if r.searchers.Add(1) > maxSearchers {
+	defer r.askers.Add(-1)
+	if r.askers.Add(1) > maxAskers {
 		return err
 	}
-	for deadline := time.Now().Add(patience); errors.Is(err, passing) && time.Now().Before(deadline) && wait.For(ctx, searchPoll); {
+	for deadline := time.Now().Add(patience); errors.Is(err, passing) && time.Now().Before(deadline) && wait.For(ctx, fatePoll); {
 		err = try()
 	}
 	return err

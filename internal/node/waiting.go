@@ -59,4 +59,4 @@ func (waiting) Submit(context.Context, core.Submitted, func()) (core.Answer, err
 func (waiting) Fates(context.Context, fair.Source, []chain.Question) ([]chain.Fate, error) {
 	return nil, errWaiting
 }
-func (waiting) Evidence(context.Context, item.ID, chain.Fate) ([]byte, error) { return nil, errWaiting }
+func (waiting) Evidence(context.Context, item.ID) ([]byte, error) { return nil, errWaiting }

@@ -1,4 +1,4 @@
-# Bug 1061: a relay can refuse new items just as it turns ready (open)
+# Bug 1061: a relay can refuse new items just as it turns ready (fixed)
 
 **Found by** [the simulator's search](../fifth-search.md), in `members` 270129839. All figures are simulated.
 
@@ -9,6 +9,6 @@ and waits for a search, as in [bug 19](bug-19-expired-of-an-included-item.md). I
 
 **Tried, and not kept.** `role.CaughtUp` told the stories at once, and the seed passed. But the same flag lets a relay say 404 of an item, and nobody has checked that this is true so soon. A false 404 is worse than a refusal.
 
-**Left to try.** `Ingress.Resume` could weigh such a submission again once the relay is no longer blank.
+**Fix.** A submission that waits is weighed again in each tick, so it goes on once the relay is no longer blank. That came with [asking finality one question](../one-question.md).
 
-**Test.** `scenarios/open/seed-270129839-refused-as-a-relay-turns-ready.toml` is expected to fail.
+**Test.** `scenarios/regressions/seed-270129839-refused-as-a-relay-turns-ready.toml` fails without it.

@@ -61,3 +61,5 @@ On real processes and very busy cores, one run each of `a-slow-survivor` and `mo
 
 **Its mark** in the outside check once covered any `undecided` of an included item at a relay on an old or empty disk. It now covers only the case that the argument is for: the relay was sent the item again, took it as `undecided`, and has said nothing else of it since.
 Row 31 is about right answers, so the mark is `Grave`, and the miss says whether the relay had told the item as final.
+
+**Searches are gone.** [Vouchers and fates](../one-question.md) now tell what they did. An item that a restarted relay takes is cleared by the vouchers of over a third of the builders, if those have caught up, where it needed a quorum's search. What is left is the time in which too few builders can tell, as above.

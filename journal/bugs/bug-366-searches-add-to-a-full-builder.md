@@ -12,7 +12,7 @@ The batch that a search is reading comes on top, at up to 205 MB. The model neve
 
 Nor does the model count orphans. Hostile nodes can add 128 MiB of bequests, and 316 to 740 MB that have [room reserved](../allowances.md), each with its index.
 
-**Test.** `TestABuilderFitsInItsMemoryWithAFullCacheOfSearchedBatches`.
+**Test.** `TestABuilderFitsInItsMemoryWithAFullCacheOfBatches`.
 
 **Mended: the cache.** It now has only IDs and positions, and the index reads each body that an answer shows. Three batches of 200,000 items take 24 MiB, so the table's last row is 1,995 MB, and the test demands under 2 GB.
 The cost is up to 512 lookups in the index, and a pass over the IDs, for each batch in an answer. That was not timed.
@@ -23,3 +23,5 @@ The cost is up to 512 lookups in the index, and a pass over the IDs, for each ba
 
 **Neither a streaming decoder nor a smaller pool would be enough.** The model's worst case is 1,079 MB of ledger and census, 385 of pool, 205 for a proposal's file, 300 of unproven answers and 25 of cache. [Vouchers for decided segments](bug-907-no-voucher-once-decided.md) may add 13.
 Hostile nodes' 450 MB of orphans are more than the whole pool, and those with room reserved can't be dropped, since some may be `replicated`. So the ledger would have to shrink. That is arithmetic, and nothing was built.
+
+**Narrowed.** Relays now [ask by fates](../one-question.md), which read no batch. A builder reads one only for evidence: that a client has asked a relay for, or of an item whose fate no quorum tells, or of a copy in a halt. So relays that restart no longer cause it, but a hostile relay still can. The cache has only IDs, in 20 MiB.

@@ -21,6 +21,6 @@ The story stays `undecided` until a quorum has searched. On real processes, in o
 
 **Test.** `TestBesideEmptyBuildersARestartedRelayGoesByItsOwnTagsIfItHasThemAll` fails without the fix.
 
-**What is left.** A relay that has only its shard's tags, or has lost its disk, still waits, and so do the items that come before the first answer. Such a relay can't tell whether [a lost batch will bar](bug-18-a-lost-batch-bars-other-items.md) the item.
+**What is left.** A relay that has only its shard's tags, or has lost its disk, still waits. The items that came before the first answer did too, until [each voucher](../one-question.md) said how high the chain is. Such a relay can't tell whether [a lost batch will bar](bug-18-a-lost-batch-bars-other-items.md) the item.
 
 **The mark.** The judge names such a miss only while the relay and every builder have restarted since the last final batch, and every builder's disk was empty.

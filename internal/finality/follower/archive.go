@@ -33,7 +33,7 @@ func (a *archive) insert(at int, f core.Finalized) {
 // censusFor returns the zero value if the archive can't answer an inquiry.
 func (a *archive) censusFor(m *wire.Inquiry) core.Finalized {
 	for _, f := range a.censuses {
-		if !m.Search && m.Floor == 0 && f.Notice.Head.Closes(m.Expiry) {
+		if m.About == wire.Census && f.Notice.Head.Closes(m.Expiry) {
 			return f
 		}
 	}

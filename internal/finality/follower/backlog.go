@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -13,44 +12,20 @@ import (
 // Invariant: those take only what nobody else is using. A relay passes one on only if it has had no other for some ticks, and a
 // builder answers one only from the first half of a peer's savings. They go out only while answers are of use, and nothing waits for one.
 type backlog struct {
-	further                      []Doubt // what this tick's inquiry had no room for, in order
-	verdictsUntil, findingsUntil uint64  // in ticks: some have lately been of use
+	further     []Doubt // what this tick's inquiry had no room for, in order
+	usefulUntil uint64  // in ticks: some verdict has lately been of use
 }
 
-// MaxFurther is as many items as extra searches take in a tick.
-const MaxFurther = 8 * chain.MaxInquiry
-
-// AskFurther is for each tick, after Inquire and Search. It takes the items that wait for a search.
-func (a *Asker) AskFurther(unsearched func() []Doubt) {
-	doubts := a.further
-	if a.further = nil; a.follower.ticks < a.findingsUntil {
-		a.spread(unsearched(), wire.Inquiry{Search: true})
+// AskFurther is for each tick, after Inquire. It gives each idle peer, builders first, an inquiry about the next few doubts that no peer has been given.
+func (a *Asker) AskFurther() {
+	doubts, out := a.further, make(map[item.ID]bool)
+	if a.further = nil; a.follower.ticks >= a.usefulUntil {
+		return
 	}
-	if a.follower.ticks < a.verdictsUntil {
-		a.spread(doubts, wire.Inquiry{})
-	}
-}
-
-// SearchFurther is AskFurther for undated items. It returns those that no peer has been given.
-func (a *Asker) SearchFurther(undated []Doubt) []Doubt {
-	if a.follower.ticks >= a.findingsUntil {
-		return undated
-	}
-	return a.spread(undated, wire.Inquiry{Search: true, Undated: true})
-}
-
-// spread gives each idle peer, builders first, an inquiry of some kind about the next few items that no peer has been given. It returns the rest.
-func (a *Asker) spread(doubts []Doubt, kind wire.Inquiry) []Doubt {
-	out, search := make(map[item.ID]bool), kind.Search
 	for _, p := range a.follower.peers {
-		if q := p.inquiry; q != nil && (q.search != nil) == search {
-			for _, d := range q.doubts {
+		if p.inquiry != nil {
+			for _, d := range p.inquiry.doubts {
 				out[d.ID] = true
-			}
-			if search {
-				for _, id := range q.search.IDs {
-					out[id] = true
-				}
 			}
 		}
 	}
@@ -59,20 +34,11 @@ func (a *Asker) spread(doubts []Doubt, kind wire.Inquiry) []Doubt {
 		if len(doubts) == 0 || p.inquiry != nil || a.follower.ticks < p.sparedUntil {
 			continue
 		}
-		n := min(len(doubts), chain.MaxInquiry)
-		if !search {
-			n = a.likelyInOneCensus(doubts[:n])
-		}
+		n := a.likelyInOneCensus(doubts[:min(len(doubts), chain.MaxInquiry)])
 		m := a.inquiryAbout(doubts[:n])
-		if m.Extra, m.Undated = true, kind.Undated; search {
-			a.sendSearch(p, m)
-		} else {
-			p.inquiry = &inquiry{doubts: slices.Clone(doubts[:n]), by: p}
-			a.follower.send(p, m)
-		}
-		p.inquiry.extra, doubts = true, doubts[n:]
+		m.Extra, p.inquiry, doubts = true, &inquiry{doubts: slices.Clone(doubts[:n]), by: p, extra: true}, doubts[n:]
+		a.follower.send(p, m)
 	}
-	return doubts
 }
 
 // likelyInOneCensus counts the first doubts that expire within a block's interval.
@@ -87,10 +53,8 @@ func (a *Asker) likelyInOneCensus(doubts []Doubt) int {
 // noteUse takes whether the answer to an inquiry of the relay's own has told anything.
 func (a *Asker) noteUse(q *inquiry, told bool) {
 	switch {
-	case told && q.search != nil:
-		a.findingsUntil = a.follower.ticks + 2*lateTicks
 	case told:
-		a.verdictsUntil = a.follower.ticks + 2*lateTicks
+		a.usefulUntil = a.follower.ticks + 2*lateTicks
 	case q.extra:
 		q.by.sparedUntil = a.follower.ticks + restTicks
 	}

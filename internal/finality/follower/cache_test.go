@@ -27,7 +27,7 @@ type searchedBuilder struct {
 }
 
 func newSearchedBuilder(relays int) *searchedBuilder {
-	b := &searchedBuilder{network: fixture.NewChain(relays, 1, interval), Records: chaintest.Records{Stale: true}} // so that it denies nothing
+	b := &searchedBuilder{network: fixture.NewChain(relays, 1, interval)}
 	b.follower = follower.New(core.Config{Genesis: b.network.Genesis, Self: relays, Commits: commits, Records: b}, func(e core.Effect) { b.last = e })
 	b.follower.RelyOn(func() *chain.Notice { return nil })
 	return b
@@ -54,21 +54,21 @@ func (b *searchedBuilder) finalize(first, each int) {
 	b.file = fixture.Must(d.Batch.MarshalBinary())
 }
 
-// shows reports whether a relay's search for an item gets valid evidence of it.
+// shows reports whether a relay that asks for evidence of an item gets it.
 func (b *searchedBuilder) shows(relay, nonce int) bool {
 	id := b.network.Body(nonce).ID()
 	b.follower.Tick(fixture.Now)
 	b.follower.Heard(relay, 0)
-	if b.follower.Receive(relay, &wire.Inquiry{Expiry: fixture.Now, IDs: []item.ID{id}, Search: true, Asker: relay}) != nil {
+	if b.follower.Receive(relay, &wire.Inquiry{About: wire.Evidence, IDs: []item.ID{id}}) != nil {
 		return false
 	}
 	b.follower.Checked(b.last.(core.Task).Run(nil).(follower.Checked))
 	f, err := chain.OpenFindings(b.last.(core.Send).Message.(*wire.Verdict).Encoded, commits)
-	return err == nil && len(f.Included) == 1 && slices.Contains(item.IDs(f.Included[0].Bodies), id)
+	return err == nil && len(f) == 1 && slices.Contains(item.IDs(f[0].Bodies), id)
 }
 
-// To read a rated batch takes 0.4 s, in which the builder answers no other search.
-func TestRelaysThatRestartTogetherCostABuilderOneReadOfABatch(t *testing.T) {
+// To read a rated batch takes 0.4 s, in which the builder answers no other inquiry.
+func TestRelaysThatAskForEvidenceTogetherCostABuilderOneReadOfABatch(t *testing.T) {
 	const relays = 100
 	b := newSearchedBuilder(relays)
 	b.finalize(0, 3)
@@ -84,11 +84,11 @@ func TestRelaysThatRestartTogetherCostABuilderOneReadOfABatch(t *testing.T) {
 		b.follower.Tick(fixture.Now)
 	}
 	if !b.shows(0, 0) || b.reads != 2 {
-		t.Errorf("with a search after 60 idle ticks, it has read the batch %d times", b.reads)
+		t.Errorf("with an inquiry after 60 idle ticks, it has read the batch %d times", b.reads)
 	}
 }
 
-func TestASearchShowsTheBatchThatHasReplacedACachedOne(t *testing.T) {
+func TestEvidenceShowsTheBatchThatHasReplacedACachedOne(t *testing.T) {
 	b := newSearchedBuilder(4)
 	for first := range 2 {
 		if b.finalize(first, 3); !b.shows(0, 2) {

@@ -100,7 +100,7 @@ func (h *Follower) askForHeads(d *descent) {
 	if len(idle) > 0 {
 		p := idle[d.turn%len(idle)]
 		p.inquiry = &inquiry{descent: d}
-		h.send(p, &wire.Inquiry{Anchor: d.low.Height - 1, Floor: d.floor})
+		h.send(p, &wire.Inquiry{About: wire.Heads, Anchor: d.low.Height - 1, Floor: d.floor})
 	}
 }
 

@@ -10,8 +10,7 @@ import (
 //
 // Invariant: a peer has one place in the queue at most, and one inquiry is worked on at a time, for
 // half of a core's time. So whatever peers ask costs the builder that, and each other one turn apiece.
-// A recount takes far longer than a search, so a search waits for only one.
-// Another builder may send many searches, and they take its one place in the order that they came.
+// A recount takes far longer than evidence, so evidence waits for only one.
 type desk struct {
 	follower   *Follower
 	forFates   bool // it has the links' lines for fates, and a teller in place of the queue
@@ -19,15 +18,13 @@ type desk struct {
 	inUseUntil uint64 // in ticks: a relay has lately sent an inquiry that was not extra
 
 	// The rest is a builder's.
-	archive    archive
-	records    chain.Records
-	queue      []*consultation
-	busy       bool
-	canvassing []*consultation // oldest first: one for each relay at most
-	unjoined   int             // messages to other builders, since the last wake
+	archive archive
+	records chain.Records
+	queue   []*consultation
+	busy    bool
 
 	batches *chain.BatchCache // the task's, while the desk is busy
-	foundAt uint64            // in ticks: when a search last found an item
+	foundAt uint64            // in ticks: when it last gave evidence
 }
 
 // passedOnTicks is how long a relay waits for the answer to another's inquiry. It leaves a builder the time for its canvass.
@@ -35,10 +32,10 @@ const passedOnTicks = 2 * canvassTicks
 
 // answer takes up one inquiry a tick from each peer. A relay has no census, and
 // passes the inquiry towards a builder: not every relay has one.
-// A builder asks another for all of its relays, so only the queue at the disk paces those. The teller paces searches for fates.
+// At a builder, the teller paces those for fates.
 func (d *desk) answer(from *peer, m *wire.Inquiry) {
 	reply := new(wire.Verdict)
-	if d.line(from).answeredAt < d.follower.ticks && d.hasRoomFor(m, from.node) || m.Search && !d.follower.relay && (d.forFates || !d.follower.genesis.IsRelay(from.node)) {
+	if d.line(from).answeredAt < d.follower.ticks && d.hasRoomFor(m, from.node) || d.forFates && !d.follower.relay {
 		d.line(from).answeredAt = d.follower.ticks
 		if next := d.follower.asker.onward(); next != nil && next != from && d.line(next).inquiry == nil {
 			d.line(next).inquiry = &inquiry{client: from, askedAt: d.follower.ticks}

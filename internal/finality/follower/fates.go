@@ -2,29 +2,65 @@ package follower
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// A search for fates is a search that is answered by the builders' denials alone. Evidence would cost a commit for each batch, and a builder the reading of it.
-// These searches have a line of their own on each link, so that no client can hold up what a relay must find out for itself.
+// An inquiry for fates is answered by the builders' denials alone. Evidence would cost a commit for each batch, and a builder the reading of it.
+// These inquiries have a line of their own on each link, so that none waits for a builder's disk to be read for a census.
 //
 // Invariant: a fate is the very word of as many builders as it takes to deny an item. Any fewer may be hostile, or have left.
 // A relay that can't tell what is final takes nobody's, since its builders may be former ones, or those of another branch.
 
-// HedgeTicks is when a search for fates is late, and should go by another way too.
+// HedgeTicks is when an inquiry for fates or evidence is late, and should go by another way too.
 const HedgeTicks = 2
 
-// Told is what builders have said of some questions. A fate is chain.Untold where too few of them agree.
+// Told is what builders have said of some questions.
 type Told struct {
-	Questions []chain.Question
-	Fates     []chain.Fate
-	AskedAt   uint64 // by Ticks
+	Answers []Answer
+	AskedAt uint64 // by Ticks
+	Reached bool   // over a third of the builders have answered
+	// Linked says that hashes lead from the batch which the relay's disk or operator gave it to its tip. An alarm would come too late:
+	// a relay pulls notices from the top, so it meets a fork only when it has got down to that batch. Until then it tells no client a fate.
+	Linked bool
+	// Current says that a quorum had caught up, and had every batch up to Tip. No batch above Peak was then final.
+	Current   bool
+	Tip, Peak uint64
 }
+
+// An Answer's fate is chain.Untold where too few builders agree.
+type Answer struct {
+	chain.Question
+	Fate chain.Fate
+	Finding
+}
+
+// A Finding is what a relay can go by in an item's story, short of an ending.
+type Finding uint8
+
+// The findings. The last three are the word of the quorum that is Current.
+const (
+	Inconclusive Finding = iota
+	Claimed              // some builder calls the item final, and no quorum does
+	Untraced             // it is in no batch that they have, but they lack one that may include it, and its tags
+	Absent               // it is in no batch, if the question had its true expiry or none
+	Unheard              // nor in their pools
+)
+
+// TagWith takes the secrets that the node shares with those of the other role.
+func (h *Follower) TagWith(keys boundary.Keys) { h.keys = keys }
+
+func (h *Follower) overAThird() int { return (h.Roster().Builders()-1)/3 + 1 }
+
+// deniers is how many builders must deny an item. Any fewer may have left since the relay last heard of the chain, and lie.
+func (h *Follower) deniers() int { return chain.Quorum(h.Roster().Builders()) }
 
 // Ticks counts the calls of Tick.
 func (h *Follower) Ticks() uint64 { return h.ticks }
@@ -40,36 +76,99 @@ func (a *Asker) wayForFates() (way *peer) {
 	return way
 }
 
-// CanAskFates reports whether some peer can take a search for fates now.
+// CanAskFates reports whether some peer can take an inquiry for fates now.
 func (a *Asker) CanAskFates() bool { return a.wayForFates() != nil }
 
-// AskFates sends a search for at most chain.MaxQuestions items, if CanAskFates. An Outcome with Told follows, if the peer answers.
+// AskFates sends one for at most chain.MaxQuestions items, if CanAskFates. An Outcome with Told follows, if the peer answers.
 func (a *Asker) AskFates(questions []chain.Question) {
-	a.sendSearch(a.wayForFates(), &wire.Inquiry{Questions: questions})
+	a.sent++
+	p, nonce := a.wayForFates(), sha256.Sum256(binary.BigEndian.AppendUint64(append(a.random[:], "fates"...), a.sent))
+	m := &wire.Inquiry{About: wire.Fates, Questions: questions, Asker: a.follower.self, Nonce: binary.BigEndian.Uint64(nonce[:])}
+	p.fates.inquiry = &inquiry{asked: m, by: p, tip: a.follower.tip.Height(), askedAt: a.follower.ticks}
+	a.follower.send(p, m)
 }
 
 func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
-	denials = a.follower.ofOwnBranch(a.heard(q, denials))
-	told := &Told{q.search.Questions, make([]chain.Fate, len(q.search.Questions)), q.askedAt}
-	owedFrom := a.follower.firm().Cleared().Add(-core.StoryRetention)
-	for i, question := range told.Questions {
-		switch told.Fates[i] = a.follower.agreed(denials, i); {
-		case told.Fates[i].Outcome == chain.Unseen:
-			told.Fates[i].Expiry = question.Expiry
-		case told.Fates[i].Outcome == chain.Untold && a.follower.splitByPruning(denials, i, question.Expiry, owedFrom):
-			told.Fates[i] = chain.Fate{Outcome: chain.Pruned, Expiry: question.Expiry}
-		}
+	h := a.follower
+	denials = a.heard(q, denials)
+	reached := len(denials) >= h.overAThird()
+	if denials = h.ofOwnBranch(denials); reached {
+		a.way = q.by
+	} else if a.way == q.by {
+		a.way = nil
 	}
-	if a.follower.ticks-q.askedAt > HedgeTicks || slices.Contains(told.Fates, chain.Fate{}) {
-		q.by.fatesFailedAt = a.follower.ticks
+	if h.ticks-q.askedAt > lateTicks { // it may have been held back until it was no longer true
+		q.tip = h.tip.Height()
+	}
+	told := &Told{AskedAt: q.askedAt, Reached: reached, Tip: max(q.tip, h.relied.Height)}
+	told.Linked = h.tip.Height() <= h.relied.Height || h.Passed(h.relied, h.tip.Height())
+	current := slices.DeleteFunc(slices.Clone(denials), func(d wire.Denial) bool { return !d.Current || d.Through < told.Tip })
+	if told.Current = len(current) >= h.deniers(); told.Current {
+		slices.SortStableFunc(current, func(a, b wire.Denial) int { return cmp.Compare(a.Through, b.Through) })
+		told.Peak = current[h.deniers()-1].Through
+	}
+	failed := h.ticks-q.askedAt > HedgeTicks || !told.Linked || !told.Current && len(q.asked.Questions) == 0
+	owedFrom := h.firm().Cleared().Add(-core.StoryRetention)
+	for i, question := range q.asked.Questions {
+		answer := Answer{question, h.agreed(denials, i), h.finding(current, i, question)}
+		switch {
+		case answer.Fate.Outcome == chain.Unseen:
+			answer.Fate.Expiry = question.Expiry
+		case !answer.Fate.Told() && h.splitByPruning(denials, i, question.Expiry, owedFrom):
+			answer.Fate = chain.Fate{Outcome: chain.Pruned, Expiry: question.Expiry}
+		}
+		if !answer.Fate.Ends() && answer.Finding == Inconclusive && slices.ContainsFunc(denials, func(d wire.Denial) bool { return d.Fates[i].Outcome == chain.Final }) {
+			answer.Finding = Claimed
+		}
+		told.Answers, failed = append(told.Answers, answer), failed || !answer.Fate.Told()
+	}
+	if failed {
+		q.by.fatesFailedAt = h.ticks
 	}
 	return told
 }
 
-// ofOwnBranch keeps the denials of builders that go on from the batch which the relay's disk or operator gave it. An alarm would come too late:
-// a relay pulls notices from the top, so it meets a fork only when it has got down to that batch.
+// heard returns the denials that present builders have made of an inquiry, one of each at most, and takes their word of what is witnessed.
+func (a *Asker) heard(q *inquiry, denials []wire.Denial) (valid []wire.Denial) {
+	h := a.follower
+	for _, d := range denials {
+		tag, ok := h.keys.DenialTag(d.Builder, q.asked, d)
+		again := slices.ContainsFunc(valid, func(v wire.Denial) bool { return v.Builder == d.Builder })
+		if ok && tag == d.Tag && !again && len(d.Fates) == len(q.asked.Questions) && h.keys.MemberKey(d.Builder) == h.Roster().Latest(d.Builder).MemberKey {
+			valid = append(valid, d)
+			h.jury.Told(d.Builder, d.Witnessed, d.Lacks)
+		}
+	}
+	return valid
+}
+
+// finding is what a quorum of the builders that are current have found of an inquiry's item.
+func (h *Follower) finding(current []wire.Denial, i int, q chain.Question) Finding {
+	var unheard, pooled, pruned int
+	for _, d := range current {
+		switch f := d.Fates[i]; {
+		case f.Outcome == chain.Never, f.Outcome == chain.Unseen && (q.Expiry != 0 || d.Whole):
+			unheard++
+		case f.Outcome == chain.Pending && f.Height == 0:
+			pooled++
+		case f.Outcome == chain.Pruned && q.Expiry != 0:
+			pruned++
+		}
+	}
+	switch needed := h.deniers(); {
+	case unheard >= needed:
+		return Unheard
+	case unheard+pooled >= needed:
+		return Absent
+	case unheard+pooled+pruned >= needed:
+		return Untraced
+	}
+	return Inconclusive
+}
+
+// ofOwnBranch keeps the denials of builders that may go on from the batch which the relay's disk or operator gave it.
 func (h *Follower) ofOwnBranch(valid []wire.Denial) []wire.Denial {
-	if h.NotReady() != "" || h.tip.Height() > h.relied.Height && !h.Passed(h.relied, h.tip.Height()) {
+	if h.NotReady() != "" {
 		return nil
 	}
 	firmest := h.Firmest()
@@ -78,15 +177,15 @@ func (h *Follower) ofOwnBranch(valid []wire.Denial) []wire.Denial {
 	})
 }
 
-// agreed is the fate that enough builders give a search's item. Honest ones differ while an item spreads, and for as long as it is
+// agreed is the fate that enough builders give an inquiry's item. Honest ones differ while an item spreads, and for as long as it is
 // stuck on its way. So those that hold it count towards chain.Unseen too, which says only that no batch has it, and that too few do.
 func (h *Follower) agreed(valid []wire.Denial, i int) chain.Fate {
 	said, outcomes := make(map[chain.Fate]int, 4), make(map[chain.Outcome]int, 4)
 	for _, d := range valid {
-		if i >= len(d.Fates) {
-			continue
-		}
 		f := d.Fates[i]
+		if f.Outcome != chain.Final {
+			f.Height = 0
+		}
 		if said[f]++; said[f] == h.deniers() {
 			return f
 		}
@@ -104,7 +203,6 @@ func (h *Follower) splitByPruning(valid []wire.Denial, i int, stated, owedFrom i
 	endings, old, unseen, mostAlike := make(map[chain.Fate]int, 2), 0, 0, 0
 	for _, d := range valid {
 		switch {
-		case i >= len(d.Fates):
 		case d.Fates[i].Outcome == chain.Unseen:
 			unseen++
 		case d.Fates[i].Expiry >= owedFrom:

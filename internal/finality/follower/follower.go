@@ -92,12 +92,12 @@ type peer struct {
 	served map[uint64]bool
 
 	line
-	behind      []*wire.Inquiry // a builder's further searches, which wait for the one at the disk
-	sparedUntil uint64          // it gets no extra inquiry, since the last was of no use
+	sparedUntil uint64 // it gets no extra inquiry, since the last was of no use
 
 	fates                 line
-	fatesQueued, fatesHad int    // its searches that wait for the teller, and the lookups that it has had lately
+	fatesQueued, fatesHad int    // its inquiries that wait for the teller, and the lookups that it has had lately
 	fatesFailedAt         uint64 // when it last failed to bring this relay's fates in time
+	seconding
 
 	running
 	amending
@@ -111,7 +111,6 @@ type line struct {
 	inquiry    *inquiry // unanswered
 	answeredAt uint64   // when its last inquiry was taken up
 	consulting bool     // that waits for the disk
-	seconding
 }
 
 // Checked is what a Follower's tasks return. The machine passes it to Follower.Checked.
@@ -126,13 +125,13 @@ type Checked struct {
 
 	inquiry  *inquiry // in place of the above
 	verdict  *chain.Verdict
-	findings *chain.Findings
+	findings []chain.Found
 	trail    []chain.Head
 	denials  []wire.Denial
 
-	consulted *consultation   // or of all the above
-	surveyed  []*consultation // or this
-	read      *reading        // or this
+	consulted *consultation // or of all the above
+	surveyed  []*canvass    // or this
+	read      *reading      // or this
 }
 
 // New returns a follower that starts its effects with emit. With no chain it never has any.
@@ -142,7 +141,7 @@ func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h.desk = desk{follower: h, records: cfg.Records, allowances: newAllowances(cfg.Genesis.IsRelay(cfg.Self))}
 	h.teller.desk = desk{follower: h, records: cfg.Records, allowances: newAllowances(true), forFates: true}
 	h.teller.pooled = func(item.ID) item.Time { return 0 }
-	h.asker = Asker{follower: h, searches: searches{random: cfg.Random}}
+	h.asker = Asker{follower: h, random: cfg.Random}
 	h.asker.lineage = lineage{func() *chain.Notice { return nil }, make(map[uint64]item.Hash)}
 	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
@@ -219,7 +218,7 @@ func (h *Follower) Forget(node genesis.Node) {
 		h.peers = slices.Delete(h.peers, i, i+1)
 		h.asker.passOver(gone.inquiry)
 		h.desk.forget(gone)
-		h.teller.desk.forget(gone)
+		h.teller.forget(gone)
 	}
 }
 
@@ -230,9 +229,7 @@ func (h *Follower) Tick(now item.Time) {
 	h.teller.desk.allowances.refill()
 	if h.desk.allowances.refill(); !h.relay {
 		h.survey()
-		h.Wake()
 		h.desk.dropIdleCache()
-		h.teller.desk.poll()
 		h.teller.tick()
 	} else {
 		h.asker.noteWitnessed()
@@ -263,9 +260,6 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 	case *wire.Amendment:
 		return h.receiveAmendment(p, m.Certificate)
 	case *wire.Inquiry:
-		if len(m.Joined) > 0 && (h.relay || h.genesis.IsRelay(from)) {
-			return errors.New("only builders send each other joined searches")
-		}
 		h.deskFor(m.ForFates()).answer(p, m)
 	case *wire.Verdict:
 		return h.receiveVerdict(p, m)
@@ -429,14 +423,13 @@ func (h *Follower) check(from *peer, encoded []byte) {
 
 // Outcome is what a task has found. At most one of its parts is set.
 type Outcome struct {
-	Notice   *chain.Notice // finalized, and new to this node
-	Verdict  *chain.Verdict
-	Findings *chain.Findings
-	Told     *Told
+	Notice  *chain.Notice // finalized, and new to this node
+	Verdict *chain.Verdict
+	Found   []chain.Found
+	Told    *Told
 	// Offence is why Offender's link should end: honest peers pass on only notices that they have checked.
 	Offence  error
 	Offender genesis.Node
-	Sifted   []item.ID // all that was asked about, if the findings are those of a sift
 }
 
 // Checked takes a task's result.

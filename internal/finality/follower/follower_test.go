@@ -123,7 +123,7 @@ func (t *town) tick(times int) {
 			n.Asker().Inquire(func(tip chain.Head) []follower.Doubt {
 				return slices.DeleteFunc(slices.Clone(n.doubts), func(d follower.Doubt) bool { return !tip.Closed(d.Expiry) })
 			})
-			n.Asker().AskFurther(func() []follower.Doubt { return nil })
+			n.Asker().AskFurther()
 		}
 		for ; len(t.queue) > 0; t.queue = t.queue[1:] {
 			t.queue[0]()
@@ -400,12 +400,12 @@ func TestAPeerThatDolesOutVerdictsIsNotTheOnlyOneAsked(t *testing.T) {
 }
 
 func TestAPeerThatLinksAgainAndNeverAnswersIsNotTheOnlyOneAsked(t *testing.T) {
-	for _, search := range []bool{false, true} {
+	for _, evidence := range []bool{false, true} {
 		town := newTown([2]int{builder, 0}, [2]int{0, 1})
 		asker, toAnother := town.nodes[0], false
 		town.doubt(asker, 1, 1)
-		if search {
-			asker.doubts, town.records.Stale = nil, true // so that the builder denies nothing
+		if evidence {
+			asker.doubts = nil
 		}
 		town.nodes[builder].tamper = func(m wire.Message) wire.Message {
 			if _, ok := m.(*wire.Verdict); ok {
@@ -419,14 +419,14 @@ func TestAPeerThatLinksAgainAndNeverAnswersIsNotTheOnlyOneAsked(t *testing.T) {
 			return m
 		}
 		for range 20 {
-			if town.tick(1); search {
-				asker.Asker().Search(nil, 0, false)
+			if town.tick(1); evidence {
+				asker.Asker().AskEvidence(make([]item.ID, 1))
 			}
 			town.tick(1)
 			asker.Forget(builder)
 		}
 		if !toAnother {
-			t.Errorf("it asks only the builder; of a search: %v", search)
+			t.Errorf("it asks only the builder; for evidence: %v", evidence)
 		}
 	}
 }

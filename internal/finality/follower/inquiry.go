@@ -27,7 +27,13 @@ type Asker struct {
 	after     item.Time // doubts up to here got no verdict in this pass
 	idleUntil uint64
 
-	searches
+	evidenceTurn int    // whom to ask next for that
+	evidenceAt   uint64 // in ticks: when the inquiry for it that is under way is late
+
+	random [32]byte
+	sent   uint64 // inquiries for fates, so that no two have one nonce
+	way    *peer  // by which one last reached builders, unless one has failed there since
+
 	backlog
 	lineage
 }
@@ -42,7 +48,7 @@ type inquiry struct {
 	extra   bool     // see backlog
 	descent *descent // in place of doubts
 
-	search       *wire.Inquiry // in place of doubts
+	asked        *wire.Inquiry // for fates or evidence, in place of doubts
 	by           *peer         // who was asked for that
 	tip, askedAt uint64        // when that began
 }
@@ -92,22 +98,31 @@ func (a *Asker) idleWitness(turn *int) *peer {
 
 // passOver is for an inquiry, or nil, whose link has ended. The peer's next link would be idle, and have the turn again.
 func (a *Asker) passOver(q *inquiry) {
-	switch {
-	case q == nil || q.extra:
-	case q.search != nil:
-		a.searchTurn++
-	case q.doubts != nil:
+	if q != nil && !q.extra && q.doubts != nil {
 		a.turn++
 	}
 }
 
+// onward is where a relay passes an inquiry, or nil: to a builder that it feeds, or else the way that its own go.
+// A relay's link carries one at a time, so none can go round in a circle.
+func (a *Asker) onward() *peer {
+	switch last := a.follower.peers[len(a.follower.peers)-1]; {
+	case !a.follower.relay:
+	case !a.follower.genesis.IsRelay(last.node):
+		return last
+	case a.way != nil && a.follower.linked(a.way):
+		return a.way
+	}
+	return nil
+}
+
 func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
-	desk := h.deskFor(m.ForFates)
-	if len(desk.line(from).seconds) > 0 {
-		desk.seconded(from, m)
-		desk.poll()
+	if m.ForFates && len(from.seconds) > 0 {
+		from.seconded(m.Denials)
+		h.teller.poll()
 		return nil
 	}
+	desk := h.deskFor(m.ForFates)
 	q := desk.line(from).inquiry
 	if q == nil {
 		return errors.New("a verdict that was not asked for")
@@ -124,7 +139,7 @@ func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 	h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
 		// A bad verdict is no offence: a relay passes on a builder's unread.
 		c := Checked{inquiry: q, denials: m.Denials}
-		if q.search != nil {
+		if q.asked != nil {
 			c.findings, _ = chain.OpenFindings(m.Encoded, commits)
 		} else {
 			c.verdict, _ = chain.OpenVerdict(m.Encoded, commits)
@@ -137,14 +152,11 @@ func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 
 // checked takes the answer to an inquiry of the relay's own.
 func (a *Asker) checked(c Checked) Outcome {
-	if c.inquiry.search != nil && c.inquiry.search.Sift {
-		return a.sifted(c.inquiry, c.denials)
-	}
-	if c.inquiry.search != nil && c.inquiry.search.ForFates() {
+	if c.inquiry.asked != nil && c.inquiry.asked.ForFates() {
 		return Outcome{Told: a.told(c.inquiry, c.denials)}
 	}
-	if a.trace(c.trail...); c.inquiry.search != nil {
-		return Outcome{Findings: a.searched(c.inquiry, c.findings, c.denials)}
+	if a.trace(c.trail...); c.inquiry.asked != nil {
+		return Outcome{Found: a.found(c.inquiry, c.findings)}
 	}
 	if c.verdict != nil && !a.inLineage(c.verdict.Head()) {
 		c.verdict = nil

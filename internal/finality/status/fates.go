@@ -13,13 +13,13 @@ import (
 )
 
 const (
-	// maxWaiting questions are as many as searches can take before the clients give up.
+	// maxWaiting questions are as many as inquiries can take before the clients give up.
 	maxWaiting = 8 * chain.MaxQuestions
-	// maxShrunk leaves a search 15 questions.
+	// maxShrunk leaves an inquiry 15 questions.
 	maxShrunk = 6
-	// A builder begins 32 searches in a tick, and any more would wait for its next. So after a burst, searches are spread over the tick.
-	searchBurst, searchesPerTick = 8, 24
-	// A small search that is late goes by so many other ways at once. A third of those may be hostile too, and there is no time for another try.
+	// A builder begins 32 inquiries in a tick, and any more would wait for its next. So after a burst, inquiries are spread over the tick.
+	inquiryBurst, inquiriesPerTick = 8, 24
+	// A small inquiry that is late goes by so many other ways at once. A third of those may be hostile too, and there is no time for another try.
 	hedges = 3
 	// maxRemembered final fates, and up to as many again, take 3 MB.
 	maxRemembered = 1 << 14
@@ -27,16 +27,17 @@ const (
 
 // fates is how a relay answers clients about any items, whoever accepted those.
 //
-// Invariant: every call gets one answer. One search is under way at a time, and takes from all the calls that wait, by
+// Invariant: every call gets one answer. One inquiry is under way at a time, and takes from all the calls that wait, by
 // their sources in turn. So many clients cost the builders no more messages than one.
 type fates struct {
 	calls   []*call
-	waiting *fair.Queue[*call] // those with questions that are in no search yet
+	waiting *fair.Queue[*call] // those with questions that are in no inquiry yet
 
-	asking  bool
-	askedAt uint64        // in the follower's ticks
-	pacedAt time.Duration // no search goes sooner
-	shrunk  int           // a search is halved so many times, since builders that are asked too much serve the smallest first
+	wantsHeight bool // the relay needs the builders' heights in this tick, even if it has no question
+	asking      bool
+	askedAt     uint64        // in the follower's ticks
+	pacedAt     time.Duration // no inquiry goes sooner
+	shrunk      int           // an inquiry is halved so many times, since builders that are asked too much serve the smallest first
 
 	// Builders witness a batch at different moments, so the next to be asked may not know yet what the last have said.
 	remembered, older map[item.ID]chain.Fate
@@ -49,9 +50,9 @@ type call struct {
 	fates []chain.Fate
 
 	place    *fair.Entry[*call] // among those that wait, or nil
-	next     int                // the first question that is not in the last search
+	next     int                // the first question that is not in the last inquiry
 	answered bool
-	own      bool // see askOwn. Each of its questions is put once, whatever the answer
+	own      bool // see askOwn. Each of its questions is put to the builders once, whatever they answer
 }
 
 func (t *Tracker) newCall(e core.AskFates) *call {
@@ -73,7 +74,7 @@ func (t *Tracker) AskFates(e core.AskFates) {
 	}
 }
 
-// knownFate returns a final fate that needs no search, or the zero value.
+// knownFate returns a final fate that needs no inquiry, or the zero value.
 func (t *Tracker) knownFate(id item.ID) chain.Fate {
 	switch s := t.stories.byID[id]; {
 	case s == nil || !s.final():
@@ -137,7 +138,7 @@ func (t *Tracker) settled(c *call) bool {
 // Wake is for each of the relay's wakes, after any tick.
 func (t *Tracker) Wake() { t.askBuilders() }
 
-// askBuilders is for each wake, call and answer. A search that is late goes by another way too.
+// askBuilders is for each wake, call and answer. An inquiry that is late goes by another way too.
 func (t *Tracker) askBuilders() {
 	f := &t.fates
 	ways := 1
@@ -145,29 +146,29 @@ func (t *Tracker) askBuilders() {
 		f.asking, f.shrunk, ways = false, min(maxShrunk, f.shrunk+1), hedges
 	}
 	f.calls = slices.DeleteFunc(f.calls, t.settled)
-	if t.chase(); len(f.calls) == 0 || f.asking || !t.follower.Asker().CanAskFates() {
+	if t.chase(); len(f.calls) == 0 && !f.wantsHeight || f.asking || !t.follower.Asker().CanAskFates() {
 		return
 	}
-	now, gap := t.mempool.Steady(), t.cadence.Length()/searchesPerTick
+	now, gap := t.mempool.Steady(), t.cadence.Length()/inquiriesPerTick
 	if now < f.pacedAt {
 		t.mempool.WakeBy(f.pacedAt)
 		return
 	}
-	f.pacedAt = max(f.pacedAt, now-(searchBurst-1)*gap) + gap
+	f.pacedAt = max(f.pacedAt, now-(inquiryBurst-1)*gap) + gap
 	for _, c := range f.calls {
 		if c.next = 0; c.place == nil && !c.answered {
 			t.enqueue(c)
 		}
 	}
-	if questions := t.nextQuestions(chain.MaxQuestions >> f.shrunk); len(questions) > 0 {
+	if questions := t.nextQuestions(chain.MaxQuestions >> f.shrunk); len(questions) > 0 || f.wantsHeight {
 		for ; ways > 0 && t.follower.Asker().CanAskFates(); ways -= 1 + len(questions)/chain.MaxInquiry {
 			t.follower.Asker().AskFates(questions)
 		}
-		f.asking, f.askedAt = true, t.follower.Ticks()
+		f.asking, f.askedAt, f.wantsHeight = true, t.follower.Ticks(), false
 	}
 }
 
-// nextQuestions fills a search, a few questions from each call in turn.
+// nextQuestions fills an inquiry, a few questions from each call in turn.
 func (t *Tracker) nextQuestions(room int) (questions []chain.Question) {
 	for len(questions) < room {
 		c, ok := t.fates.waiting.Pop()
@@ -187,16 +188,25 @@ func (t *Tracker) nextQuestions(room int) (questions []chain.Question) {
 	return questions
 }
 
-// heedFates takes the answer to any search. A peer may have held that back, so it speaks for no call that came in a later tick.
+// heedFates takes the answer to any inquiry. A peer may have held that back, so it speaks for no call that came in a later tick.
 func (t *Tracker) heedFates(told *follower.Told) {
-	said := make(map[chain.Question]chain.Fate, len(told.Fates))
-	for i, q := range told.Questions {
-		t.endByFate(q.ID, told.Fates[i], false)
-		said[q] = t.withOwn(q, told.Fates[i])
+	if told.Current {
+		t.notePeak(told.Peak)
+	}
+	said, own := make(map[chain.Question]chain.Fate, len(told.Answers)), make(map[chain.Question]bool)
+	for _, a := range told.Answers {
+		if !told.Linked {
+			a.Fate = chain.Fate{}
+		}
+		said[a.Question] = t.withOwn(a.Question, a.Fate)
 	}
 	for _, c := range t.fates.calls {
 		if c.own {
-			t.heedOwn(c, said)
+			c.Questions = slices.DeleteFunc(c.Questions, func(q chain.Question) bool {
+				_, own[q] = said[q]
+				return own[q] && told.Reached
+			})
+			c.fates = c.fates[:len(c.Questions)]
 			continue
 		}
 		for i, q := range c.Questions {
@@ -205,8 +215,16 @@ func (t *Tracker) heedFates(told *follower.Told) {
 			}
 		}
 	}
+	for _, a := range told.Answers {
+		if own[a.Question] {
+			t.noteAnswer(a)
+		}
+		if own[a.Question] || told.Linked { // a story also ends by a verdict, which needs no such link
+			t.heedAnswer(a, told)
+		}
+	}
 	if f := &t.fates; told.AskedAt == f.askedAt {
-		if f.asking = false; slices.ContainsFunc(told.Fates, chain.Fate.Told) {
+		if f.asking = false; slices.ContainsFunc(told.Answers, func(a follower.Answer) bool { return a.Fate.Told() }) {
 			f.shrunk = max(0, f.shrunk-1)
 		}
 	}

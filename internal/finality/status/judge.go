@@ -1,8 +1,6 @@
 package status
 
 import (
-	"slices"
-
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -16,7 +14,7 @@ type judge interface {
 	ask()
 	// settledUntil is the time by which old stories go, if the clock is right.
 	settledUntil() item.Time
-	// unsure reports whether a search could tell the relay of an inclusion that it has forgotten.
+	// unsure reports whether builders could tell the relay of an inclusion that it has forgotten.
 	unsure(item.ID) bool
 	// confirm is for an item whose story is an earlier life's, or that has none. It returns nil if a client may hear that.
 	confirm(item.ID) *core.Refusal
@@ -41,12 +39,8 @@ func (t byChain) tick() {
 }
 
 func (t byChain) ask() {
-	t.search()
-	t.follower.Asker().AskFurther(t.unsearched)
-	if len(t.sought) > chain.MaxInquiry {
-		t.searchFurther()
-	}
-	t.lookForCopies()
+	t.askEvidence()
+	t.follower.Asker().AskFurther()
 	t.pursue()
 }
 
@@ -57,22 +51,22 @@ func (t byChain) settledUntil() item.Time {
 func (t byChain) unsure(id item.ID) bool {
 	s := t.stories.byID[id]
 	if s == nil || s.State == core.StateLost {
-		return !t.lately(id)
+		_, included := t.finalFate(id)
+		return t.lately(id).Finding == follower.Inconclusive && (s != nil || !included)
 	}
-	return s.inherited && (s.State != core.StateIncluded || !s.Final && !s.doubted)
+	return s.doubt == inherited && !s.Final || s.doubt.undecided() && s.State != core.StateIncluded
 }
 
 func (t byChain) confirm(id item.ID) *core.Refusal {
-	switch s := t.stories.byID[id]; {
+	switch s, finding := t.stories.byID[id], t.lately(id).Finding; {
 	case s == nil && t.stories.overflow:
 		return errOverflow
-	case s != nil && s.State != core.StateLost:
-		s.asked = true
-	case t.denied(id):
+	case s == nil && finding == follower.Unheard, s != nil && s.State == core.StateLost && finding >= follower.Absent:
 		return nil
-	case len(t.sought) < maxSought+follower.MaxFurther && !slices.Contains(t.sought, id): // the relay holds no copy, so no notice would tell it
-		t.sought = append(t.sought, id)
+	case s == nil:
+		t.pursuit.unknown.add(chain.Question{ID: id})
+	default:
+		t.pursuit.awaited.add(s.question())
 	}
-	t.pursuit.await(id)
 	return core.ErrCatchingUp
 }

@@ -4,16 +4,16 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Accepted notes that an item is on disk with a proof that was checked. It may be a copy of one whose fate the relay has told.
 func (t *Tracker) Accepted(id item.ID, expiry item.Time) {
-	if fate := t.fates.recall(id); fate.Outcome == chain.Final {
-		t.endByFate(id, fate, true)
+	if _, told := t.finalFate(id); told && t.stories.byID[id] == nil { // the disk has no story to go back to, so the ending needn't wait for it
+		t.stories.begin(id, expiry).onDisk = true
 	}
+	t.endByFate(id)
 	s := t.stories.begin(id, expiry)
 	s.carried = true
 	t.stories.apply(s, synced)
@@ -99,6 +99,7 @@ func (t *Tracker) Reconcile(disk core.Recovered) {
 		}
 	}
 	for s := range disk.Column.Set.Segments() {
+		t.earlier[s.Name()] = true
 		for _, body := range s.Items() {
 			id := ss.begin(body.ID(), body.Expiry()).ID
 			ss.cover(id, s.Name())
@@ -107,7 +108,7 @@ func (t *Tracker) Reconcile(disk core.Recovered) {
 	}
 	for _, s := range ss.open {
 		// A sound disk lets go of an item without an ending only when it has expired.
-		if s.inherited = true; s.pending() && !held[s.ID] && t.mempool.Live(s.Segment) == nil {
+		if s.doubt = inherited; s.pending() && !held[s.ID] && t.mempool.Live(s.Segment) == nil {
 			t.applyIfAlive(s.ID, missed)
 		}
 	}
@@ -116,10 +117,13 @@ func (t *Tracker) Reconcile(disk core.Recovered) {
 // Returned takes up a segment of this relay's column that this life did not make. It is covered, but not durable
 // here until the next checkpoint. Forgotten says that the disk had no trace of some item in it.
 func (t *Tracker) Returned(s *set.Segment) (forgotten bool) {
+	if t.looksBack() {
+		t.earlier[s.Name()] = true
+	}
 	for _, body := range s.Items() {
 		id := body.ID()
 		if t.stories.byID[id] == nil {
-			t.stories.begin(id, body.Expiry()).inherited, forgotten = true, true
+			t.stories.begin(id, body.Expiry()).doubt, forgotten = inherited, true
 		}
 		t.stories.cover(id, s.Name())
 	}

@@ -1,53 +1,101 @@
 package status
 
 import (
+	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// Overdue stories are counted every lookTicks. If one in leastEnded has ended since the last count, all will within 25 s.
-const lookTicks, leastEnded = 8, 4
+const (
+	// Overdue stories are counted every lookTicks. If one in leastEnded has ended since the last count, all will within 25 s.
+	lookTicks, leastEnded = 8, 4
+	// vouchTicks is how long vouchers are given to settle a doubt.
+	vouchTicks = 4
+)
 
 // pursuit has the relay ask for the fates of its own stories, as a client would.
 //
-// Invariant: a story ends on any final fate that the relay hears, whoever asked. So none depends on a verdict or on findings, which
-// take a commit for each batch and a turn at one builder's disk. Those only spare the fates, for which every builder works.
+// Invariant: a story goes by any fate that the relay hears, whoever asked. So none depends on a verdict or on vouchers.
+// Those only spare the fates, for which every builder works.
 type pursuit struct {
-	awaited []item.ID // by clients, since the last tick
-	overdue []*story  // what is left of those that were counted together
-	stalled []*story  // those of them that have yet to be asked about
-	chased  bool      // some were stalled at the last count, so what has ended since says nothing of the verdicts' pace
-	chasing *call     // the last call for some of those, or nil
+	// What clients have waited for since the last tick. Strangers can ask about anything, so items with no story have room of their own.
+	awaited, unknown questions
+
+	overdue []*story // what is left of those that were counted together
+	stalled chase    // those of them that have yet to be asked about
+	chased  bool     // some were stalled at the last count, so what has ended since says nothing of the verdicts' pace
+
+	doubted   []*story // at the last look
+	unvouched chase    // those of them that still are
+
+	ticks uint64 // since the relay caught up
 }
 
-// await is for an item whose story a client can't be told yet.
-func (p *pursuit) await(id item.ID) {
-	if len(p.awaited) < maxSought && !slices.Contains(p.awaited, id) {
-		p.awaited = append(p.awaited, id)
+// questions is as many as one inquiry takes, each for another item.
+type questions struct {
+	list []chain.Question
+	has  map[item.ID]bool
+}
+
+func (qs *questions) add(q chain.Question) {
+	if qs.has == nil {
+		qs.has = make(map[item.ID]bool)
+	}
+	if len(qs.list) < chain.MaxQuestions && !qs.has[q.ID] {
+		qs.list, qs.has[q.ID] = append(qs.list, q), true
 	}
 }
 
-// pursue is for each tick.
+// A chase keeps one call under way for some stories.
+type chase struct {
+	left []*story
+	call *call // the last, or nil
+}
+
+// pursue is for each tick. It waits for the relay to catch up, which ends most stories for nothing.
 func (t *Tracker) pursue() {
 	p := &t.pursuit
+	maps.DeleteFunc(t.heard, func(id item.ID, _ word) bool { return t.lately(id).Finding == follower.Inconclusive })
 	if !t.remembers || t.recovering {
 		return
 	}
-	if t.begun > maxFound { // strangers' questions then add stories no faster than by searches
-		p.awaited = p.awaited[:min(len(p.awaited), chain.MaxInquiry)]
+	if p.ticks++; p.ticks%vouchTicks == 0 && len(p.unvouched.left) == 0 {
+		p.unvouched.left, p.doubted = p.doubted, slices.DeleteFunc(slices.Clone(t.stories.open), func(s *story) bool { return !s.inDoubt() })
 	}
-	t.askOwn(p.awaited)
-	if p.awaited = nil; t.follower.Ticks()%lookTicks == 0 && len(p.stalled) == 0 {
-		t.countOverdue()
+	if t.follower.Ticks()%lookTicks == 0 {
+		for _, d := range t.stories.wantedDoubts() {
+			p.awaited.add(chain.Question(d))
+		}
+		if t.stories.wanted = nil; len(p.stalled.left) == 0 {
+			t.countOverdue()
+		}
 	}
+	t.askOwn(p.awaited.list)
+	t.askOwn(p.unknown.list)
+	p.awaited, p.unknown = questions{}, questions{}
+	t.fates.wantsHeight = t.tally.Unfed() || t.seeksPeak()
 	t.askBuilders()
 }
 
+// seeksPeak reports whether it is time to ask how high the chain was at the start. All relays may start at once, so the pauses grow.
+func (t *Tracker) seeksPeak() bool {
+	if ticks := t.pursuit.ticks; !t.looksBack() || bits.OnesCount64(ticks) > 1 && ticks%lookTicks != 0 {
+		return false
+	}
+	_, known := t.peakAtStart()
+	return !known
+}
+
+func (s *story) inDoubt() bool { return !s.Final && (s.doubt.undecided() || s.suspect) }
+
+// isOverdue is also for a story that a lost batch may have ended, since no census has that batch, and it may come back at any time.
 func (t *Tracker) isOverdue(s *story) bool {
-	return !s.Final && (t.closed(s.Expiry) || s.inherited && s.State != core.StateLost && t.mempool.Ticks() >= t.turn)
+	return !s.Final && (t.closed(s.Expiry) || s.doubt != none && !s.doubt.undecided() && s.State != core.StateLost || s.State == core.StateUndecided && s.Expiry <= t.lost().Until)
 }
 
 // closed reports whether a witnessed batch has closed an expiry.
@@ -60,67 +108,40 @@ func (t *Tracker) countOverdue() {
 	p := &t.pursuit
 	counted, done := len(p.overdue), func(s *story) bool { return !t.isOverdue(s) }
 	if p.overdue = slices.DeleteFunc(p.overdue, done); p.chased || leastEnded*(counted-len(p.overdue)) < counted {
-		p.stalled, p.overdue = p.overdue, nil
+		p.stalled.left, p.overdue = p.overdue, nil
 	}
-	if p.chased = len(p.stalled) > 0; len(p.overdue) == 0 {
+	if p.chased = len(p.stalled.left) > 0; len(p.overdue) == 0 {
 		p.overdue = slices.DeleteFunc(slices.Clone(t.stories.open), done)
 	}
 }
 
-// chase keeps one call under way for the stalled stories.
+// chase is for each inquiry that could be sent.
 func (t *Tracker) chase() {
-	p := &t.pursuit
-	if len(p.stalled) == 0 || p.chasing != nil && !p.chasing.answered {
-		return
-	}
-	var ids []item.ID
-	for ; len(p.stalled) > 0 && len(ids) < chain.MaxQuestions; p.stalled = p.stalled[1:] {
-		if s := p.stalled[0]; t.isOverdue(s) {
-			ids = append(ids, s.ID)
-		}
-	}
-	p.chasing = t.askOwn(ids)
+	t.goOn(&t.pursuit.unvouched, (*story).inDoubt)
+	t.goOn(&t.pursuit.stalled, t.isOverdue)
 }
 
-// askOwn makes a call that no client hears the answer to. It returns nil for no items.
-func (t *Tracker) askOwn(ids []item.ID) *call {
-	if len(ids) == 0 {
-		return nil
+func (t *Tracker) goOn(c *chase, stillOpen func(*story) bool) {
+	if c.call != nil && !c.call.answered {
+		return
 	}
-	questions := make([]chain.Question, len(ids))
-	for i, id := range ids {
-		if questions[i].ID = id; t.stories.byID[id] != nil {
-			questions[i].Expiry = t.stories.byID[id].Expiry
+	var next []chain.Question
+	for ; len(c.left) > 0 && len(next) < chain.MaxQuestions; c.left = c.left[1:] {
+		if stillOpen(c.left[0]) {
+			next = append(next, c.left[0].question())
 		}
+	}
+	c.call = t.askOwn(next)
+}
+
+func (s *story) question() chain.Question { return chain.Question{ID: s.ID, Expiry: s.Expiry} }
+
+// askOwn makes a call that no client hears the answer to. It returns nil for no items.
+func (t *Tracker) askOwn(questions []chain.Question) *call {
+	if len(questions) == 0 {
+		return nil
 	}
 	c := t.newCall(core.AskFates{Questions: questions})
 	c.own, t.fates.calls = true, append(t.fates.calls, c)
 	return c
-}
-
-// heedOwn takes out of such a call the questions that have been put.
-func (t *Tracker) heedOwn(c *call, said map[chain.Question]chain.Fate) {
-	c.Questions = slices.DeleteFunc(c.Questions, func(q chain.Question) bool {
-		fate, asked := said[q]
-		t.endByFate(q.ID, fate, asked)
-		return asked
-	})
-	c.fates = c.fates[:len(c.Questions)]
-}
-
-// endByFate goes no further than the relay's own tally. It begins a story only if that is wanted, since clients ask for thousands of fates a second.
-func (t *Tracker) endByFate(id item.ID, fate chain.Fate, wanted bool) {
-	switch s := t.stories.byID[id]; {
-	case t.follower.Fork() != "":
-	case fate.Outcome == chain.Final && (s != nil || wanted) && fate.Height <= t.tally.Witnessed().Height():
-		if s == nil {
-			t.begun++
-		}
-		t.stories.found(id, fate.Expiry, fate.Height)
-	case s == nil || fate.Expiry != s.Expiry: // a client may have stated another
-	case fate.Outcome == chain.Never && t.closed(s.Expiry):
-		t.stories.end(id, 0)
-	case s.inherited && !s.sifted && (fate.Outcome == chain.Unseen || fate.Outcome == chain.Pending):
-		s.sifted, t.sifting.unsifted = true, append(t.sifting.unsifted, s) // a fate does not say up to which height it holds
-	}
 }

@@ -26,22 +26,23 @@ func (t *Tracker) lostUntil() item.Time {
 	return 0
 }
 
-func (t *Tracker) lostHeight() uint64 {
+// lost is the batches that the chain has given up.
+func (t *Tracker) lost() chain.Loss {
 	if tip := t.follower.Tip(); tip != nil {
-		return tip.Head.Lost.Height
+		return tip.Head.Lost
 	}
-	return 0
+	return chain.Loss{}
 }
 
 // Dropped is for one of this relay's segments that may no longer be live. It looks for the notice that settled the segment.
 func (t *Tracker) Dropped(s *set.Segment) {
-	if t.looksBack() {
-		t.released[s.Name()] = true
-	}
 	if n := t.follower.Settling(s); n != nil {
 		for position, body := range s.Items() {
 			if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height > n.Head.Lost.Height {
 				t.stories.decide(body.ID(), height, n)
+				if story := t.stories.byID[body.ID()]; story != nil && story.doubt == blind && height == n.Height() && !t.earlier[s.Name()] {
+					story.doubt = unlikely // no earlier batch has it
+				}
 			} else {
 				t.stories.letGo(body.ID())
 			}

@@ -19,7 +19,7 @@ const maxShelved = 1 << 16
 // a client is, and when there is nothing else to ask.
 type shelf struct {
 	shelved  []*story  // oldest first
-	wanted   []item.ID // those that clients have asked about since the last search for them
+	wanted   []item.ID // those that clients have asked about since the relay last asked for their fates
 	overflow bool      // it has been full, so some may be gone
 }
 

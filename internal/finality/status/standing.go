@@ -1,8 +1,6 @@
 package status
 
 import (
-	"slices"
-
 	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
@@ -10,7 +8,11 @@ import (
 
 func (t *Tracker) Standing(id item.ID) boundary.Standing {
 	story, known := t.stories.tell(id)
-	s := boundary.Standing{Saved: t.stories.saved(id), Known: known, Unsure: t.judge.unsure(id), Predates: t.stories.predates(id), Blank: !t.remembers}
+	if !known {
+		_, included := t.finalFate(id)
+		return boundary.Standing{Saved: included, Known: included}
+	}
+	s := boundary.Standing{Saved: t.stories.saved(id), Known: true}
 	if s.Saved && t.cannotEnd(id) {
 		s.Verdict = errRemoved
 	} else if story.State == core.StateExpired {
@@ -32,51 +34,26 @@ func (t *Tracker) RulesOut(expiry item.Time) *core.Refusal {
 	return nil
 }
 
-// LookBack goes by the item that expires first, of those that the relay is unsure of. Any batch that could have another could have that one.
-func (t *Tracker) LookBack(ids []item.ID, bodies []item.Body) (_ func() map[item.ID]bool, blind bool) {
-	var first item.Body
-	for i, body := range bodies {
-		if !t.judge.unsure(ids[i]) {
-			blind = blind || t.mayBeInLostBatch(body)
-		} else if first == nil || body.Expiry() < first.Expiry() {
-			first = body
-		}
+// Receipt implements boundary.Standings. A submission is owed success, so where Tell would refuse to call the item pending, it is undecided.
+func (t *Tracker) Receipt(id item.ID) (r boundary.Receipt) {
+	s := t.stories.byID[id]
+	if s == nil {
+		r.Story, _ = t.finalFate(id)
+		return r
 	}
-	if first == nil {
-		return nil, blind
+	if s.inDoubt() {
+		t.endByFate(id)
 	}
-	notices, lacking := t.earlierNotices(t.hindsight, first.Expiry())
-	if len(notices) == 0 {
-		return nil, blind || lacking
+	switch r.Story, _ = t.stories.retell(id); {
+	case !s.seemsPending():
+		return r
+	case s.doubt == untraced:
+		r.Withheld = errUntraced
+	case s.doubt.undecided():
+		r.Story = s.undecided()
+	case s.mayBeFinal() || t.unsaved(s):
+		r.Story = core.Story{ID: id, State: core.StateUndecided, Expiry: s.Expiry, Replicated: r.Replicated}
 	}
-	return func() map[item.ID]bool { return tagged(notices, ids) }, blind || lacking
-}
-
-// Seek puts an item first for the next search.
-func (t *Tracker) Seek(id item.ID) {
-	if t.pursuit.await(id); !slices.Contains(t.sought, id) {
-		t.sought = slices.Insert(t.sought[:min(len(t.sought), maxSought-1)], 0, id)
-	}
-}
-
-func (t *Tracker) LeftOpen(body item.Body) bool { return t.mayBeInLostBatch(body) }
-
-func (t *Tracker) Doubt(id item.ID) { t.doubt(id, t.likelyNew(id)) }
-
-func (t *Tracker) doubt(id item.ID, unlikely bool) {
-	t.stories.doubt(id, unlikely)
-	if s := t.stories.byID[id]; s != nil && s.doubted {
-		t.sifting.unsifted = append(t.sifting.unsifted, s)
-	}
-}
-
-func (t *Tracker) Receipt(id item.ID) (core.Story, *core.Refusal) {
-	switch story := t.receipt(id); {
-	case t.stories.awaitsPlacing(id):
-		return story, core.ErrCatchingUp
-	case t.stories.withheld(id):
-		return story, errUntold
-	default:
-		return story, nil
-	}
+	r.Suspect = s.suspect || s.Final // its ending is on its way to the disk
+	return r
 }

@@ -2,9 +2,9 @@
 //
 // The mempool reports an item as accepted, covered, replicated or lost (progress.go). The chain's notices and verdicts say that it
 // is included or has expired (settle.go). Every change of state is a row of one table (transition.go), and tell.go alone decides
-// what a client hears, and whether that is final. A restart may have cost the relay stories, so it has builders search for
-// those (recall.go), before it takes an item for new (standing.go). Builders also tell it the fate of any item (fates.go),
-// and that ends each story which a client waits for, or which is overdue (pursuit.go). Another relay may have got an item included already (copies.go).
+// what a client hears, and whether that is final. An earlier life or another relay may have got an item included already, so the relay
+// looks for each submission among the notices' tags (vetting.go), and builders settle what that leaves in doubt (recall.go). They tell it
+// the fate of any item (fates.go), which it asks for wherever a client waits, or a story is overdue (pursuit.go).
 package status
 
 import (
@@ -34,15 +34,13 @@ type Tracker struct {
 	stories  stories
 	fates    fates
 	pursuit  pursuit
-	sifting  sifting
-	copies   copies
-	evidence map[item.ID]*evidence // see Evidence
+	evidence evidence
+	heard    map[item.ID]word // see lately
 
 	startedAt  time.Duration
 	recovering bool // the disk's proofs have yet to be checked
 	remembers  bool // the relay has caught up once, so it knows its own column
 
-	recall
 	retention
 	hindsight
 }
@@ -53,12 +51,10 @@ func New(cfg core.Config, client *finality.Client, written []core.Story) *Tracke
 		cadence: cfg.Genesis.Tick(), interval: cfg.Genesis.BlockInterval(), seat: cfg.Genesis.Seat(cfg.Self), mempool: client.Mempool, follower: client.Follower, tally: client.Tally,
 		stories: newStories(), recovering: true,
 	}
-	t.absent, t.released = make(map[item.ID]absence), make(map[set.Name]bool)
-	t.fates.waiting, t.elsewhere, t.evidence = fair.NewQueue[*call](maxWaiting), make(map[item.ID]sighting), make(map[item.ID]*evidence)
+	t.heard, t.earlier, t.fates.waiting = make(map[item.ID]word), make(map[set.Name]bool), fair.NewQueue[*call](maxWaiting)
 	if t.judge = (byChain{t}); cfg.Genesis.BlockInterval() == 0 {
 		t.judge = byClock{t}
 	}
-	t.turn = uint64(cfg.Self % min(1+len(cfg.Genesis.Relays)/turnRelays, mostTurns))
 	t.stories.restore(written)
 	return t
 }
@@ -78,8 +74,8 @@ func (t *Tracker) CaughtUp() { t.remembers = true }
 // Tick ends the stories that it can, and forgets old ones.
 func (t *Tracker) Tick() { t.judge.tick() }
 
-// Search comes once in each tick, after any Seek. It asks the builders what the relay can't find out by itself.
-func (t *Tracker) Search() { t.judge.ask() }
+// Ask comes once in each tick, after the submissions that wait have been vetted. It asks the builders what the relay can't find out by itself.
+func (t *Tracker) Ask() { t.judge.ask() }
 
 // Heed takes what the follower has found.
 func (t *Tracker) Heed(outcome follower.Outcome) {
@@ -88,12 +84,11 @@ func (t *Tracker) Heed(outcome follower.Outcome) {
 		t.heedVerdict(outcome.Verdict)
 	case outcome.Notice != nil:
 		t.noteDeferred(outcome.Notice)
-	case outcome.Findings != nil:
-		if t.recalled(outcome.Findings); outcome.Sifted != nil {
-			t.sifted(outcome.Sifted, outcome.Findings)
-		}
 	case outcome.Told != nil:
 		t.heedFates(outcome.Told)
+	}
+	for _, found := range outcome.Found {
+		t.heedFound(found)
 	}
 }
 

@@ -33,23 +33,17 @@ type stories struct {
 type story struct {
 	core.Story      // Final here means ended
 	carried    bool // this life of the relay has the item with a proof
-	inherited  bool // an earlier life began it, or may have, and no search has cleared it: see recall
-	doubted    bool // it was this life that took it, blind or as a likely copy
-	sighted    bool // since then, in a batch from before the start that it can't place yet
-	unlikely   bool // to be in a batch from before the start: by builders short of a quorum, or since a later one has it
-	untold     bool // the search that cleared it could not rule out a lost batch, so it is never told as pending
-	asked      bool // for by a client, while it is inherited
-	sifted     bool // it has been put up for a sift by its fate
+	doubt      doubt
+	suspect    bool // a tag, or some builder's voucher, says that a batch has it already
 	vouched    bool // for, in this life, by over a third of the builders
 	dirty      bool
 	onDisk     bool // the ending is
 
-	passes    uint16        // that have found it pending while no batch was witnessed: see lookForCopies
+	through   uint64        // no batch up to this height has it, as far as the relay has been told
 	endedAt   item.Time     // by the first sweep since
 	rumoured  int           // ticks for which builders have taken its batch as witnessed, and too few have, or too few have the batch
 	tiedIn    set.Name      // its last replicated segment that later ones wait for. It may have come again, in another
 	decidedBy *chain.Notice // says that it is included, and is not witnessed yet
-	decidedAt uint64        // the Height that it was last said to be included at, though it may be undecided again
 }
 
 func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
@@ -160,7 +154,7 @@ func (ss *stories) restore(written []core.Story) {
 			s = new(story)
 			ss.byID[w.ID], ss.open = s, append(ss.open, s)
 		}
-		s.Story, s.onDisk, s.decidedAt = w, w.Final, w.Height
+		s.Story, s.onDisk = w, w.Final
 	}
 	for _, s := range ss.open {
 		if s.State == core.StateLost {
@@ -169,7 +163,7 @@ func (ss *stories) restore(written []core.Story) {
 	}
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
 		if s.onShelf() {
-			s.inherited = true
+			s.doubt = inherited
 			ss.putOnShelf(s)
 		}
 		return s.onShelf()

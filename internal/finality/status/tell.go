@@ -2,6 +2,8 @@ package status
 
 import (
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/finality/follower"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -10,8 +12,10 @@ import (
 // takes a witnessed batch, so that no reorg can take it back. And it must be on the disk, so that no restart can.
 func (s *story) final() bool { return s.onDisk || s.foundAgain() }
 
-// foundAgain is for an inclusion that an earlier life may have told as final. It need not wait for the disk: the next life would search again.
-func (s *story) foundAgain() bool { return s.inherited && s.Final && s.State == core.StateIncluded }
+// foundAgain is for an inclusion that was final before this life knew of it. It need not wait for the disk: the next life would ask again.
+func (s *story) foundAgain() bool {
+	return (s.doubt != none || s.suspect) && s.Final && s.State == core.StateIncluded
+}
 
 // seemsPending is pending as a client sees it.
 func (s *story) seemsPending() bool {
@@ -21,26 +25,30 @@ func (s *story) seemsPending() bool {
 // Tell is a story as a client hears it. It returns core.ErrCatchingUp until it can vouch for the answer, and sets about that.
 func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refusal) {
 	t.stories.want(id)
-	switch s := t.stories.byID[id]; {
+	t.endByFate(id)
+	ending, told := t.finalFate(id)
+	switch s, elsewhere := t.stories.byID[id], t.lately(id); {
+	case s == nil && told:
+		return ending, true, nil
 	case s == nil && (!t.remembers || t.recovering): // peers may yet bring it back
 		refusal = core.ErrCatchingUp
-	case s == nil && t.pendingElsewhere(id): // it has no segment, since this relay doesn't carry it
-		return core.Story{ID: id, State: core.StateCovered, Expiry: t.elsewhere[id].expiry}, true, nil
+	case s == nil && elsewhere.Finding == follower.Absent && elsewhere.Fate.Outcome == chain.Pending: // it has no segment, since this relay doesn't carry it
+		return core.Story{ID: id, State: core.StateCovered, Expiry: elsewhere.Fate.Expiry}, true, nil
 	case s == nil:
 		refusal = t.judge.confirm(id)
 	case t.cannotEnd(id):
 		refusal = errRemoved
 	case s.pending() && s.Expiry <= t.mempool.Time() && !t.mempool.TellsExpiry(): // it has expired, or the clock is wrong
-		s.asked, refusal = true, core.ErrCatchingUp
-	case t.stories.withheld(id):
-		refusal = errUntold
+		refusal = core.ErrCatchingUp
+	case s.doubt == untraced && s.seemsPending():
+		refusal = errUntraced
 	case t.unsaved(s):
 		refusal = errUnsaved
-	case s.mayBeFinal() && !s.inherited:
+	case s.mayBeFinal() && s.doubt == none:
 		story, _ := t.stories.retell(id) // by which other items may still come after it
 		return story, false, errNoQuorum
-	case !s.inherited || s.Final:
-	case s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided || s.unlikely && s.seemsPending()): // as its receipt said, though a block has taken it since
+	case s.doubt == none || s.doubt == untraced && s.State != core.StateLost || s.Final:
+	case s.doubt.undecided() && t.fates.recall(id).Outcome != chain.Final && (s.pending() || s.State == core.StateUndecided || s.doubt == unlikely && s.seemsPending()): // as its receipt said, though a block has taken it since
 		return s.undecided(), true, nil
 	default:
 		refusal = t.judge.confirm(id)
@@ -82,11 +90,15 @@ func (ss *stories) tell(id item.ID) (core.Story, bool) {
 func (ss *stories) retell(id item.ID) (core.Story, bool) {
 	story, known := ss.tell(id)
 	s := ss.byID[id]
-	if known && s.untold && s.seemsPending() {
+	if known && s.doubt == untraced && s.seemsPending() {
 		return s.undecided(), true
 	}
 	story.Final = known && s.final()
 	return ss.public(story), known
+}
+
+func (s *story) undecided() core.Story {
+	return core.Story{ID: s.ID, State: core.StateUndecided, Expiry: s.Expiry, Replicated: s.doubt == unlikely && s.replicated()}
 }
 
 // public takes out of a story an inclusion that is not final, since its batch may yet be replaced.
@@ -120,6 +132,8 @@ const rumourTicks = 6
 func (s *story) mayBeFinal() bool { return s.decidedBy != nil && s.rumoured > rumourTicks }
 
 var errNoQuorum = core.Refuse(core.CodeNotReady, "some builders say that the item's batch is final, but too few that have the batch are in reach for this relay to be sure; try again, or ask a builder")
+
+var errUntraced = core.Refuse(core.CodeNotReady, "the chain has lost a batch and its tags, and this relay can't tell whether that had the item; try again later. Sending the same bytes again is safe")
 
 var errUnsaved = core.Refuse(core.CodeNotReady, "this relay's disk has not taken the end of the item's story; ask /v1/fates, or another node")
 

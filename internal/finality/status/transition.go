@@ -84,7 +84,7 @@ func (ss *stories) cover(id item.ID, segment set.Name) {
 // decide says that an item is included, by a notice that is yet to be witnessed.
 func (ss *stories) decide(id item.ID, height uint64, by *chain.Notice) {
 	if s := ss.byID[id]; s != nil && s.decidedBy != by && ss.apply(s, committed) {
-		s.Height, s.decidedAt, s.decidedBy = height, height, by
+		s.Height, s.decidedBy = height, by
 	}
 }
 

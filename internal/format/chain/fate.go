@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/item"
@@ -35,7 +36,7 @@ type Fate struct {
 	Outcome Outcome
 	// Expiry is the item's own if the item was found, and otherwise the question's.
 	Expiry item.Time
-	Height uint64 // of a Final one
+	Height uint64 // of the item's batch, if it is in one. A client hears only a Final one's
 }
 
 // Told is false of a fate that says nothing.
@@ -59,17 +60,27 @@ type Survey struct {
 	Witnessed Head        // the zero value if no batch is
 	// Owed is how long after an item's expiry its fate must still be told.
 	Owed time.Duration
+	Now  item.Time
 }
 
-// Fates answers each question. A builder that is not current tells only of the items that it finds in witnessed batches.
-func (s Survey) Fates(r Records) (fates []Fate, current bool) {
+// A Scope says which batches a builder's fates speak for.
+type Scope struct {
+	Through uint64 // its newest
+	// Current says that it has caught up, so the chain has no higher one. Otherwise it tells only of the items that it finds in witnessed batches.
+	Current bool
+	// Whole says that it has every batch whose stories are still owed, or that batch's tags. Only then is an item that is Unseen in none, whatever its expiry.
+	Whole bool
+}
+
+// Fates answers each question.
+func (s Survey) Fates(r Records) ([]Fate, Scope) {
 	fates, ids := make([]Fate, len(s.Questions)), make([]item.ID, len(s.Questions))
 	for i, q := range s.Questions {
 		ids[i] = q.ID
 	}
-	places, first, last, _, current := search(r, ids, 0)
+	places, first, last, current := search(r, ids)
 	if head, _ := r.Head(s.Witnessed.Height); head != s.Witnessed || last < head.Height {
-		return fates, false
+		return fates, Scope{Through: last}
 	}
 	var missing []int
 	for i, id := range ids {
@@ -80,24 +91,41 @@ func (s Survey) Fates(r Records) (fates []Fate, current bool) {
 		case !found:
 			missing = append(missing, i)
 		case place.Height > s.Witnessed.Height:
-			fates[i] = Fate{Outcome: Pending, Expiry: place.Body.Expiry()}
+			fates[i] = Fate{Pending, place.Body.Expiry(), place.Height}
 		default: // below a hole, where only the notices can show a batch to be the chain's
 			fates[i].Expiry, missing = place.Body.Expiry(), append(missing, i)
 		}
 	}
+	scope := Scope{Through: last, Current: current}
 	if len(missing) > 0 {
-		s.judgeMissing(r, first, last, places, fates, missing)
+		blind := s.judgeMissing(r, first, last, places, fates, missing)
+		scope.Whole = first == 1 || s.hasAllOwed(r, first, last, blind)
 	}
-	return fates, current
+	return fates, scope
 }
 
-// judgeMissing fills in the fates of the items that a run of batches lacks.
-func (s Survey) judgeMissing(r Records, first, last uint64, places map[item.ID]Place, fates []Fate, missing []int) {
+// hasAllOwed is for a run of batches, with the tags below it, that leaves out only items which expire by some time.
+// A story counts from when its batch was witnessed, which may be long after its date. So it is owed until the batch has been served for long.
+func (s Survey) hasAllOwed(r Records, first, last uint64, blind item.Time) bool {
+	owedFrom := s.Now.Add(-s.Owed)
+	newest, _ := r.Head(last)
+	switch lost := newest.Lost; {
+	case first <= lost.Height+1:
+		return blind < owedFrom && (r.Served() >= lost.Height || lost.Until >= owedFrom)
+	case r.Filling(): // until it knows that the others have pruned the rest
+		served, _ := r.Head(r.Served())
+		return blind < min(owedFrom, served.Cleared())
+	}
+	return blind < owedFrom
+}
+
+// judgeMissing fills in the fates of the items that a run of batches lacks. It returns the latest expiry that an item may have, and be in a batch that it could not look into.
+func (s Survey) judgeMissing(r Records, first, last uint64, places map[item.ID]Place, fates []Fate, missing []int) (blind item.Time) {
 	var reach item.Time // no item of a batch below the run expires later
 	if first > 1 {
 		head, ok := r.Head(first)
 		if !ok {
-			return
+			return math.MaxInt64
 		}
 		reach = head.ExpiriesBelow()
 	}
@@ -118,18 +146,18 @@ func (s Survey) judgeMissing(r Records, first, last uint64, places map[item.ID]P
 		switch f.Expiry = cmp.Or(f.Expiry, s.Pooled[i], s.Questions[i].Expiry); {
 		case beyond(i) && (!hasTags || s.Pooled[i] != 0):
 			f.Outcome = s.inNoBatch(i, f.Expiry)
-		case !beyond(i) && least(i) < owedFrom:
+		case !hasTags && least(i) < owedFrom:
 			f.Outcome = Pruned
 		default:
 			sought, ids = append(sought, i), append(ids, s.Questions[i].ID)
 		}
 	}
 	if len(sought) == 0 {
-		return
+		return reach
 	}
 	traced := trace(r, first, last, ids, min(owedFrom, reach.Add(-2*Horizon))) // however old a loss is, relays had kept a horizon of its notices
 	for _, i := range sought {
-		switch f, height := &fates[i], traced.Tagged[s.Questions[i].ID]; {
+		switch f, height := &fates[i], traced.tagged[s.Questions[i].ID]; {
 		case height != 0 && height != places[s.Questions[i].ID].Height: // a tag can be matched on purpose, so only the batch can tell
 			if head, known := r.Head(height); known && head.LastExpiry < owedFrom {
 				f.Outcome = Pruned
@@ -137,17 +165,21 @@ func (s Survey) judgeMissing(r Records, first, last uint64, places map[item.ID]P
 				*f = Fate{}
 			}
 		case height > s.Witnessed.Height:
-			f.Outcome = Pending
+			f.Outcome, f.Height = Pending, height
 		case height != 0:
 			f.Outcome, f.Height = Final, height
-		case beyond(i), len(traced.Untagged) > 0 && least(i) > traced.After:
+		case beyond(i), len(traced.untagged) > 0 && least(i) > traced.after:
 			f.Outcome = s.inNoBatch(i, f.Expiry)
-		case filling:
+		case filling && least(i) >= owedFrom:
 			*f = Fate{}
 		default:
 			f.Outcome = Pruned
 		}
 	}
+	if len(traced.untagged) == 0 {
+		return reach
+	}
+	return traced.after
 }
 
 func (s Survey) inNoBatch(i int, expiry item.Time) Outcome {
@@ -160,13 +192,11 @@ func (s Survey) inNoBatch(i int, expiry item.Time) Outcome {
 	return Unseen
 }
 
-// search finds some items, and the run of batches that was there throughout. It is thorough if it passed over none of those,
-// and then current if the chain has no batch above them.
-func search(r Records, ids []item.ID, since item.Time) (places map[item.ID]Place, first, last uint64, thorough, current bool) {
+// search finds some items, and the run of batches that was there throughout. It is current if it passed over none of those, and the chain has no batch above them.
+func search(r Records, ids []item.ID) (places map[item.ID]Place, first, last uint64, current bool) {
 	discards := r.Discards()
 	first, last, current = r.Span()
-	places, err := r.Places(ids, since)
+	places, err := r.Places(ids)
 	again, _, _ := r.Span() // a batch may have been pruned, or found damaged, before it was searched
-	thorough = err == nil && r.Discards() == discards
-	return places, max(first, again), last, thorough, thorough && current
+	return places, max(first, again), last, current && err == nil && r.Discards() == discards
 }

@@ -3,6 +3,7 @@ package chain_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -58,10 +59,8 @@ func TestNoChangeToFindingsShowsAFalseInclusion(t *testing.T) {
 		n := records.Batches[i].Notice
 		records.Batches[i].Notice = short.Sign(&chain.Block{Head: n.Head, Settlement: n.Settlement})
 	}
-	found := chain.LookUp(records, ids, dawn)
-	encoded, _ := found.Evidence(records, new(chain.BatchCache))
-	f := fixture.Must(chain.OpenFindings(encoded, short))
-	if len(f.Included) != 1 || !slices.Equal(found.Absence.Absent, ids[1:]) || found.Absence.Through != 5 {
+	encoded, _ := new(chain.BatchCache).Findings(records, ids)
+	if f := fixture.Must(chain.OpenFindings(encoded, short)); len(f) != 1 {
 		t.Fatalf("the findings are %+v", f)
 	}
 	for at := range encoded {
@@ -69,14 +68,28 @@ func TestNoChangeToFindingsShowsAFalseInclusion(t *testing.T) {
 		flipped[at] ^= 1
 		for _, changed := range [][]byte{encoded, flipped, encoded[:at]} {
 			f, err := chain.OpenFindings(changed, short)
-			if err == nil && slices.ContainsFunc(f.Included, func(in chain.Found) bool { return in.Head.Height != 2 || in.Bodies[0].ID() != ids[0] }) {
+			if err == nil && slices.ContainsFunc(f, func(in chain.Found) bool { return in.Head.Height != 2 || in.Bodies[0].ID() != ids[0] }) {
 				t.Fatalf("with a change at byte %d, the findings are %+v", at, f)
 			}
 		}
 	}
 }
 
-func TestAnUndatedSearchGoesDownToWhatHasLongBeenServed(t *testing.T) {
+// fateOf is an item's, for a stated expiry, just after the newest batch is witnessed.
+func fateOf(r chain.Records, id item.ID, stated item.Time, owed time.Duration) (chain.Fate, chain.Scope) {
+	_, last, _ := r.Span()
+	tip, _ := r.Head(last)
+	fates, scope := chain.Survey{Questions: []chain.Question{{ID: id, Expiry: stated}}, Pooled: make([]item.Time, 1), Witnessed: tip, Owed: owed, Now: tip.Time}.Fates(r)
+	return fates[0], scope
+}
+
+// denies reports whether a builder's word would let a relay say 404 of an item whose expiry it doesn't know.
+func denies(r chain.Records, id item.ID, owed time.Duration) bool {
+	fate, scope := fateOf(r, id, 0, owed)
+	return fate.Outcome == chain.Unseen && scope.Current && scope.Whole
+}
+
+func TestABuilderDeniesNoItemOfABatchThatItKeepsHoweverOld(t *testing.T) {
 	var ledger chain.Ledger
 	records, ids := new(chaintest.Records), []item.ID{network.Body(1).ID()}
 	for i, segments := range [][]*set.Segment{{network.Segment(fixture.Tick, 0, 1)}, nil, nil, nil, nil, nil} {
@@ -84,15 +97,14 @@ func TestAnUndatedSearchGoesDownToWhatHasLongBeenServed(t *testing.T) {
 		ledger.Apply(d.Head, d.Batch)
 		records.Add(commits.Sign(&d.Block), d.Batch)
 	}
-	for served, denied := range map[uint64]int{0: 0, 1: 0, 6: 1} {
-		records.LongServed = served
-		if got := chain.LookUpUndated(records, ids, ledger.Tip().Time).Absence.Absent; len(got) != denied {
-			t.Errorf("with %d batches served for long, it denies %d items", served, len(got))
+	for _, records.LongServed = range []uint64{0, 1, 6} {
+		if denies(records, ids[0], 0) || !denies(records, item.ID{1}, 0) {
+			t.Errorf("with %d batches served for long, it denies an included item, or not another", records.LongServed)
 		}
 	}
 }
 
-func TestAnUndatedSearchDeniesNothingWhileOlderBatchesAreBeingFetched(t *testing.T) {
+func TestABuilderDeniesNoUnknownItemWhileOlderBatchesAreBeingFetched(t *testing.T) {
 	var ledger chain.Ledger
 	records, ids := new(chaintest.Records), []item.ID{network.Body(1).ID()}
 	for i, segments := range [][]*set.Segment{{network.Segment(fixture.Tick, 0, 1)}, nil, nil, nil, nil, nil} {
@@ -101,10 +113,9 @@ func TestAnUndatedSearchDeniesNothingWhileOlderBatchesAreBeingFetched(t *testing
 			records.Add(commits.Sign(&d.Block), d.Batch)
 		}
 	}
-	for fetching, denied := range map[bool]int{true: 0, false: 1} {
-		records.Fetching = fetching
-		if got := chain.LookUpUndated(records, ids, ledger.Tip().Time).Absence.Absent; len(got) != denied {
-			t.Errorf("it lacks the first batch, is fetching that: %v, and denies %d items", fetching, len(got))
+	for fetching, denied := range map[bool]bool{true: false, false: true} {
+		if records.Fetching = fetching; denies(records, ids[0], 0) != denied {
+			t.Errorf("it lacks the first batch, is fetching that: %v, and denies its item: %v", fetching, !denied)
 		}
 	}
 }
@@ -117,31 +128,36 @@ func (h holed) Span() (first, last uint64, current bool) {
 	return 3, last, current
 }
 
-func TestASearchShowsAnItemBelowALostBatch(t *testing.T) {
+func TestABuilderTellsAndShowsAnItemBelowALostBatch(t *testing.T) {
 	records, body := holed{recorded()}, network.Body(1)
-	got := chain.LookUp(records, []item.ID{body.ID()}, dawn-50_000)
-	evidence, _ := got.Evidence(records, new(chain.BatchCache))
-	found := fixture.Must(chain.OpenFindings(evidence, commits)).Included
-	if len(found) != 1 || found[0].Head.Height != 1 || found[0].Bodies[0].ID() != body.ID() || len(got.Tagged)+len(got.Untagged)+len(got.Absence.Absent) > 0 {
-		t.Errorf("it shows %d batches, and says %+v and %+v", len(found), got.Traced, got.Absence)
+	evidence, _ := new(chain.BatchCache).Findings(records, []item.ID{body.ID()})
+	if found := fixture.Must(chain.OpenFindings(evidence, commits)); len(found) != 1 || found[0].Head.Height != 1 || found[0].Bodies[0].ID() != body.ID() {
+		t.Errorf("it shows %+v", found)
+	}
+	for _, owed := range []time.Duration{0, time.Hour} {
+		if fate, _ := fateOf(records, body.ID(), body.Expiry(), owed); fate != (chain.Fate{Outcome: chain.Final, Expiry: body.Expiry(), Height: 1}) {
+			t.Errorf("if fates are owed for %v, it says %+v", owed, fate)
+		}
 	}
 }
 
-func TestASearchDeniesNoItemWhoseTagALostBatchHas(t *testing.T) {
+func TestABuilderDeniesNoItemWhoseTagALostBatchHas(t *testing.T) {
 	var ledger chain.Ledger
 	lost := fixture.Must(draft(&ledger, dawn-50_000, network.Segment(fixture.Tick, 0, 1)))
 	records := &chaintest.Records{Tags: []*chain.Notice{commits.Sign(&lost.Block)}}
 	ledger.Skip(lost.Head, records.Tags...)
 	next := fixture.Must(draft(&ledger, dawn-40_000))
 	records.Add(commits.Sign(&next.Block), next.Batch)
-	ids := []item.ID{network.Body(1).ID(), network.Body(2).ID()}
-	if got := chain.LookUp(records, ids, dawn-50_000); got.Tagged[ids[0]] != 1 || !slices.Equal(got.Absence.Absent, ids[1:]) {
-		t.Errorf("it says %+v and %+v", got.Traced, got.Absence)
+	for nonce, want := range map[int]chain.Outcome{1: chain.Untold, 2: chain.Unseen} {
+		body := network.Body(nonce)
+		if fate, _ := fateOf(records, body.ID(), body.Expiry(), time.Minute); fate.Outcome != want || denies(records, body.ID(), time.Minute) != (nonce == 2) {
+			t.Errorf("of item %d it says %+v", nonce, fate)
+		}
 	}
 }
 
 // Batch 1 is lost with its tags. It was witnessed long after its date, so its stories are owed until it has long been served.
-func TestAnUndatedSearchDeniesNothingJustAboveALostBatchThatWasWitnessedLate(t *testing.T) {
+func TestABuilderDeniesNoUnknownItemJustAboveALostBatchThatWasWitnessedLate(t *testing.T) {
 	var ledger chain.Ledger
 	ledger.Skip(fixture.Must(draft(&ledger, dawn-50_000, network.Segment(fixture.Tick, 0, 1))).Head)
 	records, ids := new(chaintest.Records), []item.ID{network.Body(1).ID()}
@@ -150,10 +166,9 @@ func TestAnUndatedSearchDeniesNothingJustAboveALostBatchThatWasWitnessedLate(t *
 		ledger.Apply(d.Head, d.Batch)
 		records.Add(commits.Sign(&d.Block), d.Batch)
 	}
-	for served, denied := range map[uint64]int{0: 0, 1: 1} {
-		records.LongServed = served
-		if got := chain.LookUpUndated(records, ids, ledger.Tip().Time-660_000).Absence.Absent; len(got) != denied {
-			t.Errorf("with %d batches served for long, it denies %d items", served, len(got))
+	for served, denied := range map[uint64]bool{0: false, 1: true} {
+		if records.LongServed = served; denies(records, ids[0], 11*time.Minute) != denied {
+			t.Errorf("with %d batches served for long, it denies the item: %v", served, !denied)
 		}
 	}
 }
@@ -166,13 +181,13 @@ type mended struct {
 
 func (m *mended) Discards() uint64 { return m.discards }
 
-func (m *mended) Places([]item.ID, item.Time) (map[item.ID]chain.Place, error) {
+func (m *mended) Places([]item.ID) (map[item.ID]chain.Place, error) {
 	m.discards++
 	return nil, nil
 }
 
-func TestASearchThatMayHavePassedOverABatchDeniesNothing(t *testing.T) {
-	if got := chain.LookUp(&mended{Records: recorded()}, []item.ID{network.Body(1).ID()}, dawn).Absence; got != nil {
+func TestABuilderThatMayHavePassedOverABatchDeniesNothing(t *testing.T) {
+	if got, scope := fateOf(&mended{Records: recorded()}, network.Body(1).ID(), dawn, time.Hour); got.Told() || scope.Current {
 		t.Errorf("it says %+v", got)
 	}
 }

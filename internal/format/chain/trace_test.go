@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-func TestASearchAfterALossFindsAnItemFromBeforeTheDatesFellBack(t *testing.T) {
+func TestABuilderAfterALossFindsAnItemFromBeforeTheDatesFellBack(t *testing.T) {
 	const ahead = 10 * time.Minute
 	c := newDated()
 	c.leap(ahead)
@@ -21,8 +21,8 @@ func TestASearchAfterALossFindsAnItemFromBeforeTheDatesFellBack(t *testing.T) {
 	for range 20 {
 		c.block(10 * time.Second)
 	}
-	found := chain.LookUp(&c.records, []item.ID{body.ID()}, body.Expiry())
-	if _, at := found.Evidence(&c.records, new(chain.BatchCache)); at != height || len(found.Untagged) > 0 {
-		t.Errorf("the item is in batch %d, and the builder says %+v", height, found.Traced)
+	fate, _ := fateOf(&c.records, body.ID(), body.Expiry(), time.Minute)
+	if _, at := new(chain.BatchCache).Findings(&c.records, []item.ID{body.ID()}); at != height || fate.Height != height {
+		t.Errorf("the item is in batch %d, and the builder shows %d, and says %+v", height, at, fate)
 	}
 }

@@ -152,7 +152,7 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.SliceOfN(rows, 1, 9), func(ids []set.RowID) wire.Message {
 		m := new(wire.Vouchers)
 		for i, id := range ids {
-			m.List = append(m.List, wire.Voucher{Builder: shards * relays, Relay: 200 * i, Row: id.Tick, Tag: wire.Tag{15: byte(id.Tick)}})
+			m.List = append(m.List, wire.Voucher{Builder: shards * relays, Relay: 200 * i, Row: id.Tick, Check: chain.Check{Depth: chain.Depth(i / 3), Height: uint64(i / 3), Repeats: uint64(i/2) << 61}, Tag: wire.Tag{15: byte(id.Tick)}})
 		}
 		return m
 	}),
@@ -165,20 +165,17 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message {
-		search := len(ids) % 2
-		return &wire.Inquiry{Extra: len(ids)%3 == 0, Search: search == 1, Undated: len(ids)%4 == 1, Asker: search, Nonce: uint64(search) << 60, Anchor: 9, Expiry: 7, IDs: ids, Floor: uint64((1 - search) * (len(ids) % 3))}
+		return &wire.Inquiry{Extra: len(ids)%3 == 0, Anchor: 9, Expiry: 7, IDs: ids}
 	}),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message {
-		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Through: 5, Tentative: true, Absent: 1 << 63, Never: 1 << 63, After: 7, Until: 9, Lacks: 3, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: wire.Tag{b[0]}}}}
+		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Scope: chain.Scope{Through: 5, Current: b[0]%2 == 0, Whole: b[0]%3 == 0}, Lacks: 3, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: wire.Tag{b[0]}}}}
 	}),
-	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 100), func(ids []item.ID) wire.Message {
-		return &wire.Inquiry{Search: true, Sift: true, Asker: 1, Nonce: 5, Expiry: 7, IDs: ids}
+	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message {
+		return &wire.Inquiry{About: wire.Evidence, Anchor: 9, IDs: ids}
 	}),
-	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 4), func(ids []item.ID) wire.Message {
-		return &wire.Inquiry{Search: true, Joined: slices.Repeat([]wire.JoinedSearch{{Undated: true, Asker: 1, Nonce: 5, Expiry: 7, IDs: ids}}, 4*len(ids))}
-	}),
+	rapid.Map(rapid.Uint64Min(1), func(floor uint64) wire.Message { return &wire.Inquiry{About: wire.Heads, Anchor: 9, Floor: floor} }),
 	rapid.Map(rapid.SliceOfN(rapid.Make[chain.Question](), 1, 100), func(questions []chain.Question) wire.Message {
-		return &wire.Inquiry{Search: true, Asker: 1, Nonce: 5, Questions: questions}
+		return &wire.Inquiry{About: wire.Fates, Asker: 1, Nonce: 5, Questions: questions}
 	}),
 	rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]chain.Fate{{}, {Outcome: chain.Final, Expiry: 7, Height: 3}}), 1, 4), func(fates []chain.Fate) wire.Message {
 		return &wire.Verdict{ForFates: true, Encoded: []byte{1}, Trail: []byte{2}, Denials: []wire.Denial{{Fates: fates}}}
@@ -190,13 +187,13 @@ var messages = rapid.OneOf(
 	}),
 )
 
-func TestEachBuilderThatAgreesOnAFateCostsAByte(t *testing.T) {
+func TestABuilderThatAgreesOnEveryFateCostsAByteForThemAll(t *testing.T) {
 	fates := slices.Repeat([]chain.Fate{{Outcome: chain.Final, Expiry: 1 << 41, Height: 1 << 20}}, chain.MaxQuestions)
 	m := &wire.Verdict{ForFates: true, Denials: slices.Repeat([]wire.Denial{{Fates: fates}}, 40)}
 	m.Denials[7].Fates = []chain.Fate{fates[0], {Outcome: chain.Pending, Expiry: 5}}
 	data := wire.Append(nil, m)
 	got, err := wire.NewDecoder(&genesis.Genesis{Relays: rated.Relays, Builders: make([]genesis.Member, 40), RatedItemsPerS: 20_000, BlockIntervalMs: 1000}).Decode(data)
-	if err != nil || !reflect.DeepEqual(got.(*wire.Verdict).Denials, m.Denials) || len(data) > 52*chain.MaxQuestions {
+	if err != nil || !reflect.DeepEqual(got.(*wire.Verdict).Denials, m.Denials) || len(data) > 14*chain.MaxQuestions {
 		t.Errorf("%d bytes come back as something else: %v", len(data), err)
 	}
 }

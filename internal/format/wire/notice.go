@@ -17,86 +17,53 @@ type NoticePull struct{ Height uint64 }
 // Notice holds a chain.Notice, or nothing if the sender does not have it.
 type Notice struct{ Encoded []byte }
 
-// Inquiry asks whether items were included, and gets exactly one Verdict. The
-// answer comes from the census in which Expiry falls. Or it is a Search of the
-// batches, for items of which none expires before Expiry.
+// Inquiry is a question for the builders, and gets exactly one Verdict.
 type Inquiry struct {
+	About Topic
+
+	// For the census in which Expiry falls, and for evidence.
 	Expiry item.Time
 	IDs    []item.ID // at most chain.MaxInquiry
 	Anchor uint64    // the lowest height from which the asker knows the chain's hashes
 	Extra  bool      // the asker has another under way, and this one is to give way to all that are not
-	Search bool
-	// Undated is for a search with an item whose expiry the asker doesn't know: see chain.LookUpUndated.
-	Undated bool
-	// Hasty has the builder answer as soon as a quorum has. Liars may be among those, so the asker must also send searches without it.
-	Hasty bool
-	// Questions, up to chain.MaxQuestions, make it a search for fates. That has no IDs, Expiry or Anchor, and gets no evidence.
-	Questions []chain.Question
-	// Sift makes it a search for up to MaxSifted IDs, which goes the way of one for fates. It has no Anchor, and gets no evidence.
-	Sift bool
-	// Joined makes it several ordinary searches, from one builder to another: up to MaxJoined, with at most chain.MaxInquiry IDs in all.
-	// Nothing else is set but Search. Its Verdict has a denial for each in turn, which is the zero value where the builder has none.
-	Joined []JoinedSearch
 
-	// A search's Denials are tagged for these.
+	// For heads, from Anchor down to just above this height.
+	Floor uint64
+
+	// For fates, of up to chain.MaxQuestions items. With none, the asker learns the chain's height, and what is witnessed.
+	Questions []chain.Question
+	// The Denials are tagged for these.
 	Asker genesis.Node
 	Nonce uint64
-
-	// Floor makes it a request for heads alone, from Anchor down to just above this height. No search has one.
-	Floor uint64
 }
 
+// A Topic is what an Inquiry asks for. One builder answers the first three with proofs, and every builder the last with its word.
+type Topic uint8
+
+// The topics.
 const (
-	forCensus = iota
-	forSearch
-	forHeads
-	forFates
-	forSift
-	forJoined
+	Census Topic = iota
+	Evidence
+	Heads
+	Fates
+	topics
 )
 
-// A JoinedSearch is what a denial's tag covers of an ordinary search.
-type JoinedSearch struct {
-	Expiry  item.Time
-	IDs     []item.ID
-	Undated bool
-	Asker   genesis.Node
-	Nonce   uint64
-}
+// ForFates reports whether it goes by a link's line for those.
+func (m *Inquiry) ForFates() bool { return m.About == Fates }
 
-// MaxJoined bounds Inquiry.Joined.
-const MaxJoined = 16
-
-// MaxSifted is about what the busiest gateway accepts in a tick.
-const MaxSifted = 8192
-
-// ForFates reports whether it is a search for fates, or a sift.
-func (m *Inquiry) ForFates() bool { return len(m.Questions) > 0 || m.Sift }
-
-// Groups splits the IDs into those that share a bit of a Denial. Only a sift's groups have more than one.
-func (m *Inquiry) Groups() [][]item.ID {
-	return slices.Collect(slices.Chunk(m.IDs, max(1, (len(m.IDs)+chain.MaxInquiry-1)/chain.MaxInquiry)))
-}
-
-// Verdict holds a chain.Verdict, or chain.Findings for a search, or nothing if the sender cannot answer.
+// Verdict holds a chain.Verdict, or findings for evidence, or Denials for fates, or nothing if the sender cannot answer.
 type Verdict struct {
-	ForFates bool // it answers such a search, which may overtake other inquiries
+	ForFates bool // it answers such an inquiry, which may overtake others
 	Encoded  []byte
 	Trail    []byte // a chain.Trail from the anchor towards its lowest head, if that is below
 	Denials  []Denial
 }
 
-// A Denial is a builder's word that some of a search's items are in no batch.
+// A Denial is one builder's word of the fate of each item that was asked about.
 type Denial struct {
 	Builder genesis.Node
-	Through uint64 // its newest height
-	Absent  uint64 // a bit for each of the search's Groups, from the least
-	// Tentative says that it knows of no higher batch, but can't rule one out, as while it reaches no quorum.
-	Tentative bool
-	// Never is likewise those that are in no batch, lost ones included, and can be in no later one, if they expire after one time and by another.
-	Never        uint64
-	After, Until item.Time
-	// Fates, unless it is empty, has one for each question or ID. A search for fates gets nothing else, and an undated one only those that are pending.
+	chain.Scope
 	Fates []chain.Fate
 	// Witnessed and Lacks stand for its pledge, at a relay that no builder brings those to.
 	Witnessed Mark
@@ -129,25 +96,21 @@ func (*Inquiry) Kind() Kind { return KindInquiry }
 func (*Verdict) Kind() Kind { return KindVerdict }
 
 func (m *Inquiry) encode(w *codec.Writer) {
-	w.Bool(m.Extra)
-	switch {
-	case len(m.Joined) > 0:
-		w.Count(forJoined)
-		w.Count(len(m.Joined))
-		for _, search := range m.Joined {
-			w.Bool(search.Undated)
-			w.Count(search.Asker)
-			w.Uint(search.Nonce)
-			w.Int(int64(search.Expiry))
-			writeIDs(w, search.IDs)
+	switch w.Count(int(m.About)); m.About {
+	case Census:
+		w.Bool(m.Extra)
+		w.Int(int64(m.Expiry))
+		fallthrough
+	case Evidence:
+		w.Uint(m.Anchor)
+		w.Count(len(m.IDs))
+		for _, id := range m.IDs {
+			w.Bytes(id[:])
 		}
-		return
-	case m.Sift:
-		w.Count(forSift)
-		w.Count(m.Asker)
-		w.Uint(m.Nonce)
-	case m.ForFates():
-		w.Count(forFates)
+	case Heads:
+		w.Uint(m.Anchor)
+		w.Uint(m.Floor)
+	case Fates:
 		w.Count(m.Asker)
 		w.Uint(m.Nonce)
 		w.Count(len(m.Questions))
@@ -155,76 +118,32 @@ func (m *Inquiry) encode(w *codec.Writer) {
 			w.Bytes(q.ID[:])
 			w.Int(int64(q.Expiry))
 		}
-		return
-	case m.Search:
-		w.Count(forSearch)
-		w.Bool(m.Undated)
-		w.Bool(m.Hasty)
-		w.Count(m.Asker)
-		w.Uint(m.Nonce)
-	case m.Floor > 0:
-		w.Count(forHeads)
-		w.Uint(m.Floor)
-	default:
-		w.Count(forCensus)
 	}
-	w.Uint(m.Anchor)
-	w.Int(int64(m.Expiry))
-	writeIDs(w, m.IDs)
-}
-
-func writeIDs(w *codec.Writer, ids []item.ID) {
-	w.Count(len(ids))
-	for _, id := range ids {
-		w.Bytes(id[:])
-	}
-}
-
-func readIDs(r *codec.Reader, most int) (ids []item.ID) {
-	for range r.Count("items", most, len(item.ID{})) {
-		ids = append(ids, r.Hash())
-	}
-	return ids
 }
 
 func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
-	m, most := &Inquiry{Extra: r.Bool()}, chain.MaxInquiry
-	switch r.Index("kind of inquiry", forJoined+1) {
-	case forJoined:
-		m.Search = true
-		for range r.Count("searches", MaxJoined, 1) {
-			search := JoinedSearch{Undated: r.Bool(), Asker: r.Index("node", d.nodes), Nonce: r.Uint(), Expiry: item.Time(r.Int()), IDs: readIDs(r, most)}
-			m.Joined, most = append(m.Joined, search), most-len(search.IDs)
+	m := &Inquiry{About: Topic(r.Index("topic", int(topics)))}
+	switch m.About {
+	case Census:
+		m.Extra, m.Expiry = r.Bool(), item.Time(r.Int())
+		fallthrough
+	case Evidence:
+		m.Anchor = r.Uint()
+		for range r.Count("items", chain.MaxInquiry, len(item.ID{})) {
+			m.IDs = append(m.IDs, r.Hash())
 		}
-		if len(m.Joined) < 2 {
-			r.Failf("fewer than two searches are joined")
+	case Heads:
+		if m.Anchor, m.Floor = r.Uint(), r.Uint(); m.Floor == 0 {
+			r.Failf("an inquiry for heads has no floor")
 		}
-		return m
-	case forSift:
-		m.Search, m.Sift, m.Asker, m.Nonce, most = true, true, r.Index("node", d.nodes), r.Uint(), MaxSifted
-	case forFates:
-		m.Search, m.Asker, m.Nonce = true, r.Index("node", d.nodes), r.Uint()
+	case Fates:
+		m.Asker, m.Nonce = r.Index("node", d.nodes), r.Uint()
 		for range r.Count("questions", chain.MaxQuestions, len(item.ID{})) {
 			m.Questions = append(m.Questions, chain.Question{ID: r.Hash(), Expiry: item.Time(r.Int())})
 		}
-		if !m.ForFates() {
-			r.Failf("a search for fates has no item")
-		}
-		return m
-	case forSearch:
-		m.Search, m.Undated, m.Hasty, m.Asker, m.Nonce = true, r.Bool(), r.Bool(), r.Index("node", d.nodes), r.Uint()
-	case forHeads:
-		if m.Floor = r.Uint(); m.Floor == 0 {
-			r.Failf("an inquiry for heads has no floor")
-		}
 	}
-	m.Anchor, m.Expiry = r.Uint(), item.Time(r.Int())
-	m.IDs = readIDs(r, most)
 	return m
 }
-
-// tentativeBit is in a denial's height.
-const tentativeBit uint64 = 1 << 63
 
 func (m *Verdict) encode(w *codec.Writer) {
 	w.Bool(m.ForFates)
@@ -234,14 +153,9 @@ func (m *Verdict) encode(w *codec.Writer) {
 	var first []chain.Fate
 	for _, d := range m.Denials {
 		w.Count(d.Builder)
-		if d.Tentative {
-			d.Through |= tentativeBit
-		}
 		w.Uint(d.Through)
-		w.Uint(d.Absent)
-		w.Uint(d.Never)
-		w.Uint(uint64(d.After))
-		w.Uint(uint64(d.Until))
+		w.Bool(d.Current)
+		w.Bool(d.Whole)
 		writeFates(w, d.Fates, first)
 		first = m.Denials[0].Fates
 		d.Witnessed.encode(w)
@@ -251,13 +165,11 @@ func (m *Verdict) encode(w *codec.Writer) {
 }
 
 func (d *Decoder) verdict(r *codec.Reader) *Verdict {
-	const minDenialBytes = 9 + len(Denial{}.Tag)
+	const minDenialBytes = 7 + len(Denial{}.Tag)
 	m := &Verdict{ForFates: r.Bool(), Encoded: d.opaque(r), Trail: d.opaque(r)}
 	var first []chain.Fate
-	for range r.Count("denials", max(d.builders, MaxJoined), minDenialBytes) {
-		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
-		denial.Through, denial.Tentative = denial.Through&^tentativeBit, denial.Through&tentativeBit != 0
-		denial.Never, denial.After, denial.Until = r.Uint(), item.Time(r.Uint()), item.Time(r.Uint())
+	for range r.Count("denials", d.builders, minDenialBytes) {
+		denial := Denial{Builder: r.Index("node", d.nodes), Scope: chain.Scope{Through: r.Uint(), Current: r.Bool(), Whole: r.Bool()}}
 		denial.Fates, denial.Witnessed, denial.Lacks = readFates(r, first), readMark(r), r.Uint()
 		r.Fill(denial.Tag[:])
 		m.Denials = append(m.Denials, denial)
@@ -266,10 +178,14 @@ func (d *Decoder) verdict(r *codec.Reader) *Verdict {
 	return m
 }
 
-// asFirst stands for a fate that is the same as in a verdict's first denial. Honest builders nearly always agree, so each further one costs a byte an item.
+// asFirst stands for a fate that is the same as in a verdict's first denial. Honest builders nearly always agree, and one that does so in all costs a byte.
 const asFirst = int(chain.Outcomes)
 
 func writeFates(w *codec.Writer, fates, first []chain.Fate) {
+	same := slices.Equal(fates, first)
+	if w.Bool(same); same {
+		return
+	}
 	w.Count(len(fates))
 	for i, f := range fates {
 		if i < len(first) && f == first[i] {
@@ -283,6 +199,9 @@ func writeFates(w *codec.Writer, fates, first []chain.Fate) {
 }
 
 func readFates(r *codec.Reader, first []chain.Fate) (fates []chain.Fate) {
+	if r.Bool() {
+		return first
+	}
 	for i := range r.Count("fates", chain.MaxQuestions, 1) {
 		outcome := r.Index("outcome", asFirst+1)
 		if outcome == asFirst && i < len(first) {
@@ -293,6 +212,9 @@ func readFates(r *codec.Reader, first []chain.Fate) (fates []chain.Fate) {
 		if outcome == asFirst || i < len(first) && fates[i] == first[i] {
 			r.Failf("a fate repeats the first denial's in full, or stands for one that it lacks")
 		}
+	}
+	if slices.Equal(fates, first) {
+		r.Failf("a denial repeats the first one's fates")
 	}
 	return fates
 }

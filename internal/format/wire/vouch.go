@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -12,14 +13,15 @@ import (
 // A billion guesses a second for a century succeed with a chance of 2^-66.
 type Tag [16]byte
 
-// A Voucher is a builder's word to a relay that it has synced that relay's segment of some row. Its tag covers the segment's digest.
+// A Voucher is a builder's word to a relay that it has synced that relay's segment of some row. Its tag covers the segment's digest, and the check.
 type Voucher struct {
 	Builder, Relay genesis.Node
 	Row            set.Tick
+	Check          chain.Check // whether the segment's items are new
 	Tag            Tag
 }
 
-// MaxVouchers bounds those in one message, to about 100 KB.
+// MaxVouchers bounds those in one message, to about 100 KB, or twice that if builders lie.
 const MaxVouchers = 4096
 
 // Vouchers go from their maker to other builders, from a builder to its feeds, and from a feed to its peers.
@@ -51,12 +53,22 @@ func MaxUnvouched(g *genesis.Genesis) int { return 2 * MaxListed(g) }
 // Kind implements Message.
 func (*Vouchers) Kind() Kind { return KindVouchers }
 
+// Nearly every check is the same as the last voucher's, and then costs no byte: a bit beside the builder says that one follows.
 func (m *Vouchers) encode(w *codec.Writer) {
 	w.Count(len(m.List))
 	var last set.Tick
+	var check chain.Check
 	for i := range m.List {
 		v := &m.List[i]
-		w.Count(v.Builder)
+		if v.Check == check {
+			w.Count(2 * v.Builder)
+		} else {
+			check = v.Check
+			w.Count(2*v.Builder + 1)
+			w.Count(int(check.Depth))
+			w.Uint(check.Height)
+			w.Uint(check.Repeats)
+		}
 		w.Count(v.Relay)
 		w.Tick(v.Row, &last)
 		w.Bytes(v.Tag[:])
@@ -66,8 +78,15 @@ func (m *Vouchers) encode(w *codec.Writer) {
 func (d *Decoder) vouchers(r *codec.Reader) *Vouchers {
 	m := &Vouchers{make([]Voucher, r.Count("vouchers", MaxVouchers, 3+len(Tag{})))}
 	var last set.Tick
+	var check chain.Check
 	for i := range m.List {
-		m.List[i] = Voucher{Builder: r.Index("node", d.nodes), Relay: r.Index("node", d.nodes), Row: r.Tick(&last)}
+		maker := r.Index("twice a node", 2*d.nodes)
+		if before := check; maker%2 == 1 {
+			if check = (chain.Check{Depth: chain.Depth(r.Index("depth", int(chain.Depths))), Height: r.Uint(), Repeats: r.Uint()}); check == before {
+				r.Failf("a voucher repeats the last one's check")
+			}
+		}
+		m.List[i] = Voucher{Builder: maker / 2, Relay: r.Index("node", d.nodes), Row: r.Tick(&last), Check: check}
 		r.Fill(m.List[i].Tag[:])
 	}
 	return m

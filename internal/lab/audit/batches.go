@@ -171,7 +171,7 @@ func (a *audit) checkWithheld(story record.Story, s *send) {
 	}
 }
 
-// findOutTicks is for a relay that took an item as undecided: three searches, each of which is given up after 4 ticks.
+// findOutTicks is for a relay that took an item as undecided: three inquiries, each of which is given up after 4 ticks.
 const findOutTicks = 12
 
 const slowToFindOut = "a relay that took an item as undecided had not found out in 12 ticks"

@@ -46,7 +46,7 @@ type consensus struct {
 
 	finalized []core.Finalized // within the horizon
 	told      []uint64         // by builder: the height that it has been given
-	// batches is kept only in a run where relays have builders search, since it takes much memory. They do after a restart,
+	// batches is kept only in a run where relays ask builders about items, since it takes much memory. They do after a restart,
 	// and for items that they took within datedAfter of the launch.
 	batches map[uint64]*batch.Batch
 }
@@ -280,6 +280,16 @@ func (r records) Span() (first, last uint64, current bool) {
 	first, last, _ = r.Records.Span()
 	n, g := r.Notice(last), r.host.genesis
 	return first, last, n != nil && wallAt(r.host.now).Sub(n.Head.Time) < g.BlockInterval()+g.Tick().Of(4)
+}
+
+// Check goes by the model's one ledger, as far as the builder has followed that.
+func (r records) Check(s *set.Segment) chain.Check {
+	_, last, current := r.Span()
+	c := r.host.consensus.ledger.Check(s, last)
+	if current {
+		c.Depth = chain.Current
+	}
+	return c
 }
 
 func (p *process) apply(f core.Finalized) { p.do(func() { p.step(f) }) }

@@ -5,17 +5,13 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 func TestAnUndecidedItemIsStillFollowedOnceABlockTakesIt(t *testing.T) {
 	s := withFourBuilders(t)
 	s.blocks(4)
-	rewrite(s.Stage, func(_, _ int, m *wire.Verdict) wire.Message { // no search reaches a quorum
-		m.Denials = m.Denials[:min(2, len(m.Denials))]
-		return m
-	})
+	s.Records.Stale = true // so that no builder is sure of any item
 	restart(s.Stage, 0)
 	s.Ticks(30)
 	body := lasting(s.Stage, time.Minute)

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // includedElsewhere returns a live item that a final batch has from relay 1.
@@ -60,18 +63,36 @@ func TestACopyOfAnIncludedItemIsNeverPendingInItsShard(t *testing.T) {
 	}
 }
 
-func TestACopyFromAnotherShardIsNotPendingThroughAHalt(t *testing.T) {
+func inTwoShards(t *testing.T) *saga {
 	n := fixture.NewChain(3, 4, time.Second)
 	n.Genesis.Shards = 2
-	s := sagaOf(t, n)
+	return sagaOf(t, n)
+}
+
+func TestTheDefaultAnswerToACopyFromAnotherShardIsItsEnding(t *testing.T) {
+	for _, away := range []int{0, 2} { // with two, only evidence can tell
+		s := inTwoShards(t)
+		body := s.includedElsewhere()
+		for builder := range away {
+			s.Kill(sagaBuilder + builder)
+		}
+		s.Ticks(20)
+		if a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{body}}); !a.Story().Final || a.Story().Height != s.included[body.ID()] {
+			t.Errorf("with %d builders away, to an item in batch %d the answer is %+v, %v", away, s.included[body.ID()], a.Story(), a.Refusal)
+		}
+	}
+}
+
+func TestACopyFromAnotherShardIsNotPendingThroughAHalt(t *testing.T) {
+	s := inTwoShards(t)
 	body, fresh := s.includedElsewhere(), lasting(s.Stage, 30*time.Second)
-	rewrite(s.Stage, func(from, _ int, m *wire.Inquiry) wire.Message {
-		if from >= sagaBuilder {
-			t.Errorf("builder %d has others search too: %+v", from, m)
+	rewrite(s.Stage, func(_, _ int, m *wire.Inquiry) wire.Message {
+		if slices.Contains(m.Questions, about(fresh)) || slices.Contains(m.IDs, fresh.ID()) {
+			t.Errorf("builders are asked about a new item: %+v", m)
 		}
 		return m
 	})
-	a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{body}})
+	a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{body}, Ack: core.AckLogged})
 	confirm(t, s.Stage, 0, fresh)
 	s.Ticks(12)
 	if story, _, _ := s.Relay(0).Tell(body.ID()); story.Height != s.included[body.ID()] {
@@ -80,5 +101,26 @@ func TestACopyFromAnotherShardIsNotPendingThroughAHalt(t *testing.T) {
 	if story, _, _ := s.Relay(0).Tell(fresh.ID()); story.State != core.StateCovered {
 		t.Errorf("of a new item it says %+v", story)
 	}
-	knownbug.Expect(t, 882, a.Story().State == core.StateCovered, "its first answer is %+v", a.Story())
+	knownbug.Expect(t, 882, a.Story().State == core.StateAccepted, "its answer for logged is %+v", a.Story())
+}
+
+// The last batch takes another relay's copy, just after builders have vouched for this one as new.
+func TestAnItemThatTheLastBatchHasFromAnotherRelayIsNotPendingThroughAHalt(t *testing.T) {
+	for _, away := range []int{0, 2} {
+		s := inTwoShards(t)
+		s.blocks(10)
+		body := lasting(s.Stage, time.Minute)
+		confirm(t, s.Stage, 0, body)
+		s.finalize(proof.Aggregate{Set: fixture.Must(set.Of(fixture.Must(set.NewSegment(set.Name{Tick: s.Genesis.Tick().At(s.Time()), Shard: 1}, 0, body)))), Cutoff: s.Time()})
+		s.Ticks(2)
+		s.noteSaved()
+		s.Ticks(5)
+		for builder := range away {
+			s.Kill(sagaBuilder + builder)
+		}
+		s.Ticks(12)
+		if story, _, refusal := s.Relay(0).Tell(body.ID()); story.Height == 0 || story.Height != s.included[body.ID()] {
+			t.Errorf("with %d builders away, of an item in batch %d it says %+v, %v", away, s.included[body.ID()], story, refusal)
+		}
+	}
 }

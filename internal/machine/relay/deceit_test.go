@@ -46,23 +46,23 @@ func TestNoBuilderMakesAWipedRelayDenyAnIncludedItem(t *testing.T) {
 	}
 }
 
-// Whoever passes a search on has every answer in its hands.
+// Whoever passes an inquiry on has every answer in its hands.
 func TestNoPeerMakesAWipedRelayDenyAnIncludedItem(t *testing.T) {
 	var earlier []wire.Denial
 	for name, c := range map[string]struct {
-		ask    func(*wire.Inquiry)
+		ask    func(*chain.Question)
 		answer func([]wire.Denial) []wire.Denial
 	}{
-		"it asks about another item":  {ask: func(m *wire.Inquiry) { m.IDs = make([]item.ID, len(m.IDs)) }},
-		"it asks about later batches": {ask: func(m *wire.Inquiry) { m.Expiry = m.Expiry.Add(time.Hour) }},
+		"it asks about another item":  {ask: func(q *chain.Question) { q.ID = item.ID{} }},
+		"it asks about later batches": {ask: func(q *chain.Question) { q.Expiry = fixture.Now.Add(time.Hour) }},
 		"it alters the denials": {answer: func(denials []wire.Denial) []wire.Denial {
-			for i := range denials {
-				denials[i].Absent = 1
+			for i, d := range denials {
+				denials[i].Fates, denials[i].Whole = slices.Repeat([]chain.Fate{{Outcome: chain.Unseen}}, len(d.Fates)), true
 			}
 			return denials
 		}},
 		"it repeats one": {answer: func(denials []wire.Denial) []wire.Denial {
-			return slices.Repeat(slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Absent == 0 }), 4)
+			return slices.Repeat(slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Builder != sagaBuilder }), 4)
 		}},
 		"it has kept some from before the inclusion": {answer: func([]wire.Denial) []wire.Denial { return earlier }},
 	} {
@@ -75,14 +75,17 @@ func TestNoPeerMakesAWipedRelayDenyAnIncludedItem(t *testing.T) {
 				switch m := send.Message.(type) {
 				case *wire.Inquiry:
 					if altered := *m; lying && from == 0 && c.ask != nil {
-						c.ask(&altered)
+						altered.Questions = slices.Clone(m.Questions)
+						for i := range altered.Questions {
+							c.ask(&altered.Questions[i])
+						}
 						return core.Send{Peer: send.Peer, Message: &altered}
 					}
 				case *wire.Verdict:
 					if send.Peer == 0 && !lying && len(m.Denials) > 0 {
 						earlier = m.Denials
 					} else if send.Peer == 0 && lying && c.answer != nil {
-						return core.Send{Peer: 0, Message: &wire.Verdict{Denials: c.answer(slices.Clone(m.Denials))}}
+						return core.Send{Peer: 0, Message: &wire.Verdict{ForFates: m.ForFates, Denials: c.answer(slices.Clone(m.Denials))}}
 					}
 				}
 				return e

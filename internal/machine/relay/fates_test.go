@@ -207,10 +207,10 @@ func TestARelayTellsOfAnothersItemWhileItIsPendingAndThenHasItsEvidence(t *testi
 		t.Errorf("it says %+v, %v", story, unsure)
 	}
 	s.blocks(6)
-	fate := s.fate(2, about(body))
-	s.Relay(2).Evidence(body.ID(), fate)
+	s.wantFate(2, about(body), chain.Final, body.Expiry())
+	s.Relay(2).Evidence(body.ID())
 	s.Ticks(1)
-	if id, head, err := chain.OpenEvidence(s.Relay(2).Evidence(body.ID(), fate), chaintest.Commits{}); err != nil || id != body.ID() || head.Height != s.included[id] {
+	if id, head, err := chain.OpenEvidence(s.Relay(2).Evidence(body.ID()), chaintest.Commits{}); err != nil || id != body.ID() || head.Height != s.included[id] {
 		t.Errorf("the evidence is of item %v in batch %d: %v", id, head.Height, err)
 	}
 }

@@ -112,10 +112,10 @@ func TestNoPeerMakesADenialIntoOneForGood(t *testing.T) {
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
 		if send, ok := e.(core.Send); ok && send.Peer == 0 {
 			if m, ok := send.Message.(*wire.Verdict); ok {
-				forged := &wire.Verdict{Denials: slices.Clone(m.Denials)}
+				forged := &wire.Verdict{ForFates: m.ForFates, Denials: slices.Clone(m.Denials)}
 				for i := range forged.Denials {
 					d := &forged.Denials[i]
-					d.Never, d.After, d.Until = 1, 0, body.Expiry()
+					d.Fates = slices.Repeat([]chain.Fate{{Outcome: chain.Never, Expiry: body.Expiry()}}, len(d.Fates))
 				}
 				return core.Send{Peer: 0, Message: forged}
 			}

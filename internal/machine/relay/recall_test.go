@@ -79,7 +79,7 @@ func TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
-func TestAnInheritedStoryThatAClientAsksForIsSearchedForFirst(t *testing.T) {
+func TestAnInheritedStoryThatAClientAsksForIsAskedAboutFirst(t *testing.T) {
 	s := newSaga(t)
 	s.Kill(0)
 	var last item.ID
@@ -116,7 +116,7 @@ func (s *saga) inheritsInAHalt(stories int) (untold int) {
 }
 
 // It has three links here, and eight or more in a network of any size.
-func TestARelayThatRestartsInAHaltSearchesThroughAllItsPeers(t *testing.T) {
+func TestARelayThatRestartsInAHaltTellsItsStoriesInTime(t *testing.T) {
 	t.Parallel()
 	if untold := newSaga(t).inheritsInAHalt(6000); untold > 0 {
 		t.Errorf("it can't tell %d stories", untold)
@@ -189,7 +189,7 @@ func TestAfterALongOutageNoExpiredItemIsCalledCovered(t *testing.T) {
 	}
 }
 
-func TestOneSearchBringsBackAllOfARelaysStoriesInABatch(t *testing.T) {
+func TestOneInquiryBringsBackAllTheStoriesThatClientsAskAWipedRelayFor(t *testing.T) {
 	const items = 20
 	s := newSaga(t)
 	for nonce := range items {
@@ -200,10 +200,16 @@ func TestOneSearchBringsBackAllOfARelaysStoriesInABatch(t *testing.T) {
 	s.Nodes[0].Disk = core.Recovered{}
 	s.Start(0)
 	s.blocks(10)
-	s.hear(s.Body(0), 2)
+	s.Nodes[0].Effects = nil
 	for nonce := range items {
-		if story, _ := s.Relay(0).Story(s.Body(nonce).ID()); story.Final != (nonce%2 == 0) {
-			t.Errorf("item %d was sent to relay %d, and relay 0 has %+v", nonce, nonce%2, story)
+		_, _, _ = s.Relay(0).Tell(s.Body(nonce).ID())
+	}
+	if s.Ticks(1); len(sentBy[*wire.Inquiry](s.Nodes[0])) != 1 {
+		t.Errorf("it sent %d inquiries", len(sentBy[*wire.Inquiry](s.Nodes[0])))
+	}
+	for nonce := range items {
+		if story, _, refusal := s.Relay(0).Tell(s.Body(nonce).ID()); !story.Final || story.Height != s.included[story.ID] {
+			t.Errorf("of item %d it says %+v, %v", nonce, story, refusal)
 		}
 	}
 }
@@ -246,14 +252,14 @@ func TestInquiriesTakeTurnsAtABuildersDisk(t *testing.T) {
 	}
 	for range 10 {
 		for relay := range 2 {
-			s.Post(sagaBuilder, core.Received{Peer: relay, Message: &wire.Inquiry{Search: true, IDs: []item.ID{{byte(relay)}}}})
+			s.Post(sagaBuilder, core.Received{Peer: relay, Message: &wire.Inquiry{About: wire.Evidence, IDs: []item.ID{{byte(relay)}}}})
 		}
 		s.Ticks(1)
 	}
 	s.Nodes[sagaBuilder].Effects = nil
 	for done := 0; done < len(held); done++ {
 		if len(held) != done+1 {
-			t.Fatalf("%d searches are under way", len(held)-done)
+			t.Fatalf("%d inquiries are under way", len(held)-done)
 		}
 		s.Post(sagaBuilder, held[done].Run(nil))
 		s.Ticks(1)

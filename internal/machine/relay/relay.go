@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
@@ -23,7 +24,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/status"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
-	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/courier"
 	"github.com/tidewater-chain/tidewater/internal/mempool/credit"
 	"github.com/tidewater-chain/tidewater/internal/mempool/custody"
@@ -116,7 +116,7 @@ func (r *Relay) followered(e follower.Checked) {
 	r.status.Heed(outcome)
 	if outcome.Notice != nil {
 		r.custody.SalvageRivalled(outcome.Notice)
-	} else if outcome.Findings != nil {
+	} else if outcome.Told != nil || outcome.Found != nil {
 		r.ingress.Resume()
 	}
 }
@@ -131,6 +131,11 @@ func (r clients) isIn(s *set.Segment) func(item.ID) bool {
 		story, known := r.status.Story(id)
 		return known && story.Segment == s.Name()
 	}
+}
+
+func (r clients) Checked(s *set.Segment, n boundary.Novelty) {
+	r.status.Checked(s, n)
+	r.ingress.Confirm()
 }
 
 func (r clients) Vouched(s *set.Segment) {
@@ -190,8 +195,8 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	return story, known, refusal
 }
 
-// Evidence returns the file that shows an item to be included, or nil until a builder has supplied it. The fate is the item's, and final.
-func (r *Relay) Evidence(id item.ID, fate chain.Fate) []byte { return r.status.Evidence(id, fate) }
+// Evidence returns the file that shows an item to be included, or nil until a builder has supplied it. The item's fate is final.
+func (r *Relay) Evidence(id item.ID) []byte { return r.status.Evidence(id) }
 
 // Public is a Story as a client may hear it.
 func (r *Relay) Public(story core.Story) core.Story { return r.status.Public(story) }
@@ -268,7 +273,7 @@ func (r role) Tick() {
 	r.custody.Tick()
 	r.status.Tick()
 	r.ingress.Resume()
-	r.status.Search()
+	r.status.Ask()
 	r.status.LoseUnsignable()
 	r.custody.Rescue()
 	r.outbox.Tick()

@@ -54,6 +54,12 @@ func (s *saga) starve(empty wire.Message) {
 	}
 }
 
+// silence has no builder tell relay 0 whether an item is new, by a fate or in a voucher.
+func (s *saga) silence() {
+	s.starve(new(wire.Verdict))
+	s.Records.Replaying = true
+}
+
 func TestARelayThatHasForgottenAnIncludedItemDoesNotCallItPendingWhenItComesAgain(t *testing.T) {
 	for _, wiped := range []bool{false, true} {
 		for ticks := range 13 {
@@ -94,7 +100,7 @@ func TestAnApplicationsObjectionNeverDeniesAnIncludedItem(t *testing.T) {
 	}
 }
 
-func TestWhileNoBuilderSearchesOnlyAnItemThatMayBeIncludedIsRefused(t *testing.T) {
+func TestWhileNoBuilderAnswersOnlyAnItemThatMayBeIncludedIsRefused(t *testing.T) {
 	for _, wiped := range []bool{false, true} {
 		s := newSaga(t)
 		s.starve(new(wire.Verdict))
@@ -155,7 +161,7 @@ func TestAWipedRelayDoesNotCallPendingAnItemThatAnotherShardHadIncluded(t *testi
 	s.wantNotPending(s.Body(1), "in another shard")
 }
 
-func TestARelayWithOnlyItsShardsTagsSaysUndecidedOnlyIfNoSearchEndsInTime(t *testing.T) {
+func TestARelayWithOnlyItsShardsTagsSaysUndecidedOnlyIfNoBuilderTellsInTime(t *testing.T) {
 	n := fixture.NewChain(3, 1, time.Second)
 	n.Genesis.Shards = 2
 	s := sagaOf(t, n)
@@ -166,11 +172,11 @@ func TestARelayWithOnlyItsShardsTagsSaysUndecidedOnlyIfNoSearchEndsInTime(t *tes
 	if a := s.resend(s.Body(2)); a.Story().State != core.StateIncluded || a.Story().Height != s.included[s.Body(2).ID()] {
 		t.Errorf("the item is in batch %d, and the answer is %+v, %v", s.included[s.Body(2).ID()], a.Story(), a.Refusal)
 	}
-	s.starve(new(wire.Verdict))
+	s.silence()
 	s.wantOnlyLogged(s.Body(1))
 }
 
-// wantOnlyLogged is for a new item that the relay can't tell from an included one, while no builder answers its search.
+// wantOnlyLogged is for a new item that the relay can't tell from an included one, while no builder tells it.
 func (s *saga) wantOnlyLogged(body item.Body) {
 	s.t.Helper()
 	if a, _ := send(s.t, s.Stage, core.Submitted{Ack: core.AckLogged, Bodies: []item.Body{body}}); a.Refusal != nil || a.Story().State != core.StateUndecided {
@@ -187,14 +193,14 @@ func TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut(t *test
 	s.starve(new(wire.Notice))
 	s.blocks(6)
 	if a := s.resend(s.Body(2)); !takenAsNew(a) {
-		t.Errorf("after a search, the answer is %+v, %v", a.Story(), a.Refusal)
+		t.Errorf("while builders answer, the answer is %+v, %v", a.Story(), a.Refusal)
 	}
-	s.starve(new(wire.Verdict))
+	s.silence()
 	s.wantOnlyLogged(s.Body(4))
 	if said, _ := s.hear(s.Body(4), 3); !slices.Equal(said, []core.State{core.StateUndecided}) {
 		t.Errorf("while no builder answers, the relay says %q", said)
 	}
-	s.Intercept = nil
+	s.Intercept, s.Records.Replaying = nil, false
 	if _, last := s.hear(s.Body(2), 20); last.Height != s.included[s.Body(2).ID()] || !last.Final {
 		t.Errorf("the item is in batch %d, and the story is %+v", s.included[s.Body(2).ID()], last)
 	}

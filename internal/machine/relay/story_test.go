@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -45,24 +46,32 @@ func (s *saga) blocks(n int) {
 		s.Post(sagaBuilder, core.Propose{Request: 1, Had: func(name set.Name, least set.Term) bool { return s.ledger.Had(name, least, s.Genesis.Tick()) }})
 		s.Ticks(1)
 		if p := stage.Effects[core.Proposed](s.Nodes[sagaBuilder])[0]; p.Refusal == nil {
-			d := fixture.Must(s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate))
-			for id := range d.Batch.Items() {
-				s.included[id] = d.Head.Height
-			}
-			n := chaintest.Commits{}.Sign(&d.Block)
-			if !s.unrecorded {
-				s.Records.Add(n, d.Batch)
-			}
-			census := s.ledger.Apply(d.Head, d.Batch)
-			for builder := sagaBuilder; builder < len(s.Nodes); builder++ {
-				s.Post(builder, core.Finalized{Notice: n, Census: census})
-			}
+			s.finalize(p.Aggregate)
 		}
 		s.Ticks(1)
-		for relay := range sagaBuilder { // as its node does
-			if s.Nodes[relay].Machine != nil && (relay == 0 || !s.unsaved) {
-				s.Relay(relay).Tally().NoteSaved(s.Relay(relay).Follower().Tip())
-			}
+		s.noteSaved()
+	}
+}
+
+func (s *saga) finalize(a proof.Aggregate) {
+	d := fixture.Must(s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, a))
+	for id := range d.Batch.Items() {
+		s.included[id] = d.Head.Height
+	}
+	n := chaintest.Commits{}.Sign(&d.Block)
+	if !s.unrecorded {
+		s.Records.Add(n, d.Batch)
+	}
+	census := s.ledger.Apply(d.Head, d.Batch)
+	for builder := sagaBuilder; builder < len(s.Nodes); builder++ {
+		s.Post(builder, core.Finalized{Notice: n, Census: census})
+	}
+}
+
+func (s *saga) noteSaved() {
+	for relay := range sagaBuilder { // as its node does
+		if s.Nodes[relay].Machine != nil && (relay == 0 || !s.unsaved) {
+			s.Relay(relay).Tally().NoteSaved(s.Relay(relay).Follower().Tip())
 		}
 	}
 }
@@ -259,14 +268,17 @@ func TestAWipedRelayDeniesNoItemUnaskedWhileNothingIsWitnessed(t *testing.T) {
 	s.wantIncluded(body, 30)
 }
 
-// A search that its peer has made shallower must not count.
+// A question that its peer has made shallower must not count.
 func TestNoPeerCutsASearchForAnUnknownItemShort(t *testing.T) {
 	s := newSaga(t)
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
 		send, _ := e.(core.Send)
 		if m, ok := send.Message.(*wire.Inquiry); ok {
 			shallow := *m
-			shallow.Undated = false
+			shallow.Questions = slices.Clone(m.Questions)
+			for i := range shallow.Questions {
+				shallow.Questions[i].Expiry = s.Time()
+			}
 			return core.Send{Peer: send.Peer, Message: &shallow}
 		}
 		return e

@@ -30,13 +30,7 @@ func TestAnItemThatComesAgainInABundleIsStillFollowed(t *testing.T) {
 func TestAnUndecidedItemThatWasToldAsReplicatedStaysSoAndIsFollowed(t *testing.T) {
 	s := withFourBuilders(t)
 	s.blocks(4)
-	s.Intercept = func(_ int, e core.Effect) core.Effect { // no search reaches a quorum
-		send, _ := e.(core.Send)
-		if verdict, ok := send.Message.(*wire.Verdict); ok {
-			verdict.Denials = verdict.Denials[:min(2, len(verdict.Denials))]
-		}
-		return e
-	}
+	s.Records.Stale = true // so that no builder is sure of any item
 	restart(s.Stage, 0)
 	s.Ticks(30)
 	body := lasting(s.Stage, time.Minute)

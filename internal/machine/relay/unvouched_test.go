@@ -52,17 +52,18 @@ func TestADecidedBatchMakesNoBuilderVouchForWhatItHasNotSynced(t *testing.T) {
 }
 
 // A relay that is passing on another inquiry gives such an answer.
-func TestAFewEmptyAnswersToSearchesCostARestartedRelayNoReplicated(t *testing.T) {
+func TestAFewEmptyAnswersCostARestartedRelayNoReplicated(t *testing.T) {
 	unconfirmed := func(empty int) (count int) {
 		s, _ := restartedInAShard(t)
-		for range 5 { // each at another point of the relay's tick
+		s.Records.Replaying = true // so that only fates tell anything
+		for range 5 {              // each at another point of the relay's tick
 			left := empty
 			rewrite(s.Stage, func(_, to genesis.Node, m *wire.Verdict) wire.Message {
-				if to != 0 || m.ForFates || left == 0 {
+				if to != 0 || left == 0 {
 					return m
 				}
 				left--
-				return new(wire.Verdict)
+				return &wire.Verdict{ForFates: m.ForFates}
 			})
 			body, next := lasting(s.Stage, 10*time.Second), s.Time().Add(5100*time.Millisecond)
 			if told(t, s.Stage, 0, body) == core.CodeUnconfirmed {

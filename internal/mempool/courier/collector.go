@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -59,7 +60,9 @@ type Collector struct {
 type Clients interface {
 	// Await reports whether any waits for a segment's.
 	Await(*set.Segment) bool
-	// Vouched reports that over a third of the builders have synced a segment.
+	// Checked reports what over a third of the builders say of a segment's items, whenever that changes.
+	Checked(*set.Segment, boundary.Novelty)
+	// Vouched reports that so many have synced a segment. Checked comes first.
 	Vouched(*set.Segment)
 }
 
@@ -76,6 +79,7 @@ type tally struct {
 	askedAt  uint64     // in ticks
 	told     bool       // the clients, that there are enough
 	spoilt   bool       // a builder has sent a voucher that did not count
+	checking
 }
 
 // NewCollector returns a collector that has no vouchers.
@@ -89,10 +93,11 @@ func (c *Collector) Count(s *set.Segment) int { return c.tally(s).builders.Len()
 // Enough reports whether one of those is honest and has a seat, whatever the relay has missed. It is false of nil.
 // Builders that have left may lie and isolate it, so over a third will do only if the exit queue keeps them in their seats until the segment has expired.
 func (c *Collector) Enough(s *set.Segment) bool {
-	if s == nil {
-		return false
-	}
-	r, vouched := c.mesh.Roster(), c.tally(s).builders
+	return s != nil && c.enough(s, c.tally(s).builders)
+}
+
+func (c *Collector) enough(s *set.Segment, vouched set.Bitmap) bool {
+	r := c.mesh.Roster()
 	staying, most := vouched.Len(), r.Builders()
 	if staying < vouch.Enough(most) || staying >= chain.Quorum(most) {
 		return staying >= chain.Quorum(most) && c.outlastsReorg(vouched)
@@ -129,7 +134,7 @@ func (c *Collector) tally(s *set.Segment) *tally {
 	c.forgetFormerBuilders()
 	version := wire.VersionOf(s)
 	if c.tallies[version] == nil {
-		c.tallies[version] = new(tally)
+		c.tallies[version] = &tally{checking: checking{floor: c.mesh.Chain().Tip().Height()}}
 	}
 	return c.tallies[version]
 }
@@ -167,14 +172,14 @@ func (c *Collector) Take(from *peers.Peer, list []wire.Voucher) {
 
 func (c *Collector) take(from *peers.Peer, v wire.Voucher) {
 	covers := func(digest item.Hash) bool {
-		tag, ok := c.keys.VoucherTag(v.Builder, digest)
+		tag, ok := c.keys.VoucherTag(v.Builder, digest, v.Check)
 		return ok && tag == v.Tag && c.keys.MemberKey(v.Builder) == c.mesh.Roster().Latest(v.Builder).MemberKey
 	}
 	index, runs := v.Builder-len(c.cfg.Genesis.Relays), c.runs[v.Row]
 	if i := slices.IndexFunc(runs, func(r run) bool { return covers(r.digest) }); i >= 0 {
 		for _, s := range runs[i].segments {
 			if c.own(s.Name().Tick) == s {
-				c.count(from, index, s)
+				c.count(from, index, s, chain.Check{})
 			}
 		}
 		return
@@ -182,17 +187,22 @@ func (c *Collector) take(from *peers.Peer, v wire.Voucher) {
 	switch s := c.own(v.Row); {
 	case s == nil || c.tally(s).builders.Has(index):
 	case covers(s.Digest()):
-		c.count(from, index, s)
+		c.count(from, index, s, v.Check)
 	case c.takeShowing(from, v, s):
 	case !from.IsRelay():
 		c.tally(s).spoilt = true
 	}
 }
 
-func (c *Collector) count(from *peers.Peer, builder int, s *set.Segment) {
+func (c *Collector) count(from *peers.Peer, builder int, s *set.Segment, check chain.Check) {
 	t := c.tally(s)
-	if t.builders.Add(builder); !t.told && c.tell(s) {
-		c.bringer, c.spoilt = from, t.spoilt || c.Count(s) > vouch.Enough(c.mesh.Roster().Builders())
+	if t.builders.Has(builder) {
+		return
+	}
+	t.builders.Add(builder)
+	t.note(builder, check)
+	if told := t.told; c.tell(s) && !told {
+		c.bringer, c.spoilt = from, t.spoilt || c.Count(s) > vouch.Enough(c.mesh.Roster().Builders()) || t.split()
 	}
 }
 
@@ -200,7 +210,10 @@ func (c *Collector) count(from *peers.Peer, builder int, s *set.Segment) {
 func (c *Collector) tell(s *set.Segment) bool {
 	t, enough := c.tally(s), c.Enough(s)
 	news := enough && !t.told
-	if t.told = enough; news {
+	if t.told = enough; enough {
+		c.weighChecks(s, news)
+	}
+	if news {
 		c.clients.Vouched(s)
 	}
 	return enough

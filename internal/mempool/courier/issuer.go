@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
@@ -33,7 +34,8 @@ type issuer struct {
 	keys    *vouch.Keys
 	courier *Courier
 
-	synced     map[set.RowID]set.Bitmap // of the rows that have live cells
+	synced     map[set.RowID]set.Bitmap    // of the rows that have live cells
+	checks     map[set.RowID][]chain.Check // of the fresh ones, by origin. A segment is checked once, however often it is asked about
 	unready    unready
 	decided    decided
 	recipients []recipient // by builder, this one among them
@@ -50,7 +52,7 @@ type recipient struct {
 }
 
 func newIssuer(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c *Courier) *issuer {
-	return &issuer{cfg: cfg, mesh: m, keys: keys, courier: c, synced: map[set.RowID]set.Bitmap{}, unready: unready{}, recipients: make([]recipient, len(cfg.Genesis.Builders))}
+	return &issuer{cfg: cfg, mesh: m, keys: keys, courier: c, synced: map[set.RowID]set.Bitmap{}, checks: map[set.RowID][]chain.Check{}, unready: unready{}, recipients: make([]recipient, len(cfg.Genesis.Builders))}
 }
 
 // add vouches at once for a fresh segment. Most old ones come after a restart, and their relays have long had enough.
@@ -69,7 +71,11 @@ func (is *issuer) add(s waiter) {
 	if is.synced[name.Row()] = origins; !is.mesh.Pool().Fresh(name.Row()) {
 		return
 	}
-	v, ok := is.voucher(name, s.Digest())
+	if is.checks[name.Row()] == nil {
+		is.checks[name.Row()] = make([]chain.Check, is.cfg.Genesis.ShardSize(name.Shard))
+	}
+	is.checks[name.Row()][name.Origin] = is.mesh.Chain().Check(s.Segment)
+	v, ok := is.voucher(name, s.Digest(), is.check(name))
 	for i := range is.recipients {
 		to := &is.recipients[i]
 		if !ok || !to.routes.Has(v.Relay) {
@@ -91,9 +97,17 @@ func (is *issuer) covered(segments []*set.Segment) {
 	}
 }
 
-func (is *issuer) voucher(name set.Name, digest item.Hash) (v wire.Voucher, ok bool) {
-	v = wire.Voucher{Builder: is.cfg.Self, Relay: is.cfg.Genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin}), Row: name.Tick}
-	v.Tag, ok = is.keys.VoucherTag(v.Relay, digest)
+// check is for a segment that the builder has vouched for. It says nothing of one that is no longer fresh.
+func (is *issuer) check(name set.Name) chain.Check {
+	if row := is.checks[name.Row()]; row != nil && is.mesh.Pool().Fresh(name.Row()) {
+		return row[name.Origin]
+	}
+	return chain.Check{}
+}
+
+func (is *issuer) voucher(name set.Name, digest item.Hash, check chain.Check) (v wire.Voucher, ok bool) {
+	v = wire.Voucher{Builder: is.cfg.Self, Relay: is.cfg.Genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin}), Row: name.Tick, Check: check}
+	v.Tag, ok = is.keys.VoucherTag(v.Relay, digest, check)
 	return v, ok
 }
 
@@ -140,6 +154,7 @@ func (is *issuer) tick(own *wire.Beat) {
 		is.recipients[i].early, is.recipients[i].answered = 0, 0
 	}
 	maps.DeleteFunc(is.synced, func(id set.RowID, _ set.Bitmap) bool { return is.mesh.Pool().Find(id).Live.Empty() })
+	maps.DeleteFunc(is.checks, func(id set.RowID, _ []chain.Check) bool { return !is.mesh.Pool().Fresh(id) })
 	is.decided.forget(is.mesh.Chain().Witnessed().Height())
 	is.releaseAll()
 	is.heard(is.cfg.Self, own)

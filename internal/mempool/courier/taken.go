@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
@@ -19,10 +20,12 @@ func (is *issuer) answer(u wire.Unvouched, run []*set.Segment) (v wire.Voucher, 
 	switch digest, decided := is.decided.digest(name); {
 	case len(run) == 1 && !pool.Fresh(name.Row()):
 		version = is.keys.VersionOf(u.Relay, run[0])
-	case len(run) > 0:
-		return is.voucher(name, vouch.RunDigest(run))
+	case len(run) == 1:
+		return is.voucher(name, run[0].Digest(), is.check(name))
+	case len(run) > 1:
+		return is.voucher(name, vouch.RunDigest(run), chain.Check{})
 	case decided:
-		return is.voucher(name, digest)
+		return is.voucher(name, digest, is.check(name))
 	case !pool.Expired(name):
 		return v, false
 	}
@@ -38,7 +41,7 @@ func (c *Collector) takeShowing(from *peers.Peer, v wire.Voucher, s *set.Segment
 		return false
 	}
 	if index := v.Builder - len(c.cfg.Genesis.Relays); version == c.keys.VersionOf(v.Builder, s) {
-		c.count(from, index, s)
+		c.count(from, index, s, chain.Check{})
 	} else {
 		c.tally(s).refusers.Add(index)
 	}

@@ -32,12 +32,12 @@ func TestNoLoanForBundlesGetsASegmentDeferred(t *testing.T) {
 	})
 }
 
-func TestABuilderFitsInItsMemoryWithAFullCacheOfSearchedBatches(t *testing.T) {
+func TestABuilderFitsInItsMemoryWithAFullCacheOfBatches(t *testing.T) {
 	if bytes, parts := fullBuilder(mostIncluded, 0, each); bytes+chain.MaxCachedBytes > 2e9 {
 		t.Error(parts)
 	}
 	bytes, parts := fullBuilder(mostIncluded, 2*13*400_000, each/2-1)
 	bytes += chain.MaxCachedBytes // all that was proposed expires at once, which alone takes it to about its bound
 	const fullBatch = 400_000 * item.MaxSize
-	knownbug.Expect(t, 366, bytes+fullBatch > 2e9, "a search reads a full batch just then, and %s", parts)
+	knownbug.Expect(t, 366, bytes+fullBatch > 2e9, "it reads a full batch for evidence just then, and %s", parts)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/item"
@@ -17,8 +18,6 @@ const (
 	AnswerWithin = 1250 * time.Millisecond
 	// syncWithin is the least that the disk is given, after an item has waited for room.
 	syncWithin = 250 * time.Millisecond
-	// maxSought items are put up for a search at a time, which is more than one takes.
-	maxSought = 1024
 	// checksPerCore are under way at once. That keeps the lane busy while their results
 	// come back, and is all that a client may find ahead of it once it has its turn.
 	checksPerCore = 4
@@ -34,14 +33,13 @@ type request struct {
 	repeat     bool          // the relay had each item when it came, or was logging it, so the proof is never checked
 	queued     *fair.Entry[*request]
 	checked    bool
-	resent     []int            // the positions of the items that may be included already, and wait for a search
-	blind      bool             // the relay lacks tags that would tell whether they are
-	copies     map[item.ID]bool // the items that another relay has probably got included
-	obstacle   core.Code        // while it is in the lobby
-	lent       bool             // a builder has lent all the credit for it
-	undeclared bool             // it has been admitted, and has yet to count as demand
-	awaited    item.ID          // an item that keeps it from its answer: one that is not logged yet, and then one that is not replicated
-	took       bool             // room, and a place in the log
+	vetting    boundary.Vetting
+	held       bool      // until builders have said whether its items are new
+	obstacle   core.Code // while it is in the lobby
+	lent       bool      // a builder has lent all the credit for it
+	undeclared bool      // it has been admitted, and has yet to count as demand
+	awaited    item.ID   // an item that keeps it from its answer: one that is not logged yet, and then one that is not replicated
+	took       bool      // room, and a place in the log
 	tookAt     time.Duration
 	answered   bool // or logged, and so out of the intake
 }
@@ -56,9 +54,7 @@ type entry struct {
 
 type itemChecked struct {
 	*request
-	err    error
-	tagged map[item.ID]bool // in a notice from before the start
-	copied map[item.ID]bool // in any that is witnessed
+	err error
 }
 
 // Wasted implements core.Check.
@@ -76,12 +72,13 @@ func (in *Ingress) submitted(e core.Submitted) {
 		return
 	}
 	q.repeat = !slices.ContainsFunc(q.ids, func(id item.ID) bool { return !in.beingLogged(id) && !in.status.Standing(id).Saved })
-	if q.Objection != nil && !q.repeat && !in.mayHave(q) {
+	q.vetting = in.status.Vet(q.ids, q.Bodies, q.Objection != nil)
+	if q.Objection != nil && !q.repeat && !q.vetting.Doubtful() && !slices.ContainsFunc(q.ids, func(id item.ID) bool { return in.status.Standing(id).Known }) {
 		in.object(q)
 		return
 	}
 	in.requests = append(in.requests, q)
-	if q.repeat && !slices.ContainsFunc(q.ids, func(id item.ID) bool { return !in.beingLogged(id) && in.status.Standing(id).Unsure }) {
+	if q.repeat && (!q.vetting.Doubtful() || !slices.ContainsFunc(q.ids, func(id item.ID) bool { return !in.beingLogged(id) })) {
 		q.checked = true
 		in.joins(q)
 		return
@@ -108,32 +105,18 @@ func (in *Ingress) object(q *request) {
 	}
 }
 
-// mayHave reports whether the relay has any of the items, or may have had one in an earlier life.
-func (in *Ingress) mayHave(q *request) bool {
-	mayInclude, blind := in.status.LookBack(q.ids, q.Bodies)
-	return blind || mayInclude != nil || slices.ContainsFunc(q.ids, func(id item.ID) bool {
-		standing := in.status.Standing(id)
-		return standing.Known || standing.Blank
-	})
-}
-
 // startChecks takes the waiting proofs in turn by source.
 func (in *Ingress) startChecks() {
 	for ; in.checks < checksPerCore*max(1, in.cfg.Cores) && in.unchecked.Size() > 0; in.checks++ {
 		q, _ := in.unchecked.Pop()
-		mayInclude, blind := in.status.LookBack(q.ids, q.Bodies)
-		copies := in.status.Copies(q.ids, q.Bodies)
-		q.blind = blind
+		vetting := q.vetting
 		in.mesh.Emit(core.Task{Lane: core.LaneItem, Run: func(system proof.System) core.Event {
 			e := itemChecked{request: q}
 			if !q.repeat {
 				e.err = proof.VerifyItems(system, q.ids, q.Proof)
 			}
-			if e.err == nil && mayInclude != nil {
-				e.tagged = mayInclude()
-			}
-			if e.err == nil && !q.repeat {
-				e.copied = copies()
+			if e.err == nil {
+				vetting.Look()
 			}
 			return e
 		}})
@@ -145,7 +128,7 @@ func (in *Ingress) itemChecked(e itemChecked) {
 	in.checks--
 	defer in.startChecks()
 	q := e.request
-	q.checked, q.awaited, q.copies = true, q.ids[0], e.copied
+	q.checked, q.awaited = true, q.ids[0]
 	switch {
 	case q.answered:
 	case proof.Failed(e.err):
@@ -154,43 +137,26 @@ func (in *Ingress) itemChecked(e itemChecked) {
 		in.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for these %d items; fold the proofs of exactly these, in this order", len(q.ids)))
 	case e.err != nil:
 		in.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for item %v; prove this exact body, for this network", q.ids[0]))
-	case in.needsSearch(q, e.tagged):
-	case !in.joins(q):
+	default:
+		in.proceed(q)
+	}
+}
+
+// proceed is for a submission with a good proof. It holds one whose items an earlier life may have seen included.
+func (in *Ingress) proceed(q *request) {
+	if q.held = q.vetting.Waits(); !q.held && !in.joins(q) {
 		in.admit(q)
 	}
 }
 
-// needsSearch picks out the items that an earlier life may have seen included, and reports whether there are any.
-func (in *Ingress) needsSearch(q *request, tagged map[item.ID]bool) bool {
-	for i, id := range q.ids {
-		if s := in.status.Standing(id); s.Unsure && (tagged[id] || s.Blank || q.blind && (s.Predates || q.Objection != nil)) {
-			q.resent = append(q.resent, i)
-		}
-	}
-	q.blind = q.blind && len(q.resent) < len(q.ids) // a search sees for itself
-	return len(q.resent) > 0
-}
-
-// Resume goes on with the submissions that need wait for a search no more, and has the others' items sought.
+// Resume is for each tick, and for when builders have told of some items.
 func (in *Ingress) Resume() {
-	sought := 0
 	for _, q := range slices.Clone(in.requests) {
-		if len(q.resent) == 0 || q.answered {
-			continue
-		}
-		q.resent = slices.DeleteFunc(q.resent, func(i int) bool {
-			unsure := in.status.Standing(q.ids[i]).Unsure
-			if !unsure {
-				q.blind = q.blind || in.status.LeftOpen(q.Bodies[i])
-			} else if sought++; sought <= maxSought {
-				in.status.Seek(q.ids[i])
-			}
-			return !unsure
-		})
-		if len(q.resent) == 0 && !in.joins(q) {
-			in.admit(q)
+		if q.held && !q.answered {
+			in.proceed(q)
 		}
 	}
+	in.Confirm()
 }
 
 // joins reports whether a submission needs no room, since the relay has each of its items already or is logging it.
@@ -279,13 +245,7 @@ func (in *Ingress) enqueue(written entry) {
 		}
 	}
 	in.outbox.Enqueue(written.Log, soonest)
-	for _, id := range fresh {
-		if written.from.blind {
-			in.status.Doubt(id)
-		} else if written.from.copies[id] {
-			in.status.Copied(id)
-		}
-	}
+	written.from.vetting.Took(fresh)
 }
 
 // answerOverdue refuses what has taken too long. An item that reaches the disk
@@ -296,7 +256,7 @@ func (in *Ingress) answerOverdue() {
 		case in.mesh.Steady() < q.deadline:
 		case q.obstacle != "":
 			in.answer(q, in.refuse(in.need(q), q.obstacle))
-		case len(q.resent) > 0:
+		case q.held:
 			in.answer(q, core.ErrCatchingUp)
 		case q.checked:
 			in.answer(q, core.Refuse(core.CodeDisk, "this relay's disk did not sync the item in time; try again, or try another"))
@@ -340,8 +300,8 @@ func (in *Ingress) answer(q *request, refusal *core.Refusal) {
 func (in *Ingress) receipts(q *request) (stories []core.Story, refusal *core.Refusal) {
 	stories = make([]core.Story, len(q.ids))
 	for i, id := range q.ids {
-		story, withheld := in.status.Receipt(id)
-		stories[i], refusal = story, cmp.Or(refusal, withheld)
+		receipt := in.status.Receipt(id)
+		stories[i], refusal = receipt.Story, cmp.Or(refusal, receipt.Withheld)
 	}
 	return stories, refusal
 }

@@ -13,7 +13,7 @@ const (
 	// The end of a client's wait is left for its upload and the reply. That is little, since on busy machines the last
 	// vouchers need all the rest. A relay that has lately been woken late leaves more: see journal/two-acknowledgements.md.
 	replyTime, slowReplyTime = 100 * time.Millisecond, 250 * time.Millisecond
-	// lookEvery is how soon a waiting client is answered once a search or a notice has settled its item, however long the tick is.
+	// lookEvery is how soon a waiting client is answered once a fate or a notice has settled its item, however long the tick is.
 	lookEvery = 125 * time.Millisecond
 	// replicateWithin is the most that a logged item needs in a healthy network: up to a tick until its segment closes, and the rest for the builders and their vouchers.
 	replicateWithin set.Ticks = 2.5
@@ -46,12 +46,12 @@ func (in *Ingress) taken(q *request) {
 	stories, _ := in.receipts(q)
 	in.mesh.Emit(core.Taken{Request: q.Request, Stories: stories, Repeat: !q.took})
 	switch {
-	case q.Ack == core.AckLogged || in.replicated(q):
+	case q.Ack == core.AckLogged || in.replicated(q, !q.took && in.repeats >= maxRepeats):
 		in.answer(q, nil)
 	case !q.took && in.repeats >= maxRepeats:
 		in.answer(q, core.ErrUnconfirmed)
 	default:
-		q.Bodies, q.Proof, q.deadline = nil, nil, q.came+in.holdTime()
+		q.Bodies, q.Proof, q.vetting, q.deadline = nil, nil, nil, q.came+in.holdTime()
 		if in.confirming = append(in.confirming, q); !q.took {
 			in.repeats++
 		}
@@ -59,10 +59,10 @@ func (in *Ingress) taken(q *request) {
 	}
 }
 
-// replicated reports whether all of a submission's items are, and notes the first that is not.
-func (in *Ingress) replicated(q *request) bool {
+// replicated reports whether all of a submission's items are, and notes the first that is not. Unless the answer can wait no longer, none may be a suspect either.
+func (in *Ingress) replicated(q *request, due bool) bool {
 	for _, q.awaited = range q.ids {
-		if story, _ := in.status.Receipt(q.awaited); !story.Replicated {
+		if receipt := in.status.Receipt(q.awaited); !receipt.Replicated || receipt.Suspect && !due {
 			return false
 		}
 	}
@@ -88,7 +88,7 @@ func (in *Ingress) tooLate(q *request) bool {
 func (in *Ingress) Confirm() {
 	in.confirming = slices.DeleteFunc(in.confirming, func(q *request) bool {
 		switch {
-		case in.replicated(q):
+		case in.replicated(q, in.mesh.Steady() >= q.deadline):
 			in.answer(q, nil)
 		case in.mesh.Steady() >= q.deadline:
 			in.answer(q, core.ErrUnconfirmed)

@@ -288,7 +288,6 @@ func (m *Mesh) wake() {
 		m.keepPhase()
 	} else {
 		m.replan()
-		m.finality.Wake()
 	}
 	m.fetcher.Chase()
 	m.secrets.Wake()

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -18,14 +19,14 @@ type Version [8]byte
 
 // VersionOf returns that of a segment, to or from a node. It means nothing unless ShowingTag has a tag for that node.
 func (k *Keys) VersionOf(n genesis.Node, s *set.Segment) Version {
-	tag, _ := k.VoucherTag(n, s.Digest())
+	tag, _ := k.VoucherTag(n, s.Digest(), chain.Check{})
 	return Version(tag[:])
 }
 
 // ShowingTag returns the version, and then a MAC of it and of its row.
 func (k *Keys) ShowingTag(n genesis.Node, row set.Tick, v Version) (tag wire.Tag, ok bool) {
 	signed := append(binary.BigEndian.AppendUint64([]byte{'W'}, uint64(row)), v[:]...)
-	mac, ok := k.VoucherTag(n, item.Hash(sha256.Sum256(signed)))
+	mac, ok := k.VoucherTag(n, item.Hash(sha256.Sum256(signed)), chain.Check{})
 	copy(tag[copy(tag[:], v[:]):], mac[:])
 	return tag, ok
 }

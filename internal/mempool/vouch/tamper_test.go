@@ -47,21 +47,26 @@ func alterEach(v reflect.Value, path string, check func(path string)) {
 
 // Whoever gathers denials can change anything that their tags leave out.
 func TestADenialsTagCoversEveryFieldThatBearsOnIt(t *testing.T) {
-	// The first four choose the evidence, or whether there is any denial. Hasty says only how long the gatherer itself waits.
-	idle := []string{".Asked.Anchor", ".Asked.Floor", ".Asked.Extra", ".Asked.Search", ".Asked.Hasty", ".Denial.Tag"}
+	idle := []string{".Asked.Expiry", ".Asked.Anchor", ".Asked.Extra", ".Asked.Floor", ".Denial.Tag"} // an inquiry for fates has none of the first four
 	keys := keysOf(t, network.Genesis, relay)
 	m := struct {
 		Asked  wire.Inquiry
 		Denial wire.Denial
-	}{wire.Inquiry{IDs: make([]item.ID, 2)}, wire.Denial{Fates: make([]chain.Fate, 2)}}
+	}{wire.Inquiry{About: wire.Fates, Questions: make([]chain.Question, 2)}, wire.Denial{Fates: make([]chain.Fate, 2), Witnessed: wire.Mark{Height: 2}}}
 	genuine, _ := keys.DenialTag(builder, &m.Asked, m.Denial)
-	check := func(path string) {
+	alterEach(reflect.ValueOf(&m).Elem(), "", func(path string) {
 		if tag, _ := keys.DenialTag(builder, &m.Asked, m.Denial); tag == genuine && !slices.Contains(idle, path) {
 			t.Errorf("%s can be changed", path)
 		}
-	}
-	alterEach(reflect.ValueOf(&m).Elem(), "", check)
-	m.Asked = wire.Inquiry{Questions: make([]chain.Question, 2)}
-	genuine, _ = keys.DenialTag(builder, &m.Asked, m.Denial)
-	alterEach(reflect.ValueOf(m.Asked.Questions), ".Asked.Questions", check)
+	})
+}
+
+func TestAVouchersTagCoversItsCheck(t *testing.T) {
+	keys, check := keysOf(t, network.Genesis, relay), chain.Check{}
+	genuine, _ := keys.VoucherTag(builder, item.Hash{}, check)
+	alterEach(reflect.ValueOf(&check).Elem(), "", func(path string) {
+		if tag, _ := keys.VoucherTag(builder, item.Hash{}, check); tag == genuine {
+			t.Errorf("%s can be changed", path)
+		}
+	})
 }

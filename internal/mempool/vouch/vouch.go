@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
@@ -111,13 +112,14 @@ func (k *Keys) shared(n genesis.Node) bool {
 	return k.keys != nil && k.first <= n && n <= k.last && k.keys[n-k.first].secret != item.Hash{}
 }
 
-// VoucherTag returns that of a segment, to or from a node, if there is one. The digest binds the segment's name.
-func (k *Keys) VoucherTag(n genesis.Node, digest item.Hash) (tag wire.Tag, ok bool) {
+// VoucherTag returns that of a segment and a check of it, to or from a node, if there is one. The digest binds the segment's name.
+func (k *Keys) VoucherTag(n genesis.Node, digest item.Hash, c chain.Check) (tag wire.Tag, ok bool) {
 	if !k.shared(n) {
 		return tag, false
 	}
-	var buffer [2*len(item.Hash{}) + 1]byte // of fixed length, so a plain hash will do
-	sum := sha256.Sum256(append(append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'V'), digest[:]...))
+	var buffer [2*len(item.Hash{}) + 2 + 2*8]byte // of fixed length, so a plain hash will do
+	message := append(append(append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'V'), digest[:]...), byte(c.Depth))
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(message, c.Height), c.Repeats))
 	return wire.Tag(sum[:]), true
 }
 
@@ -157,36 +159,13 @@ func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag wire.Tag, ok bool) 
 	return wire.Tag(sum[:]), true
 }
 
-// DenialTag returns that of a denial to or from a node, if there is one. It binds the search too.
-func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (tag wire.Tag, ok bool) {
+// DenialTag returns that of a denial to or from a node, if there is one. It binds the inquiry too.
+func (k *Keys) DenialTag(n genesis.Node, asked *wire.Inquiry, d wire.Denial) (tag wire.Tag, ok bool) {
 	if !k.shared(n) {
 		return tag, false
 	}
-	message := []byte{'D'}
-	if search.Undated {
-		message[0] = 'U'
-	} else if search.ForFates() {
-		message[0] = 'F'
-	}
-	if d.Tentative {
-		message[0] += 'a' - 'A'
-	}
-	fates := []uint64{uint64(len(d.Fates)), uint64(len(search.Questions))}
-	for _, f := range d.Fates {
-		fates = append(fates, uint64(f.Outcome), uint64(f.Expiry), f.Height)
-	}
-	denied := []uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until)}
-	for _, field := range slices.Concat(denied, fates, []uint64{d.Lacks, d.Witnessed.Height, uint64(d.Witnessed.Time), uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
-		message = binary.BigEndian.AppendUint64(message, field)
-	}
-	message = append(message, d.Witnessed.Hash[:]...)
-	for _, q := range search.Questions {
-		message = binary.BigEndian.AppendUint64(append(message, q.ID[:]...), uint64(q.Expiry))
-	}
-	for _, id := range search.IDs {
-		message = append(message, id[:]...)
-	}
+	d.Tag = wire.Tag{}
 	mac := hmac.New(sha256.New, k.keys[n-k.first].secret[:]) // since the length varies
-	mac.Write(message)
+	mac.Write(wire.Append(wire.Append([]byte{'F'}, asked), &wire.Verdict{ForFates: true, Denials: []wire.Denial{d}}))
 	return wire.Tag(mac.Sum(nil)), true
 }

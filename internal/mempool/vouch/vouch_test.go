@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -44,7 +45,7 @@ func keysOf(t *testing.T, g *genesis.Genesis, self genesis.Node) *Keys {
 	}
 	for index := range keys.lacking().All() {
 		n := builder + index
-		if _, ok := keys.VoucherTag(n, item.Hash{}); ok {
+		if _, ok := keys.VoucherTag(n, item.Hash{}, chain.Check{}); ok {
 			t.Fatal("there is a tag before there is a secret")
 		}
 		keys.learn(n, member(n), keyringOf(self).Open(member(n), sealed(n, self)))
@@ -55,7 +56,7 @@ func keysOf(t *testing.T, g *genesis.Genesis, self genesis.Node) *Keys {
 func TestATagIsKnownOnlyToItsRelayAndItsBuilder(t *testing.T) {
 	tag := func(self, peer genesis.Node, digest byte) wire.Tag {
 		t.Helper()
-		tag, ok := keysOf(t, network.Genesis, self).VoucherTag(peer, item.Hash{digest})
+		tag, ok := keysOf(t, network.Genesis, self).VoucherTag(peer, item.Hash{digest}, chain.Check{})
 		if !ok {
 			t.Fatalf("node %d has no tag for node %d", self, peer)
 		}
@@ -80,8 +81,8 @@ func TestARelayThatEntersAnothersKeysGetsNoVouchersForIt(t *testing.T) {
 	g := fixture.NewChain(2, 2, 0).Genesis
 	g.Relays[otherRelay] = g.Relays[relay]
 	keys := keysOf(t, g, builder)
-	stolen, given := keys.VoucherTag(otherRelay, item.Hash{7})
-	if wanted, ok := keys.VoucherTag(relay, item.Hash{7}); !ok || !given || stolen == wanted {
+	stolen, given := keys.VoucherTag(otherRelay, item.Hash{7}, chain.Check{})
+	if wanted, ok := keys.VoucherTag(relay, item.Hash{7}, chain.Check{}); !ok || !given || stolen == wanted {
 		t.Error("the builder's voucher for the thief is one for its victim")
 	}
 }
@@ -90,8 +91,8 @@ func TestARelayThatEntersAnothersKeysGetsNoVouchersForIt(t *testing.T) {
 func TestNoTagFollowsFromTheDialKeys(t *testing.T) {
 	g := fixture.NewChain(2, 2, 0).Genesis
 	g.Relays[relay].DialKey = g.Relays[otherRelay].DialKey
-	got, _ := keysOf(t, g, builder).VoucherTag(relay, item.Hash{7})
-	if want, _ := keysOf(t, network.Genesis, builder).VoucherTag(relay, item.Hash{7}); got != want {
+	got, _ := keysOf(t, g, builder).VoucherTag(relay, item.Hash{7}, chain.Check{})
+	if want, _ := keysOf(t, network.Genesis, builder).VoucherTag(relay, item.Hash{7}, chain.Check{}); got != want {
 		t.Error("a tag depends on a dial key")
 	}
 }

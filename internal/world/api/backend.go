@@ -37,8 +37,8 @@ type Relay interface {
 	ScreenUnseen(ctx context.Context, from fair.Source, items int) error
 	// Fates answers each question, in a network with a chain. It gives chain.Untold where it can't tell for now.
 	Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Fate, error)
-	// Evidence fetches from builders the file that shows an item to be included. The fate is the item's, and final.
-	Evidence(ctx context.Context, id item.ID, fate chain.Fate) ([]byte, error)
+	// Evidence fetches from builders the file that shows an item to be included. The item's fate is final.
+	Evidence(ctx context.Context, id item.ID) ([]byte, error)
 	// Submit fails only if the relay gave no answer. It may keep the submission's slices, and fills in its Request and Objection.
 	// It calls logged, which does not block, as soon as the item is on the relay's disk.
 	Submit(ctx context.Context, s core.Submitted, logged func()) (core.Answer, error)

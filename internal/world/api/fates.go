@@ -173,7 +173,7 @@ func (s *Server) fetchInclusion(w http.ResponseWriter, r *http.Request) error {
 	case fates[0].Outcome != chain.Final || fates[0].Height != height:
 		return notIn(searchedIn(inBatches), ErrNotFound, "builders keep no final batch %d that includes item %v; /v1/fates has the item's height", height, id)
 	}
-	file, err := s.Relay.Evidence(r.Context(), id, fates[0])
+	file, err := s.Relay.Evidence(r.Context(), id)
 	if err == nil {
 		s.downloadCertified(w, r, height, payload{data: file})
 	}

@@ -30,7 +30,7 @@ func (*fake) Fates(_ context.Context, _ fair.Source, questions []chain.Question)
 	return fates, nil
 }
 
-func (*fake) Evidence(_ context.Context, id item.ID, _ chain.Fate) ([]byte, error) { return id[:], nil }
+func (*fake) Evidence(_ context.Context, id item.ID) ([]byte, error) { return id[:], nil }
 
 const anExpiry = 1799073660000
 

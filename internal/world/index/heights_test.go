@@ -15,7 +15,7 @@ import (
 func TestHeightsAreRightWhateverIsDamaged(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		disk := vfs.NewMem()
-		x, since := open(disk, ""), rapid.Uint64Range(0, 4).Draw(r, "since")
+		x := open(disk, "")
 		all, included := []item.ID{account(1), account(2)}, map[item.ID]uint64{}
 		for height := uint64(1); height <= 3; height++ {
 			for _, body := range x.finalize(height, 4, 3) {
@@ -24,7 +24,7 @@ func TestHeightsAreRightWhateverIsDamaged(t *testing.T) {
 		}
 		ids, want := rapid.SliceOf(rapid.SampledFrom(all)).Draw(r, "ids"), map[item.ID]uint64{}
 		for _, id := range ids {
-			if included[id] >= max(since, 1) {
+			if included[id] > 0 {
 				want[id] = included[id]
 			}
 		}
@@ -32,12 +32,10 @@ func TestHeightsAreRightWhateverIsDamaged(t *testing.T) {
 		folder := rapid.SampledFrom([]string{"", "tables", "batches"}).Draw(r, "damaged")
 		x = x.damaged(r, folder)
 		defer x.Close()
-		hits, err := x.Locate(t.Context(), ids, item.Time(since))
+		hits, err := x.Locate(t.Context(), ids)
 		got := map[item.ID]uint64{}
 		for id, hit := range hits {
-			if hit.Height >= since || hit.Height != included[id] { // it may find older ones too
-				got[id] = hit.Height
-			}
+			got[id] = hit.Height
 		}
 		if err != nil && folder != "batches" || err == nil && !maps.Equal(got, want) {
 			r.Fatalf("got %v and %v, want %v", got, err, want)
@@ -67,7 +65,7 @@ func TestASearchOpensNoFileForAbsentItems(t *testing.T) {
 	})), "")
 	ids := x.withAbsent(t, 3, 10)
 	opens = 0
-	if found := fixture.Must(x.Locate(t.Context(), ids, 0)); len(found) != 0 || opens != 0 {
+	if found := fixture.Must(x.Locate(t.Context(), ids)); len(found) != 0 || opens != 0 {
 		t.Fatalf("found %d items in %d opens, want none", len(found), opens)
 	}
 }

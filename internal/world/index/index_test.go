@@ -183,7 +183,7 @@ func TestAFullDiskFailsNoQuery(t *testing.T) {
 func (x *Index) want(t rapid.TB, all map[uint64][]item.Body) {
 	t.Helper()
 	for height, bodies := range all {
-		hits := fixture.Must(x.Locate(context.Background(), item.IDs(bodies), 0))
+		hits := fixture.Must(x.Locate(context.Background(), item.IDs(bodies)))
 		for _, body := range bodies {
 			if got := hits[body.ID()].Height; got != height {
 				t.Fatalf("an item of batch %d is found at %d", height, got)

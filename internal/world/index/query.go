@@ -73,11 +73,11 @@ func (x *Index) Find(ctx context.Context, q Query, limit int) (hits []Hit, err e
 }
 
 // Locate is Find for many IDs.
-func (x *Index) Locate(ctx context.Context, ids []item.ID, since item.Time) (found map[item.ID]Hit, err error) {
+func (x *Index) Locate(ctx context.Context, ids []item.ID) (found map[item.ID]Hit, err error) {
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	err = x.read(ctx, since, func(r *reader) error {
+	err = x.read(ctx, 0, func(r *reader) error {
 		all := make(map[item.ID]Hit)
 		for _, id := range ids {
 			hits, err := r.find(Query{Field: ID, Value: id}, 1)

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Records is a chain.Records in memory, of consecutive batches.
@@ -23,6 +24,8 @@ type Records struct {
 	LongServed uint64
 	// Fetching is what Filling returns.
 	Fetching bool
+	// Replaying says that its ledger is being made again, so that no check is complete.
+	Replaying bool
 }
 
 // A Record is one finalized batch.
@@ -92,13 +95,28 @@ func (r *Records) KeepCensus(height uint64, c *chain.Census) {
 	}
 }
 
+// Check implements chain.Records. It goes by the batches, as if the ledger had no tags.
+func (r *Records) Check(s *set.Segment) chain.Check {
+	first, last, current := r.Span()
+	c, oldest := chain.Check{Depth: chain.Complete, Height: last}, r.Notice(first)
+	if current {
+		c.Depth = chain.Current
+	}
+	places, _ := r.Places(s.IDs())
+	for position, body := range s.Items() {
+		if _, included := places[s.ID(position, body)]; included {
+			c.Repeats |= chain.GroupOf(position, s.Len())
+		} else if r.Replaying || oldest != nil && body.Expiry() <= oldest.Head.ExpiriesBelow() {
+			c.Depth = chain.Partial
+		}
+	}
+	return c
+}
+
 // Places implements chain.Records.
-func (r *Records) Places(ids []item.ID, since item.Time) (map[item.ID]chain.Place, error) {
+func (r *Records) Places(ids []item.ID) (map[item.ID]chain.Place, error) {
 	places := make(map[item.ID]chain.Place)
 	for _, record := range slices.Backward(r.Batches) {
-		if record.Batch.Time < since {
-			break
-		}
 		bodies := bodiesOf(record.Batch)
 		for _, id := range ids {
 			if body, included := bodies[id]; included {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -185,6 +186,14 @@ func (v *Validator) Includes(id item.ID, expiry item.Time) (does, may bool) {
 	ledger := v.ledger
 	v.mu.Unlock()
 	return ledger.Includes(id, expiry)
+}
+
+// Check is the ledger's too.
+func (v *Validator) Check(s *set.Segment) chain.Check {
+	v.mu.Lock()
+	ledger := v.ledger
+	v.mu.Unlock()
+	return ledger.Check(s, math.MaxUint64)
 }
 
 // behind says how far the keeper is from the tip, and whether that is too far for a vote to wait for it.

@@ -37,7 +37,7 @@ func TestARestartedRelayNeedsNoQuorumForReplicatedAndCallsNoIncludedItemPending(
 	s.Kill(sagaBuilder + 3)
 	s.Records.Stale = true // as at any builder that reaches no quorum
 	s.Ticks(20)
-	for range 80 { // more than one search takes
+	for range 80 {
 		s.wantReplicatedButUndecided(lasting(s.Stage, 10*time.Second))
 	}
 	if a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{earlier}}); a.Refusal == nil && a.Story().State != core.StateIncluded {
@@ -57,8 +57,6 @@ func TestBesideEmptyBuildersARestartedRelayGoesByItsOwnTagsIfItHasThemAll(t *tes
 		s.Records.Batches, s.Records.Stale = nil, true
 		restart(s.Stage, 0)
 		s.Ticks(20)
-		accept(t, s.Stage, 0, lasting(s.Stage, time.Minute)) // whose search brings the builders' height
-		s.Ticks(8)
 		if a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{lasting(s.Stage, time.Minute)}}); (a.Refusal == nil && a.Story().Replicated) != hasAll {
 			t.Errorf("with %d shards the answer is %+v", shards, a)
 		}
@@ -76,11 +74,11 @@ func TestAtALaunchReplicatedWaitsForNoBatch(t *testing.T) {
 	s.wantReplicatedButUndecided(lasting(s.Stage, time.Minute))
 }
 
-func TestAQuorumsTentativeDenialsClearNoSiftedItem(t *testing.T) {
+func TestAQuorumThatHasNotCaughtUpClearsNoItem(t *testing.T) {
 	s, _ := restartedInAShard(t)
 	s.Records.Stale = true
 	var ids []item.ID
-	for i := range 80 { // more than one search takes
+	for i := range 80 {
 		body := lasting(s.Stage, time.Minute+time.Duration(i)*time.Millisecond)
 		accept(t, s.Stage, 0, body)
 		ids = append(ids, body.ID())
@@ -102,4 +100,18 @@ func TestACopyOfAnItemWhoseBatchIsNotYetWitnessedIsReplicated(t *testing.T) {
 		t.Fatal("the item was not included")
 	}
 	s.wantReplicatedButUndecided(body)
+}
+
+func TestWithNoQuorumARelayStillTellsAnIncludedItemByEvidence(t *testing.T) {
+	s := inTwoShards(t)
+	body := s.includedElsewhere()
+	s.Kill(sagaBuilder)
+	s.Kill(sagaBuilder + 1)
+	s.Records.Stale = true
+	s.Ticks(20)
+	_, _, _ = s.Relay(0).Tell(body.ID())
+	s.Ticks(2)
+	if story, _, refusal := s.Relay(0).Tell(body.ID()); !story.Final || story.Height != s.included[body.ID()] {
+		t.Errorf("of an item in batch %d it says %+v, %v", s.included[body.ID()], story, refusal)
+	}
 }
