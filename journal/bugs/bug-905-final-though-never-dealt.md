@@ -66,6 +66,18 @@ While no builder can deal, relays drop no segment until it expires, so near the 
 
 That looks like chance, but the patch would need those marks changed, so it was not kept. The random searches were not run with it.
 
+**Under faults,** on real processes and four cores, `tidewater forks` passed on four seeds, on three with `--relays` and on three with `--hostile`. Twelve of fourteen disk scripts of the outside check broke only what their marks allow, though three of those had too few cores for a verdict on lateness.
+`stale-relay-first` leaves stories `undecided` for over 12 ticks, with the fix and without it.
+
+**`one-witness-wiped` now exceeds its mark,** which was left as it is. Five relays of six are cut off for 26 s, the builders are wiped, and the chain then stands for 28 s, by [bug 100](bug-100-most-relays-away.md). Items live 40 to 50 s.
+
+| | included | in a batch that nobody could fetch | barred | expired in the halt | stories still `undecided` at the end |
+| --- | --- | --- | --- | --- | --- |
+| without the fix | 1,038 | 175 | 236 | 5 | 36 |
+| with it, in two runs | 1,145 and 1,110 | 0 | 0 | 306 and 273, where the cap is 10 | 201 and 240, where the cap is 200 |
+
+The undealt batches are now replaced, so their items wait through the halt, and most don't outlive it. By reading, their stories end late since the chain's dates leap further ([bug 13](bug-13-all-clocks-ahead.md)).
+
 ## A notice alone ends no story
 
 A hostile builder can still show the notice. The chain then goes on without the batch, and the next batch's witnesses make the lost one witnessed too.
