@@ -69,6 +69,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [order](order.md) | How do one relay's items stay in order, whoever proposes? |
 | [fees](fees.md) | How does paying more get an item in? |
 | [allowances](allowances.md) | What keeps hostile rivals from crowding those items out? |
+| [proofs in calls](proofs-in-calls.md) | How do bequests and exports share one proof a tick? |
 | [heirs](heirs.md) | Can other relays do that? *Superseded by [orphans](orphans.md).* |
 | [repair](repair.md) | How does the overlay stay short while peers die? |
 | [repair-budget](repair-budget.md), [slow-disks](slow-disks.md), [full-lines](full-lines.md) | How is lateness kept from making work? |
