@@ -22,7 +22,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [15](bugs/bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open |
 | [16](bugs/bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
 | [17](bugs/bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | open |
-| [18](bugs/bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | open in part; for a final batch, an edge of [the fault model](../docs/guarantees.md#the-fault-model) |
+| [18](bugs/bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | open |
 | [19](bugs/bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open |
 | [20](bugs/bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
 | [21](bugs/bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
@@ -457,7 +457,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [898](bugs/bug-898-wrong-clocks-halt-the-chain.md) | builders that keep wrong clocks halt the chain | open |
 | [900](bugs/bug-900-short-lives-hold-up-a-backlog.md) | short lives held up a backlog, and expired for it | closed |
 | [901](bugs/bug-901-a-delay-hides-an-overload.md) | a delay hides an overload | closed |
-| [905](bugs/bug-905-final-though-never-dealt.md) | a batch that was lost before it was dealt still became final | open in part |
+| [905](bugs/bug-905-final-though-never-dealt.md) | a batch that was lost before it was dealt still became final | open |
 | [906](bugs/bug-906-prompt-builders-shed.md) | prompt builders shed work while the others are delayed | open |
 | [907](bugs/bug-907-no-voucher-once-decided.md) | no builder vouches again for a segment that a batch has taken | closed |
 | [908](bugs/bug-908-a-search-outlasts-the-request.md) | a restarted relay's search can outlast the request | closed |
