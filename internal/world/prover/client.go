@@ -174,7 +174,7 @@ func prove[R any](c *Client, m method[R], request R) (proof.Proof, error) {
 	began, doublings := time.Now(), c.doublings.Load()
 	ctx, cancel := context.WithTimeout(context.Background(), c.patience<<doublings)
 	defer cancel()
-	p, err := c.hedged(ctx, func() (proof.Proof, error) { return call(ctx, c, m, request) })
+	p, err := c.hedged(ctx, func(ctx context.Context) (proof.Proof, error) { return call(ctx, c, m, request) })
 	switch took, allowed := time.Since(began), c.patience<<doublings; {
 	case took >= allowed:
 		c.doublings.Store(min(doublings+1, maxDoublings))

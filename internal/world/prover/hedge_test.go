@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/prover/pb"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -75,8 +74,28 @@ func TestALostFoldDoesNotOutlastTheProversFault(t *testing.T) {
 }
 
 func TestALostFoldDoesNotOutlastAFaultThatProbesPass(t *testing.T) {
-	late := waitAfterHang(t, 85*time.Second, true)
-	knownbug.Expect(t, 977, late > testPatience, "the proof took %v more", late)
+	for hang := time.Second; hang < 15*time.Minute; hang += 7 * time.Second {
+		if late := waitAfterHang(t, hang, true); late > longestFold+testPatience/probesPerPatience {
+			t.Fatalf("after a hang of %v, the proof took %v more", hang, late)
+		}
+	}
+}
+
+// The first call is never given up for its copies.
+func TestAProverThatIsSlowerThanAnyItemAllowsStillFinishes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = 5 * longestFold
+		client := pacedClient(func(valid bool) time.Duration {
+			if valid {
+				return each
+			}
+			return time.Millisecond
+		})
+		timeToFold(client)
+		if took := timeToFold(client); took != each {
+			t.Errorf("a proof of %v took %v", each, took)
+		}
+	})
 }
 
 func TestASlowProverIsNotBuriedInCopies(t *testing.T) {
