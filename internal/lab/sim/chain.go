@@ -39,8 +39,11 @@ type consensus struct {
 	attempt uint64
 	turn    int
 	round   int
-	// slow counts the failed rounds whose proposers could be reached. Only those lengthen the next.
-	slow int
+	// slow counts the failed rounds that may show a slow network. Only those lengthen the next, and only within the budget.
+	slow   int
+	budget chain.Budget
+	heard  uint64   // the latest attempt whose proposer has answered
+	silent []uint64 // this height's failed attempts that count as slow only once their proposers answer
 	// due is when the next block is. Its first round begins sooner, by chain.Leeway.
 	due time.Duration
 
@@ -114,7 +117,9 @@ func (c *consensus) askForProposal() {
 	}
 	turns := chain.Turns(c.roster, c.ledger.Tip().Height+1)
 	c.attempt, c.turn = c.attempt+1, turns[c.round%len(turns)]
-	attempt, lead, proposer := c.attempt, chain.Lead(c.genesis, chain.ProposeTimeout(c.genesis, c.slow)), c.hosts[c.builder(c.turn)]
+	near := c.near()
+	timeout := c.timeRound(near, len(turns))
+	attempt, lead, proposer := c.attempt, chain.Lead(c.genesis, timeout), c.hosts[c.builder(c.turn)]
 	_, reached := c.quorum(proposer.node)
 	due := c.due
 	if reached && c.told[c.turn] == c.ledger.Tip().Height {
@@ -124,14 +129,55 @@ func (c *consensus) askForProposal() {
 			}
 		})
 	}
-	c.after(max(0, due-c.now)+chain.ProposeTimeout(c.genesis, c.slow), func() {
-		if c.attempt == attempt {
-			if c.round++; reached || c.round > len(turns) {
-				c.slow++
-			}
-			c.askForProposal()
+	c.after(max(0, due-c.now)+timeout, func() {
+		if c.attempt != attempt {
+			return
 		}
+		if near {
+			c.budget.Spend(c.round, timeout)
+		}
+		if near && c.budget.MayBeHostile(c.round) && c.heard != attempt {
+			c.silent = append(c.silent, attempt)
+		} else if reached || c.round >= len(turns) {
+			c.slow++
+		}
+		c.round++
+		c.askForProposal()
 	})
+}
+
+// near reports whether the round trip to a quorum is short, from most of the builders that vote.
+func (c *consensus) near() bool {
+	var near, far int
+	for i := range c.told {
+		if leg, reached := c.quorum(c.builder(i)); reached && c.votes(c.builder(i)) {
+			if 2*leg <= chain.NearWithin {
+				near++
+			} else {
+				far++
+			}
+		}
+	}
+	return near > far
+}
+
+// timeRound returns how long the round's proposal is waited for.
+func (c *consensus) timeRound(near bool, builders int) time.Duration {
+	if c.round == 0 {
+		c.budget = chain.NewBudget(c.genesis, builders)
+	}
+	if near {
+		return chain.ProposeTimeout(c.genesis, c.budget.Growth(c.round, c.slow))
+	}
+	return chain.ProposeTimeout(c.genesis, c.slow)
+}
+
+// hear takes a proposal as a sign that its round was only too short, however late it comes.
+func (c *consensus) hear(attempt uint64) {
+	if i := slices.Index(c.silent, attempt); i >= 0 {
+		c.silent, c.slow = slices.Delete(c.silent, i, i+1), c.slow+1
+	}
+	c.heard = max(c.heard, attempt)
 }
 
 // proposeBy waits until the block is due, or the builder holds an item that can't wait.
@@ -158,6 +204,7 @@ func (p *process) proposed(e core.Proposed) {
 
 // vet leaves a proposal that builders would not vote for to time out.
 func (c *consensus) vet(e core.Proposed, sealed time.Duration) {
+	c.hear(e.Request)
 	leg, reached := c.quorum(c.builder(c.turn))
 	if e.Request != c.attempt || e.Refusal != nil || !reached || c.standIn.Verify(e.Aggregate.Statement(), e.Aggregate.Proof) != nil {
 		return
@@ -204,7 +251,7 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 	head := draft.Head
 	f := core.Finalized{Notice: c.commits().Sign(&draft.Block), Census: c.ledger.Apply(head, draft.Batch)}
 	c.roster = f.Notice.Amend(c.roster)
-	c.finalized, c.round, c.slow = withinHorizon(c.finalized, f), 0, 0
+	c.finalized, c.round, c.slow, c.silent = withinHorizon(c.finalized, f), 0, 0, nil
 	if c.batches != nil {
 		c.batches[head.Height] = draft.Batch
 	}

@@ -70,14 +70,17 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 	if sealer != int(block.Head.Builder) {
 		return fmt.Errorf("the header names builder %d, and the head builder %d", sealer, block.Head.Builder)
 	}
-	timeout := 2 * a.config.Propose(round)
+	timeout, endorsed := 2*a.config.Propose(round), a.endorsedIn(request.Hash) >= 0
+	if !endorsed { // or else honest builders have its batch, and may be bound to it
+		timeout = a.withinRound(timeout)
+	}
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
 	defer a.watchVet(timeout)()
 	defer a.unlessReturn(block.Head, cancel)()
 	p := chain.Proposal{
 		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
-		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,
+		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: endorsed,
 	}
 	if p.Proposer == a.Backbone.Self() { // so that the voters check its block while it does, and not afterwards
 		showState(a.board.reactor, &a.consensus.RoundState)

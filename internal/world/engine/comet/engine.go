@@ -66,7 +66,9 @@ type Hearsay struct {
 	StartedBy item.Time
 	// Timed says that its peers have confirmed its clock, whether or not any of them is a relay.
 	Timed bool
-	Fork  string // the evidence of one, or why else the builder can't tell what is final, or ""
+	// Near says that the round trip to a quorum of the builders is within chain.NearWithin.
+	Near bool
+	Fork string // the evidence of one, or why else the builder can't tell what is final, or ""
 }
 
 // Config is what an engine needs of its builder.
@@ -104,6 +106,8 @@ type Engine struct {
 	arrivals arrivals
 	budgets  []backbone.Budget // for the consensus streams
 	sent     []backbone.Budget // for their other direction: a builder chooses what it seems to lack
+
+	announced []atomic.Int64 // by builder: the height of its latest proposal, however late that came
 
 	unwarned bool // in tests, the others' word of a new round never comes in time: see lockComesLate
 
@@ -149,7 +153,7 @@ func New(cfg Config) (*Engine, error) {
 	}
 	e.storing = newStoringApp(cfg.App)
 	e.App = e.storing
-	e.arrivals.last = make([]arrival, len(cfg.Genesis.Builders))
+	e.arrivals.last, e.announced = make([]arrival, len(cfg.Genesis.Builders)), make([]atomic.Int64, len(cfg.Genesis.Builders))
 	e.answered, e.awaiting = cfg.Backbone.Budgets(), make([]sync.Mutex, len(cfg.Genesis.Builders))
 	e.signed = e.load()
 	e.forgetful.Store(e.signed.Doubt != "" || e.signed.Last == step{})

@@ -164,6 +164,7 @@ func (s *seat) ownHearsay() func() Hearsay {
 		if !s.unfed {
 			h = s.hearsay()
 		}
+		h.Near = 2*s.lag <= chain.NearWithin
 		h.StartedBy = s.now().Add(-time.Since(began))
 		return h
 	}

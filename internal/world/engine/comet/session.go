@@ -58,6 +58,7 @@ type session struct {
 	// patience is what the round's timeout has in addition, since it began before the block was due. It belongs to the consensus goroutine.
 	patience time.Duration
 	growth   growth // likewise
+	timing   timing // likewise
 
 	mu      sync.Mutex // orders new streams with the end of ctx
 	streams sync.WaitGroup
@@ -163,7 +164,7 @@ func (s *session) assemble() error {
 	pool, evidence := &mempool.NopMempool{}, sm.EmptyEvidencePool{}
 	executor := sm.NewBlockExecutor(states, log, app, pool, evidence, blocks)
 	s.consensus = consensus.NewState(s.config, state, executor, blocks, pool, evidence)
-	s.consensus.SetLogger(roundWatcher{log, s.beginRound})
+	s.consensus.SetLogger(stepWatcher{log, s})
 	s.board = &switchboard{reactor: consensus.NewReactor(s.consensus, false), peers: p2p.NewPeerSet(), budgets: s.budgets, sent: s.sent, admit: s.admit}
 	s.board.reactor.SetLogger(log)
 	s.board.reactor.SetEventBus(s.events)
@@ -181,7 +182,10 @@ func (s *session) admit(from int, message proto.Message) bool {
 	switch m := message.(type) {
 	case *cmtcons.Proposal:
 		s.arrivals.note(from, m.Proposal.BlockID.Hash, s.Now())
-		return len(m.Proposal.Signature) > 0 // see announce
+		if len(m.Proposal.Signature) == 0 { // see announce
+			s.announced[from].Store(m.Proposal.Height)
+			return false
+		}
 	case *cmtcons.Vote:
 		if t := s.Trust(); t.Former(uint64(m.Vote.GetHeight())) || t.Expired(s.Now()) != nil {
 			return false

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/tmhash"
-	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -48,48 +47,13 @@ func (d dealer) deal(state sm.State) {
 	}
 }
 
-// roundWatcher calls a function on the consensus goroutine as each round begins, before CometBFT
-// times the round or proposes in it. Its logger is the only one that it tells of that moment.
-type roundWatcher struct {
-	cmtlog.Logger
-	begin func()
-}
-
-func (w roundWatcher) With(attrs ...any) cmtlog.Logger {
-	return roundWatcher{w.Logger.With(attrs...), w.begin}
-}
-
-func (w roundWatcher) Debug(msg string, _ ...any) {
-	if msg == "entering propose step" {
-		w.begin()
-	}
-}
-
 func (s *session) beginRound() {
 	turns, round := chain.Turns(s.Verifier.roster(), uint64(s.consensus.Height)), int(s.consensus.Round)
+	s.budgetRound(len(turns))
 	s.timeRound()
 	if s.signing && turns[round%len(turns)] == s.Backbone.Self() {
 		s.takeUpEndorsement()
 	}
-}
-
-// timeRound takes back what CometBFT adds to its timeouts for the turns of builders that are down, and for the rounds
-// before a builder's return. Timeouts grow in case the network is slow, of which such rounds say nothing.
-func (s *session) timeRound() {
-	cs := s.consensus
-	turns := chain.Turns(s.Verifier.roster(), uint64(cs.Height))
-	excused := s.growth.at(cs.Height).from
-	for round := excused; round < min(cs.Round, int32(len(turns))); round++ {
-		if builder := turns[round]; builder != s.Backbone.Self() && !s.board.peers.Has(idOf(builder)) {
-			excused++
-		}
-	}
-	first := s.consensusConfig()
-	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-excused), first.Prevote(-excused), first.Precommit(-excused)
-	if s.patience = 0; cs.Round == 0 {
-		s.patience = min(s.untilNextBlock(), chain.Leeway(s.Genesis))
-	}
-	s.config.TimeoutPropose += s.patience
 }
 
 // awaitDue holds a proposer until its block is due, or it has an item that can't wait. The others need not agree: they take a block whenever it comes.

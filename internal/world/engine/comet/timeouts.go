@@ -1,0 +1,88 @@
+package comet
+
+import (
+	"time"
+
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+)
+
+// Invariant: timeouts grow in case the network is slow, but only within the height's chain.Budget while a quorum is near.
+// All of this runs on the consensus goroutine, and none of it bears on safety.
+
+// stepWatcher calls the session as a round or a wait for votes begins, before CometBFT
+// times it or proposes in it. Its logger is the only one that it tells of those moments.
+type stepWatcher struct {
+	cmtlog.Logger
+	session *session
+}
+
+func (w stepWatcher) With(attrs ...any) cmtlog.Logger {
+	return stepWatcher{w.Logger.With(attrs...), w.session}
+}
+
+func (w stepWatcher) Debug(msg string, _ ...any) {
+	switch s := w.session; msg {
+	case "entering propose step":
+		s.beginRound()
+	case "entering prevote wait step":
+		whole := s.config.Prevote(s.consensus.Round)
+		s.config.TimeoutPrevote -= whole - s.withinRound(whole)
+	case "entering precommit wait step":
+		added := s.config.Precommit(s.consensus.Round) - s.consensusConfig().TimeoutPrecommit
+		s.config.TimeoutPrecommit -= added - s.withinRound(added)
+	}
+}
+
+// timing is the round that is under way.
+type timing struct {
+	budget chain.Budget // its height's
+	height int64
+	round  int
+	began  time.Time // when its block was due, if that is later
+	near   bool      // a quorum was, as it began
+}
+
+// budgetRound charges the round that has ended, and starts the clock of the next.
+func (s *session) budgetRound(builders int) {
+	cs, t := s.consensus, &s.timing
+	if t.height != cs.Height {
+		t.height, t.budget = cs.Height, chain.NewBudget(s.Genesis, builders)
+	} else if t.near {
+		t.budget.Spend(t.round, time.Since(t.began))
+	}
+	if s.patience = 0; cs.Round == 0 {
+		s.patience = min(s.untilNextBlock(), chain.Leeway(s.Genesis))
+	}
+	t.round, t.began, t.near = int(cs.Round), time.Now().Add(s.patience), s.Relays().Near
+}
+
+// withinRound cuts a wait that begins now to what the round has left.
+func (s *session) withinRound(wait time.Duration) time.Duration {
+	if limit, limited := s.timing.budget.Limit(s.timing.round); limited && s.timing.near {
+		return min(wait, max(0, limit-time.Since(s.timing.began)))
+	}
+	return wait
+}
+
+// timeRound takes back what CometBFT adds to its timeouts for rounds that say nothing of a slow network, and what the budget can't afford.
+// Those are the turns of builders that are down or silent, and the rounds before a builder's return.
+func (s *session) timeRound() {
+	cs, t := s.consensus, &s.timing
+	turns := chain.Turns(s.Verifier.roster(), uint64(cs.Height))
+	from := int(s.growth.at(cs.Height).from)
+	steps := t.round - from
+	for round := from; round < min(t.round, len(turns)); round++ {
+		builder := turns[round]
+		silent := t.near && t.budget.MayBeHostile(round) && s.announced[builder].Load() != cs.Height
+		if builder != s.Backbone.Self() && (silent || !s.board.peers.Has(idOf(builder))) {
+			steps--
+		}
+	}
+	if t.near {
+		steps = t.budget.Growth(t.round, steps)
+	}
+	first, excused := s.consensusConfig(), int32(t.round-steps)
+	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-excused)+s.patience, first.Prevote(-excused), first.Precommit(-excused)
+}
