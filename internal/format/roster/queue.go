@@ -59,7 +59,12 @@ func (w *Queue) Add(r *Roster, network item.Network, q *Request) (byBuilders boo
 
 // Next returns requests that a block of some time can grant together, and forgets those that have been
 // overtaken. The builders' come first, so that no holder can keep its removal out of a block.
-func (w *Queue) Next(r *Roster, network item.Network, at item.Time) (next []*Request) {
+func (w *Queue) Next(r *Roster, network item.Network, at item.Time) []*Request {
+	return w.NextBut(r, network, at, func(*Request) bool { return false })
+}
+
+// NextBut is Next without the holders' requests that are to be held back. Those stay in the queue.
+func (w *Queue) NextBut(r *Roster, network item.Network, at item.Time, held func(*Request) bool) (next []*Request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	together, room := r.draft(), MaxRequestBytes(r.g)
@@ -72,7 +77,7 @@ func (w *Queue) Next(r *Roster, network item.Network, at item.Time) (next []*Req
 			if err != nil {
 				return true
 			}
-			if _, waits := r.grantsFor(q.Request, stillByBuilders, at); waits == nil && together.add(q.Changes) == nil {
+			if _, waits := r.grantsFor(q.Request, stillByBuilders, at); waits == nil && (stillByBuilders || !held(q.Request)) && together.add(q.Changes) == nil {
 				next, room = append(next, q.Request), room-q.size
 			}
 			return false

@@ -2,7 +2,9 @@ package validator
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -63,5 +65,36 @@ func (v *Validator) answerRequest(_ int, encoded []byte) ([]byte, error) {
 // nextRequests is for a block that is yet to be dated, so that the choice takes none of its time.
 func (v *Validator) nextRequests() []byte {
 	earliest := v.Now().Add(-v.Tick.Of(chain.MaxAge))
-	return roster.AppendRequests(nil, v.requests.Next(v.Roster.Current(), v.Network, earliest)...)
+	return roster.AppendRequests(nil, v.requests.NextBut(v.Roster.Current(), v.Network, earliest, v.needsLeaver)...)
+}
+
+var errNeedsLeaver = errors.New("it lets a builder leave, which may have batches that this builder lacks")
+
+// needsLeaver reports whether a request vacates another builder's seat while this builder lacks batches that may still be had.
+//
+// Invariant: a builder's own leave takes a quorum that need nothing more from it. Once it has left, nobody can fetch from it.
+// A quorum's request is never held back so, or a hostile builder could keep its seat by doling out batches.
+func (v *Validator) needsLeaver(q *roster.Request) bool {
+	g := v.Roster.Current().Genesis()
+	leaves := slices.ContainsFunc(q.Changes, func(c roster.Change) bool {
+		return !g.IsRelay(c.Node) && c.Member.Vacant() && c.Node != len(g.Relays)+v.Backbone.Self()
+	})
+	if !leaves || v.Missing(0) == 0 {
+		return false
+	}
+	h := v.History()
+	return h.Filling > 0 || h.Unanswered
+}
+
+// vetLeaves takes the requests of a block that is otherwise valid.
+func (v *Validator) vetLeaves(encoded []byte) error {
+	requests, err := roster.ParseRequests(encoded)
+	for _, q := range requests {
+		if v.needsLeaver(q) {
+			if byBuilders, _ := v.Roster.Current().Check(v.Network, q); !byBuilders {
+				return errNeedsLeaver
+			}
+		}
+	}
+	return err
 }

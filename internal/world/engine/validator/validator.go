@@ -279,6 +279,9 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 		// Its segments may have left every memory, but a quorum derived it and has it on disk.
 		b, err = v.retrieve(ctx, p.Head, false)
 	}
+	if err == nil && !p.Endorsed {
+		err = v.vetLeaves(p.Requests)
+	}
 	if err != nil {
 		return err
 	}
