@@ -56,6 +56,9 @@ type Chain interface {
 	BearsOutClock() bool
 	// AgreedTime is the range in which their answers put the true time, or zeros if no quorum has answered.
 	AgreedTime() (earliest, latest item.Time)
+	// LatestAt is the latest that the true time can have been at a reading of a relay's steady clock, by what a quorum of
+	// the builders have answered since. It is 0 until they have, and they are then asked.
+	LatestAt(steady time.Duration) item.Time
 	// RosterAsOf is a date of the chain's at which Roster had every amendment, or 0.
 	RosterAsOf() item.Time
 }

@@ -2,6 +2,7 @@ package boundary
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -29,6 +30,7 @@ func (noChain) Witnessed() *chain.Notice            { return nil }
 func (noChain) Firm(*chain.Notice) bool             { return false }
 func (noChain) FirmEpoch() roster.Epoch             { return roster.Epoch{} }
 func (noChain) AgreedTime() (_, _ item.Time)        { return 0, 0 }
+func (noChain) LatestAt(time.Duration) item.Time    { return 0 }
 func (noChain) BearsOutClock() bool                 { return false }
 func (noChain) RosterAsOf() item.Time               { return 0 }
 

@@ -8,6 +8,8 @@
 package finality
 
 import (
+	"time"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/boundary"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -64,21 +66,22 @@ func (c *Client) Checked(e follower.Checked) follower.Outcome {
 // side is the client as the mempool sees it.
 type side struct{ *Client }
 
-func (side) Exists() bool                            { return true }
-func (c side) NotReady() string                      { return c.Follower.NotReady() }
-func (c side) Roster() *roster.Roster                { return c.Follower.Roster() }
-func (c side) Tip() *chain.Notice                    { return c.Follower.Tip() }
-func (c side) AllKept() []*chain.Notice              { return c.Follower.AllKept() }
-func (c side) Kept(height uint64) *chain.Notice      { return c.Follower.Kept(height) }
-func (c side) Settling(s *set.Segment) *chain.Notice { return c.Follower.Settling(s) }
-func (c side) Deferring() []*chain.Notice            { return c.Follower.Deferring() }
-func (c side) Check(s *set.Segment) chain.Check      { return c.Follower.Check(s) }
-func (c side) Witnessed() *chain.Notice              { return c.Tally.Witnessed() }
-func (c side) Firm(n *chain.Notice) bool             { return c.Tally.Firm(n) }
-func (c side) FirmEpoch() roster.Epoch               { return c.Tally.FirmEpoch() }
-func (c side) AgreedTime() (_, _ item.Time)          { return c.Tally.AgreedTime() }
-func (c side) BearsOutClock() bool                   { return c.Tally.BearsOutClock() }
-func (c side) RosterAsOf() item.Time                 { return c.Follower.RosterAsOf() }
+func (side) Exists() bool                              { return true }
+func (c side) NotReady() string                        { return c.Follower.NotReady() }
+func (c side) Roster() *roster.Roster                  { return c.Follower.Roster() }
+func (c side) Tip() *chain.Notice                      { return c.Follower.Tip() }
+func (c side) AllKept() []*chain.Notice                { return c.Follower.AllKept() }
+func (c side) Kept(height uint64) *chain.Notice        { return c.Follower.Kept(height) }
+func (c side) Settling(s *set.Segment) *chain.Notice   { return c.Follower.Settling(s) }
+func (c side) Deferring() []*chain.Notice              { return c.Follower.Deferring() }
+func (c side) Check(s *set.Segment) chain.Check        { return c.Follower.Check(s) }
+func (c side) Witnessed() *chain.Notice                { return c.Tally.Witnessed() }
+func (c side) Firm(n *chain.Notice) bool               { return c.Tally.Firm(n) }
+func (c side) FirmEpoch() roster.Epoch                 { return c.Tally.FirmEpoch() }
+func (c side) AgreedTime() (_, _ item.Time)            { return c.Tally.AgreedTime() }
+func (c side) LatestAt(steady time.Duration) item.Time { return c.Follower.Asker().TimeAt(steady) }
+func (c side) BearsOutClock() bool                     { return c.Tally.BearsOutClock() }
+func (c side) RosterAsOf() item.Time                   { return c.Follower.RosterAsOf() }
 
 func (c side) Missed(ticks uint64)      { c.Tally.Missed(ticks) }
 func (c side) BeforeBeats()             { c.Tally.Tick() }

@@ -57,7 +57,9 @@ func (t *teller) deny(c *canvass) {
 		c.own.Witnessed = markOf(h.firm())
 	}
 	if h.jury != nil {
-		c.own.Lacks = h.jury.Lacks(c.own.Witnessed.Height)
+		if c.own.Lacks = h.jury.Lacks(c.own.Witnessed.Height); len(c.asked.Questions) == 0 {
+			c.own.Time = h.jury.Now()
+		}
 	}
 	tag, ok := h.keys.DenialTag(c.asked.Asker, c.asked, c.own)
 	if c.own.Tag = tag; ok && (c.own.Current || h.Short() == "" && h.Fork() == "") {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -34,6 +35,7 @@ type Asker struct {
 	sent   uint64 // inquiries for fates, so that no two have one nonce
 	way    *peer  // by which one last reached builders, unless one has failed there since
 
+	timing
 	backlog
 	lineage
 }
@@ -51,6 +53,7 @@ type inquiry struct {
 	asked        *wire.Inquiry // for fates or evidence, in place of doubts
 	by           *peer         // who was asked for that
 	tip, askedAt uint64        // when that began
+	steady       time.Duration // likewise, if it is for the time; or else 0
 }
 
 // Inquire asks about the earliest doubts that a finalized batch has closed,
@@ -152,6 +155,10 @@ func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 
 // checked takes the answer to an inquiry of the relay's own.
 func (a *Asker) checked(c Checked) Outcome {
+	if c.inquiry.steady != 0 {
+		a.timed(c.inquiry, c.denials)
+		return Outcome{}
+	}
 	if c.inquiry.asked != nil && c.inquiry.asked.ForFates() {
 		return Outcome{Told: a.told(c.inquiry, c.denials)}
 	}

@@ -41,6 +41,8 @@ type Jury interface {
 	Lacks(upTo uint64) uint64
 	// Told takes what a builder has said is witnessed, and the highest batch of those that it lacks, other than by a pledge.
 	Told(builder genesis.Node, m wire.Mark, lacks uint64)
+	// Now is a time on which a quorum of the builders have agreed, or 0.
+	Now() item.Time
 }
 
 // rivalry is what a follower knows of another branch.

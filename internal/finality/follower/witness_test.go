@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // stallTicks is longer than a node waits before it examines its peers' tips.
@@ -87,6 +88,8 @@ func (*jury) Disputed() *chain.Notice { return nil }
 func (*jury) Lacks(uint64) uint64 { return 0 }
 
 func (*jury) Told(int, wire.Mark, uint64) {}
+
+func (*jury) Now() item.Time { return 0 }
 
 func (j *jury) Firm(n *chain.Notice) bool {
 	named := j.builder.Kept(j.named)

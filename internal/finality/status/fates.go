@@ -136,7 +136,10 @@ func (t *Tracker) settled(c *call) bool {
 }
 
 // Wake is for each of the relay's wakes, after any tick.
-func (t *Tracker) Wake() { t.askBuilders() }
+func (t *Tracker) Wake() {
+	t.askBuilders()
+	t.follower.Asker().AskTime(t.mempool.Steady())
+}
 
 // askBuilders is for each wake, call and answer. An inquiry that is late goes by another way too.
 func (t *Tracker) askBuilders() {

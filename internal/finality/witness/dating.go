@@ -70,6 +70,9 @@ func (t *Tally) Latest(steady time.Duration) item.Time {
 	return max(most, zero(t.clock)).Add(steady + (t.clock.Steady()-steady)/driftParts)
 }
 
+// Now is Latest for the present moment.
+func (t *Tally) Now() item.Time { return t.Latest(t.clock.Steady()) }
+
 // AgreedTime is the range in which a quorum's answers to a relay put the true time, or zeros if it has no such answers.
 func (t *Tally) AgreedTime() (earliest, latest item.Time) {
 	var answers []item.Time

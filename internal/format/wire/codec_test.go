@@ -168,7 +168,7 @@ var messages = rapid.OneOf(
 		return &wire.Inquiry{Extra: len(ids)%3 == 0, Anchor: 9, Expiry: 7, IDs: ids}
 	}),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message {
-		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Scope: chain.Scope{Through: 5, Current: b[0]%2 == 0, Whole: b[0]%3 == 0}, Lacks: 3, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: wire.Tag{b[0]}}}}
+		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Scope: chain.Scope{Through: 5, Current: b[0]%2 == 0, Whole: b[0]%3 == 0}, Lacks: 3, Time: 11, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: wire.Tag{b[0]}}}}
 	}),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message {
 		return &wire.Inquiry{About: wire.Evidence, Anchor: 9, IDs: ids}

@@ -30,7 +30,7 @@ type Inquiry struct {
 	// For heads, from Anchor down to just above this height.
 	Floor uint64
 
-	// For fates, of up to chain.MaxQuestions items. With none, the asker learns the chain's height, and what is witnessed.
+	// For fates, of up to chain.MaxQuestions items. With none, the asker learns the chain's height, what is witnessed, and the time.
 	Questions []chain.Question
 	// The Denials are tagged for these.
 	Asker genesis.Node
@@ -68,7 +68,9 @@ type Denial struct {
 	// Witnessed and Lacks stand for its pledge, at a relay that no builder brings those to.
 	Witnessed Mark
 	Lacks     uint64
-	Tag       Tag
+	// Time is the builder's, if the inquiry has no question and a quorum of the builders have agreed with it; or else 0.
+	Time item.Time
+	Tag  Tag
 }
 
 // AmendmentPull asks for one of the roster's amendments, and gets exactly one Amendment.
@@ -160,6 +162,7 @@ func (m *Verdict) encode(w *codec.Writer) {
 		first = m.Denials[0].Fates
 		d.Witnessed.encode(w)
 		w.Uint(d.Lacks)
+		w.Uint(uint64(d.Time))
 		w.Bytes(d.Tag[:])
 	}
 }
@@ -171,6 +174,7 @@ func (d *Decoder) verdict(r *codec.Reader) *Verdict {
 	for range r.Count("denials", d.builders, minDenialBytes) {
 		denial := Denial{Builder: r.Index("node", d.nodes), Scope: chain.Scope{Through: r.Uint(), Current: r.Bool(), Whole: r.Bool()}}
 		denial.Fates, denial.Witnessed, denial.Lacks = readFates(r, first), readMark(r), r.Uint()
+		denial.Time = item.Time(r.Uint())
 		r.Fill(denial.Tag[:])
 		m.Denials = append(m.Denials, denial)
 		first = m.Denials[0].Fates

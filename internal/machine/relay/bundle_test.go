@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -98,7 +99,11 @@ func TestABundleWithOneFaultLeavesNoTrace(t *testing.T) {
 		{bundleOf(s, a, b, short), core.CodeExpiresSoon},
 		{bundleOf(s, a, b, long), core.CodeExpiresLate},
 	} {
-		got := sendAtOnce(t, s, c.Submitted)[0].Refusal
+		var got *core.Refusal
+		verdict(s, func() core.Code {
+			got = sendAtOnce(t, s, c.Submitted)[0].Refusal
+			return cmp.Or(got, new(core.Refusal)).Code
+		})
 		if got == nil || got.Code != c.code || c.code != core.CodeBadProof && got.Item != c.Bodies[2].ID() {
 			t.Errorf("case %d: got %+v, want %s", i, got, c.code)
 		}

@@ -115,7 +115,7 @@ func TestARelayThatOnlyLiarsAnswerRejectsNoValidItem(t *testing.T) {
 func TestTheDateOfAnOldBatchMakesNoValidItemExpireTooLate(t *testing.T) {
 	s := newTimed(8, 4)
 	s.seconds(6)
-	if code := answer(t)(s.Submit(0, lasting(s.Stage, 130*time.Second))); code != core.CodeExpiresLate {
+	if code := verdictOn(t, s.Stage, lasting(s.Stage, 130*time.Second)); code != core.CodeExpiresLate {
 		t.Errorf("with a right clock, it answers %q for an item with 130 s to live", code)
 	}
 	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {

@@ -29,7 +29,7 @@ func TestAClockThatIsSlightlyOffRejectsNoValidItem(t *testing.T) {
 		if code := answer(t)(s.Submit(0, lasting(s.Stage, c.valid))); code != core.CodeNotReady {
 			t.Errorf("%v ahead, it answers %q for an item with %v to live", c.wrong, code, c.valid)
 		}
-		if code := answer(t)(s.Submit(0, lasting(s.Stage, c.bad))); code != c.want {
+		if code := verdictOn(t, s.Stage, lasting(s.Stage, c.bad)); code != c.want {
 			t.Errorf("%v ahead, it answers %q for an item with %v to live", c.wrong, code, c.bad)
 		}
 	}

@@ -74,7 +74,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.catchUp = readiness.NewCatchUp(cfg, r.mesh)
 	r.timekeeper = readiness.NewTimekeeper(cfg, r.mesh, func() bool { return r.outbox.HoldsLogged() && !r.outbox.Outlived() })
 	r.ingress = ingress.New(cfg, ingress.Relay{
-		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Corroborated: r.timekeeper.Corroborated,
+		Mesh: r.mesh, Ledger: r.ledger, Status: r.status, Outbox: r.outbox, NotReady: r.notReady, Timekeeper: r.timekeeper,
 	})
 	r.ingress.Gate().WarmUp(recovered.Column.Set.Segments())
 	r.custody = custody.New(cfg, custody.Relay{Mesh: r.mesh, Outbox: r.outbox, Status: r.status, Replicated: r.vouchers.Enough, Refused: r.vouchers.Refused, NotReady: r.notReady}, recovered)

@@ -66,7 +66,7 @@ func TestBadInputLeavesNoTrace(t *testing.T) {
 		{core.CodeExpiresLate, lasting(s, 121*time.Second)},
 	} {
 		want, bad := c.want, c.bad
-		if got := answer(t)(s.SubmitProven(0, bad, s.Part(s.Body(2)).Proof)); got != want {
+		if got := verdict(s, func() core.Code { return answer(t)(s.SubmitProven(0, bad, s.Part(s.Body(2)).Proof)) }); got != want {
 			t.Errorf("got %q, want %s", got, want)
 		}
 		if _, known := s.Relay(0).Story(bad.ID()); known {

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
+	"time"
 )
 
 // Outbox proves and sends what has been logged.
@@ -49,19 +50,26 @@ type Relay struct {
 	Status boundary.Standings
 	Outbox Outbox
 	// NotReady says why the relay takes no items, or returns "".
-	NotReady func() string
-	// Corroborated reports whether others confirm the relay's clock well enough to reject an item by it.
-	Corroborated func() bool
+	NotReady   func() string
+	Timekeeper Timekeeper
+}
+
+// Timekeeper knows what others say of the relay's clock.
+type Timekeeper interface {
+	// Corroborated reports whether they confirm the clock well enough to reject an item by it.
+	Corroborated() bool
+	// LatestAt is the latest that the true time can have been at a reading of the steady clock, or 0 until they have told the time since.
+	LatestAt(steady time.Duration) item.Time
 }
 
 // Ingress has the submissions that have not been answered yet.
 type Ingress struct {
-	cfg          core.Config
-	mesh         *mesh.Mesh
-	status       boundary.Standings
-	outbox       Outbox
-	notReady     func() string
-	corroborated func() bool
+	cfg        core.Config
+	mesh       *mesh.Mesh
+	status     boundary.Standings
+	outbox     Outbox
+	notReady   func() string
+	timekeeper Timekeeper
 
 	requests  []*request // that have not been logged, oldest first
 	unchecked *fair.Queue[*request]
@@ -78,6 +86,7 @@ type Ingress struct {
 	lag      lag
 	logPace  logPace
 	stalls   stalls
+	distant  distant
 	borrower borrower
 	terms    terms
 }
@@ -87,7 +96,7 @@ func New(cfg core.Config, r Relay) *Ingress {
 	g := cfg.Genesis
 	gate := credit.NewGate(r.Ledger, g.Seat(cfg.Self).Origin)
 	return &Ingress{
-		cfg: cfg, mesh: r.Mesh, status: r.Status, outbox: r.Outbox, notReady: r.NotReady, corroborated: r.Corroborated,
+		cfg: cfg, mesh: r.Mesh, status: r.Status, outbox: r.Outbox, notReady: r.NotReady, timekeeper: r.Timekeeper,
 		unchecked: fair.NewQueue[*request](core.MostPlaces(cfg.Cores)), logging: make(map[uint64]entry), writing: make(map[item.ID]uint64), gate: gate,
 		stalls:   stalls{mesh: r.Mesh, tick: g.Tick()},
 		borrower: borrower{mesh: r.Mesh, tick: g.Tick(), gate: gate},

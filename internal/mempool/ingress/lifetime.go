@@ -14,8 +14,8 @@ import (
 var errAcceptedBefore = core.Refuse(core.CodeNotReady, "this relay accepted the item before, and it is too near its expiry to be carried again; ask for it by ID, and sign no other in its place until it has ended")
 
 // judgeLifetime is told whether the relay has accepted the item before.
-func (in *Ingress) judgeLifetime(expiry item.Time, accepted bool) *core.Refusal {
-	refusal := in.judgeRange(expiry)
+func (in *Ingress) judgeLifetime(id item.ID, expiry item.Time, accepted bool) *core.Refusal {
+	refusal := in.judgeRange(id, expiry)
 	if refusal == nil {
 		refusal = in.judgeWait(expiry)
 	}
@@ -26,15 +26,53 @@ func (in *Ingress) judgeLifetime(expiry item.Time, accepted bool) *core.Refusal 
 }
 
 // judgeRange requires an item to outlive its delivery, and to live no longer than any may.
-func (in *Ingress) judgeRange(expiry item.Time) *core.Refusal {
+func (in *Ingress) judgeRange(id item.ID, expiry item.Time) *core.Refusal {
 	rejection := checkLifetime(expiry, in.mesh.Time(), in.delivery())
 	if rejection == nil && in.mesh.OnTrial() {
 		rejection = checkLifetime(expiry, in.mesh.Now().Wall, in.delivery())
 	}
-	if rejection != nil && (in.mesh.InDoubt() || !in.corroborated() || in.mayBeInRange(expiry)) {
+	if rejection != nil && (in.mesh.InDoubt() || !in.timekeeper.Corroborated() || in.mayBeInRange(expiry)) {
 		return core.ErrClockInDoubt
 	}
+	if rejection != nil && rejection.Code == core.CodeExpiresLate {
+		if !in.cameTooSoon(id, expiry) {
+			return core.ErrClockInDoubt
+		}
+		in.distant.forget(id) // it will be valid in time, so if it comes again it needs a new verdict
+	}
 	return rejection
+}
+
+// cameTooSoon reports whether others have shown, since an item first came, that it then had about the longest life or more.
+// No earlier word will do: the relay's machine may have been suspended since. That can't make a life seem too short.
+func (in *Ingress) cameTooSoon(id item.ID, expiry item.Time) bool {
+	latest := in.timekeeper.LatestAt(in.distant.firstSeen(id, in.mesh.Steady()))
+	return latest != 0 && expiry > latest.Add(item.MaxLifetime-in.cfg.Genesis.Tick().Length())
+}
+
+// distant has when the items came whose expiries seem too late, by the steady clock. So a client that tries again gets its verdict.
+type distant struct{ newer, older map[item.ID]time.Duration }
+
+// maxDistant items, and up to as many again, take 1 MB. One that is forgotten before its verdict is only refused again.
+const maxDistant = 1 << 13
+
+func (d *distant) firstSeen(id item.ID, now time.Duration) time.Duration {
+	if at, seen := d.newer[id]; seen {
+		return at
+	}
+	if at, seen := d.older[id]; seen {
+		return at
+	}
+	if d.newer == nil || len(d.newer) == maxDistant {
+		d.newer, d.older = make(map[item.ID]time.Duration), d.newer
+	}
+	d.newer[id] = now
+	return now
+}
+
+func (d *distant) forget(id item.ID) {
+	delete(d.newer, id)
+	delete(d.older, id)
 }
 
 // mayBeInRange reports whether, by some time that the builders' answers allow, an expiry is over a tick inside both limits.
@@ -55,7 +93,7 @@ func (in *Ingress) judgeWait(expiry item.Time) *core.Refusal {
 	if expiry >= now.Add(g.MinLifetime()) {
 		return nil
 	}
-	if in.mesh.InDoubt() || !in.corroborated() {
+	if in.mesh.InDoubt() || !in.timekeeper.Corroborated() {
 		return core.ErrClockInDoubt
 	}
 	if tip != nil && chain.Interval(g, tip, nil) != 0 {

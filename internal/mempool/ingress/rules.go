@@ -89,7 +89,7 @@ func (in *Ingress) judge(id item.ID, body item.Body) *core.Refusal {
 	if standing.Saved && body.Expiry() <= in.mesh.Time().Add(item.MaxLifetime) { // one that a fast clock took would hold up its bundle
 		return nil
 	}
-	if refusal := in.judgeLifetime(body.Expiry(), standing.Known); refusal != nil {
+	if refusal := in.judgeLifetime(id, body.Expiry(), standing.Known); refusal != nil {
 		return refusal
 	}
 	return cmp.Or(in.status.RulesOut(body.Expiry()), in.judgeLag(body.Expiry()))

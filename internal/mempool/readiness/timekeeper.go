@@ -3,6 +3,7 @@ package readiness
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -25,6 +26,7 @@ type Timekeeper struct {
 	denials map[genesis.Node]clock.Opinion // of its time, by builders
 	backing backing
 	holdout holdout
+	chosen  int // how many peers the layout gives the relay, or 0 until that is needed
 }
 
 // NewTimekeeper takes a test of whether a wrong time could cost the relay items that are only in its log.
@@ -147,6 +149,29 @@ func (k *Timekeeper) borneOut() bool {
 // may be hostile or as wrong, and a slow clock passes the dates of old batches. With no chain, peers are all that it has.
 func (k *Timekeeper) Corroborated() bool {
 	return !k.mesh.Chain().Exists() || k.mesh.Chain().BearsOutClock()
+}
+
+// LatestAt is the latest that the true time can have been at a reading of the steady clock, or 0 until others have told the time since.
+// With a chain that takes a quorum of the builders. With none it takes half of the relay's peers, of which a minority may lie.
+func (k *Timekeeper) LatestAt(steady time.Duration) item.Time {
+	if k.mesh.Chain().Exists() {
+		return k.mesh.Chain().LatestAt(steady)
+	}
+	var times []item.Time
+	linked := k.mesh.Peers().Linked()
+	for _, p := range linked {
+		if p.Beat != nil && p.Beat.Sure && p.Beat.Echo > k.mesh.Clock().At(steady) {
+			times = append(times, p.Beat.Time)
+		}
+	}
+	if k.chosen == 0 {
+		k.chosen = max(1, len(overlay.Peers(k.cfg.Genesis, k.cfg.Self)))
+	}
+	half := (max(len(linked), k.chosen) + 1) / 2 // after a suspension, only liars may still be linked
+	if slices.Sort(times); len(times) < half {
+		return 0
+	}
+	return times[half-1]
 }
 
 // backed reports whether an honest builder must have agreed with the relay's time, since a third of them have.
