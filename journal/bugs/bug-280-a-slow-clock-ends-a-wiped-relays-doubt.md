@@ -53,4 +53,4 @@ It was 6.0% while the margin for that answer had been doubled as well, from two 
 **Wrong guesses.** The answers of a third seemed enough, since an honest builder's answer is right by itself. But a wiped relay knows only the roster that it is shown, and over a third of that may have left. A lower bound on each of a quorum's clocks seemed enough too, with no agreement. But a quorum that is slow by different amounts is inside the fault model.
 
 **What is left.** A relay's machine can be suspended after its clock was borne out, with both clocks standing still. If all its links then lie about the time, it gives `expires_too_late` for a valid item. It has then not taken the item, so only the reason is false.
-Nothing short of a round trip to a quorum for each rejection could tell, and any client could ask for those.
+Nothing short of a round trip to a quorum for each rejection could tell, and any client could ask for those. [Bug 87](bug-87-all-peers-confirm-a-wrong-clock.md) has since ended this, with one such trip a tick for all rejections.

@@ -54,7 +54,15 @@ Among liars, a relay that was 1.4 s slow said `expires_too_late` of an item with
 A relay now rejects an item only if, at every time that the quorum's answers allow, the item is past a limit or within a tick of it. `TestAClockThatIsSlightlyOffRejectsNoValidItem` failed on both sides before, in virtual time.
 The cost is a short wait, or a 503, for an expiry that is up to three ticks out of range.
 
-One false 422 is left, which bug 280's page argues no relay can avoid: its machine is suspended with both clocks standing still, after the answers came, and then all its links lie.
+**A suspension** gave the last false 422. A relay's machine stands still, with both clocks, after the answers came, and then all its links lie. Its clock is behind, so a valid item seemed to expire too late.
+No answer from before the item came can rule that out, however fresh it seems. So the relay notes when it first saw the item, and rejects it only by a time that it was told in answer to a later question.
+
+- With a chain it sends a sift of no items, at most once a tick for all such items, and takes the times in a quorum's denials. The client waits meanwhile, for up to its 2 s.
+- With no chain, half of its peers must have echoed a later beat. That needs no question, and takes up to two ticks.
+- `expires_too_soon` needs none of this, since a suspension can only put a clock behind.
+
+`TestASuspendedRelayAmongLiarsRejectsNoValidItem` and `TestWithNoChainOnlyPeersThatHaveSpokenSinceMakeAnItemExpireTooLate` failed before. The question could have gone in the pledges, as the first does, but those wait for four nodes' ticks in turn, which is longer than a client has.
+The cost is a byte in each denial, and a 503 in place of this 422 while no quorum is in reach. With ticks of over 1 s the first try may get a 503 too, and the next try the 422. An item that becomes valid during the wait is accepted.
 
 **Why [bug 870](bug-870-the-first-clock-wins.md)'s rule is not a relay's.** Only a quorum may overrule a builder's clock, since builders' times make quorums. A relay's time makes none, and it has links to two builders.
 It already needs a quorum's answers before it blames an item or dates its start. To need them before it is ready would keep every relay that starts in a halt unready, though its clock is right.

@@ -1,12 +1,16 @@
-# Bug 92: seats can be picked to be in a row at one height (open)
+# Bug 92: seats can be picked to be in a row at one height (partly fixed)
 
 **Found by** developers, while they mended the first 89.
 
-**How it shows.** The order of proposers is public, so whoever can pick which third of the builders to corrupt or stop can pick those that are in a row at one height. The chain then stands for all of their turns, that one time, and items can expire (`scenarios/open/seats-picked-for-one-height.toml`).
+**How it shows.** The order of proposers is public, so whoever can pick which third of the builders to corrupt or stop can pick those that are in a row at one height. The chain then stands for all of their turns, that one time, and items can expire (`scenarios/regressions/seats-picked-for-one-height.toml`).
 
 **Cause.** The order of turns follows from the height and the seats alone, so anybody can work it out ahead: see [bug 22](bug-22-turns-in-a-row.md).
 
-**Fix.** None was kept, so there is no cost to record. Nothing that heads have now can seed the order. A proposer can try as many dates, orders and sets as it likes for a hash that suits it, and
+**Fix.** [A budget for a minority's turns](../a-budget-for-turns.md) keeps the halt within a default life, with up to 42 builders at blocks 10 s apart. The rest of this page is what came before.
+
+**What is left.** With more builders, or longer intervals, the halt can still outlast every item: 225 s with 100 builders. `TestNoNumberOfBuildersMakesAHaltOutlastADefaultLife` is expected to fail.
+
+**The order is not the cure.** Nothing that heads have now can seed the order. A proposer can try as many dates, orders and sets as it likes for a hash that suits it, and
 so make rows at every height; and commits differ from builder to builder.
 
 **Tried,** in the simulator's model of consensus, with one run of each case. Neither trial was built in the real engine.

@@ -135,6 +135,7 @@ func (a application) FinalizeBlock(_ context.Context, request *abci.RequestFinal
 // Commit paces the chain. CometBFT pauses for a fixed time after each block, to
 // which it adds the time that agreement takes; this makes the sum the interval.
 func (a application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	a.endHeight()
 	a.config.TimeoutCommit = a.untilFirstRound()
 	return &abci.ResponseCommit{RetainHeight: max(0, a.consensus.Height-keptBlocks)}, nil
 }

@@ -1,4 +1,4 @@
-//go:build sweeps
+//go:build !realtime && sweeps
 
 package comet
 

@@ -48,7 +48,9 @@ type timing struct {
 func (s *session) budgetRound(builders int) {
 	cs, t := s.consensus, &s.timing
 	if t.height != cs.Height {
-		t.height, t.budget = cs.Height, chain.NewBudget(s.Genesis, builders)
+		if t.height, t.budget = cs.Height, chain.NewBudget(s.Genesis, builders); cs.Round > 0 {
+			t.budget.Spend(0, chain.OutlivesHalts) // it was not timed, so it costs the most that it can
+		}
 	} else if t.near {
 		t.budget.Spend(t.round, time.Since(t.began))
 	}
@@ -58,9 +60,18 @@ func (s *session) budgetRound(builders int) {
 	t.round, t.began, t.near = int(cs.Round), time.Now().Add(s.patience), s.Relays().Near
 }
 
+// endHeight leaves nothing of its rounds to the next height. A proposal that comes early is vetted there before any round has begun.
+func (s *session) endHeight() {
+	first := s.consensusConfig()
+	s.timing, s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = timing{}, first.TimeoutPropose, first.TimeoutPrevote, first.TimeoutPrecommit
+}
+
 // withinRound cuts a wait that begins now to what the round has left.
 func (s *session) withinRound(wait time.Duration) time.Duration {
-	if limit, limited := s.timing.budget.Limit(s.timing.round); limited && s.timing.near {
+	if !s.timing.near {
+		return wait
+	}
+	if limit, limited := s.timing.budget.Limit(s.timing.round); limited {
 		return min(wait, max(0, limit-time.Since(s.timing.began)))
 	}
 	return wait

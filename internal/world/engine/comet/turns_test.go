@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
 
@@ -88,4 +91,19 @@ func TestProposersThatAreQuickerThanTheyThinkGetTimelyBlocksThrough(t *testing.T
 	c.start()
 	c.eager.Store(int64(1300 * time.Millisecond))
 	c.advance(2, c.seats...)
+}
+
+// CometBFT vets a proposal that comes before the height's first round has begun, and so before that round is timed.
+func TestAnEarlyProposalHasTheFirstRoundsTimeouts(t *testing.T) {
+	c := councilOf(t, 4, nil, func(g *genesis.Genesis) { g.BlockIntervalMs = 10_000 })
+	c.start()
+	c.seats[3].stop()
+	s := c.seats[0]
+	c.await("the pause after a lost turn", func() bool {
+		r := s.round()
+		return r.Step == cstypes.RoundStepNewHeight && r.LastCommit.GetRound() > 0
+	})
+	if got, want := s.engine.latest.Load().config.Propose(0), chain.ProposeTimeout(c.Genesis, 0); got != want {
+		t.Errorf("its timeout is %v, want %v", got, want)
+	}
 }
