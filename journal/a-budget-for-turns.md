@@ -54,3 +54,14 @@ The [fixed schedule](results/linear-turns.patch) grew for four rounds, and then 
   `chain.LongestHalt` gives the bound for any number, which is now linear. [The guarantees](../docs/guarantees.md) list where it passes 110 s. It allows 700 ms for a round's two votes.
 - **Items with shorter lives can still expire,** and the audit still reports such a halt, since it allows 30 s between blocks.
 - **Hostile builders need not halt the chain at all:** see [bug 1130](bugs/bug-1130-first-turns-in-a-row.md).
+
+## Memory with lives of 110 s
+
+The longer life keeps 2.2 million items in a builder's ledger at the rating, for 1.2 million. Real processes, one run each: 20,000 items/s in bundles for 170 s, at 8 relays and one builder, with blocks 10 s apart and the `free` prover. About 3% were refused.
+
+| worst resident memory | lives of 60 s | lives of 110 s | bound |
+| --- | --- | --- | --- |
+| the builder | 1,375 MB | 1,405 MB | 2 GB |
+| a relay, here a gateway of 2,500 items/s | 407 MB | 404 MB | 1 GB |
+
+A builder's collector lets its heap grow to a budget, which has room for the larger ledger. A relay has no ledger. This builder lacked the 139 links of a full-size one, and the full size was not run.
