@@ -57,7 +57,7 @@ The cost is a short wait, or a 503, for an expiry that is up to three ticks out 
 **A suspension** gave the last false 422. A relay's machine stands still, with both clocks, after the answers came, and then all its links lie. Its clock is behind, so a valid item seemed to expire too late.
 No answer from before the item came can rule that out, however fresh it seems. So the relay notes when it first saw the item, and rejects it only by a time that it was told in answer to a later question.
 
-- With a chain it sends a sift of no items, at most once a tick for all such items, and takes the times in a quorum's denials. The client waits meanwhile, for up to its 2 s.
+- With a chain it asks for the fates of no items, at most once a tick for all such items, and takes the times in a quorum's denials. The client waits meanwhile, for up to its 2 s.
 - With no chain, half of its peers must have echoed a later beat. That needs no question, and takes up to two ticks.
 - `expires_too_soon` needs none of this, since a suspension can only put a clock behind.
 
