@@ -96,7 +96,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [89](bugs/bug-89-speed.md) | two bounds of speed are missed | open |
 | [90](bugs/bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | open |
 | [91](bugs/bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |
-| [92](bugs/bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | open |
+| [92](bugs/bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | open, in whole or part |
 | [93](bugs/bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
 | [94](bugs/bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open |
 | [95](bugs/bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | closed |
@@ -493,7 +493,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [974](bugs/bug-974-after-is-refused-once-a-block-has-the-item.md) | `after` was refused once a block had the earlier item | closed |
 | [975](bugs/bug-975-a-usage-error-quotes-a-password.md) | a usage error quoted a password | closed |
 | [976](bugs/bug-976-a-started-builder-says-undecided.md) | a builder that had just started called a final item undecided | closed |
-| [977](bugs/bug-977-a-fault-that-probes-pass.md) | a lost fold outlasts a fault that probes pass | open |
+| [977](bugs/bug-977-a-fault-that-probes-pass.md) | a lost fold outlasts a fault that probes pass | closed |
 | [978](bugs/bug-978-fees-at-uneven-relays.md) | the fee market misses its bounds when one relay has half of the load | open |
 | [980](bugs/bug-980-a-retired-node-exits-on-a-read-error.md) | a retired node took a file that it could not read for empty | closed |
 | [981](bugs/bug-981-a-rollout-wipes-the-only-archive.md) | `roll.sh` wiped the only builder that kept old batches | closed |
@@ -527,5 +527,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1092](bugs/bug-1092-an-idle-builder-replays-old-items.md) | an idle builder replayed old items to a subscriber that came from another | closed |
 | [1093](bugs/bug-1093-an-archive-that-once-pruned.md) | an archive that had once pruned took a later loss for pruning | closed |
 | [1094](bugs/bug-1094-the-follower-misses-a-sealed-payment.md) | with no chain, the follower misses a payment that was sealed during a gap | closed |
+| [1130](bugs/bug-1130-first-turns-in-a-row.md) | hostile builders that are first at heights in a row keep an item out until it expires | open |
+| [1131](bugs/bug-1131-a-queued-leave-takes-batches-away.md) | a queued leave took the only copy of a batch away | closed |
 | [1140](bugs/bug-1140-a-follower-begins-late.md) | a follower that started out of reach skipped payments in silence | closed |
 | [1180](bugs/bug-1180-the-page-repeats-a-payment.md) | the example page paid twice for a double click on a resend | closed |
