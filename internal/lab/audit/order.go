@@ -8,10 +8,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 )
 
-const overtookBeforeTrouble = "before any fault or overload, an item overtook one that its relay had logged"
-
 // checkOrder checks that an item is in no earlier batch than one that its relay had answered as replicated before it was sent.
-// Before any fault or overload, the same goes for one that the relay had logged, and that the proposer covered no later.
+// No order is promised from `logged`. The report counts the items that overtook a logged one before any fault or overload, though the proposer had covered that one no later.
 func (a *audit) checkOrder(final []*record.Batch) {
 	if a.plan.Network.Unordered {
 		return
@@ -20,16 +18,9 @@ func (a *audit) checkOrder(final []*record.Batch) {
 	for _, b := range final {
 		batches[b.Height] = b
 	}
-	breach := func(what string, first, second *send) {
-		a.found.add(Inclusion, what, "relay %d logged item %d at %v, which is in batch %d; item %d was sent at %v, and is in batch %d",
-			first.relay, first.item, first.answered, a.heightOf(first), second.item, second.sent, a.heightOf(second))
-	}
-	trouble, overtookLogged := a.healthyUntil(), "an item overtook one that its relay had logged before"
+	trouble := a.healthyUntil()
 	if len(a.offered) > 0 {
 		trouble = min(trouble, a.offered[0].from)
-	}
-	if trouble != never {
-		overtookLogged = overtookBeforeTrouble
 	}
 	for relay, sent := range a.sendsByRelay() {
 		slices.SortStableFunc(sent, func(x, y *send) int { return cmp.Compare(x.sent, y.sent) })
@@ -38,15 +29,17 @@ func (a *audit) checkOrder(final []*record.Batch) {
 		for first, second := range a.overtaken(replicated, sent, func(s *send) record.Time { return s.told }, func(first, second *send) bool {
 			return n.lifeAt(first.answered) == n.lifeAt(second.answered)
 		}) {
-			breach("an item overtook one that its relay had called replicated before", first, second)
+			a.found.add(Inclusion, "an item overtook one that its relay had called replicated before",
+				"relay %d logged item %d at %v, which is in batch %d; item %d was sent at %v, and is in batch %d",
+				first.relay, first.item, first.answered, a.heightOf(first), second.item, second.sent, a.heightOf(second))
 		}
 		sent = slices.DeleteFunc(sent, func(s *send) bool { return s.sent >= trouble })
-		for first, second := range a.overtaken(sent, sent, func(s *send) record.Time { return s.answered }, func(first, second *send) bool {
+		for range a.overtaken(sent, sent, func(s *send) record.Time { return s.answered }, func(first, second *send) bool {
 			b := batches[a.heightOf(second)]
 			proposer, sealed := &a.world.nodes[b.Proposer], min(b.Sealed, b.Timestamp)
 			return sealed < trouble && proposer.covered(first.item, sealed) <= proposer.covered(second.item, sealed)
 		}) {
-			breach(overtookLogged, first, second)
+			a.result.OvertookLogged++
 		}
 	}
 }

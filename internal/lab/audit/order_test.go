@@ -18,11 +18,13 @@ func (r *run) atRelayOf(one scenario.Send, passes func(seq int32) bool) (sends [
 	return sends
 }
 
-func TestNoItemOvertakesAnotherOfItsRelay(t *testing.T) {
+func TestAnItemThatOvertakesALoggedOneIsReported(t *testing.T) {
 	r := flawless(t, "2s")
 	r.seal(1, 5*second, r.accepted(0, second))
 	r.sealDue(2, 7*second)
-	r.breaks(Inclusion, "overtook")
+	if r.passes(); r.audited().OvertookLogged != 1 {
+		t.Errorf("%d items overtook", r.audited().OvertookLogged)
+	}
 }
 
 // The earlier item reaches the proposer last. That excuses nothing if it was replicated.
@@ -47,13 +49,14 @@ func TestOnlyAnItemThatWasNotReplicatedMayBeOvertakenOnItsWay(t *testing.T) {
 	overtaking("0").breaks(Inclusion, "called replicated")
 }
 
-func TestALaterFaultExcusesNoOvertakingOfALoggedItem(t *testing.T) {
+func TestALaterFaultHidesNoOvertakingOfALoggedItem(t *testing.T) {
 	overtaking := func(faultAt string) *run {
 		r := flawless(t, "2s", fault("skew", faultAt, "", "relays = \"1\"\nby = \"1ms\""))
 		r.seal(1, 5*second, r.accepted(0, second))
 		r.sealDue(2, 7*second)
 		return r
 	}
-	overtaking("6s").breaks(Inclusion, overtookBeforeTrouble)
-	overtaking("4s").passes()
+	if before, after := overtaking("6s").audited().OvertookLogged, overtaking("4s").audited().OvertookLogged; before != 1 || after != 0 {
+		t.Errorf("%d items overtook before a fault, and %d after one", before, after)
+	}
 }

@@ -64,6 +64,9 @@ type Result struct {
 	// Expiries splits Expired, in a run with a chain.
 	Expiries Expiries `json:"expiries,omitempty"`
 
+	// OvertookLogged counts items that passed one which their relay had only logged. That breaks no promise.
+	OvertookLogged int `json:"overtook_logged"`
+
 	InvalidSent int            `json:"invalid_sent"`
 	Refusals    map[string]int `json:"refusals"` // of valid submissions, by code
 	// RefusedShare is of valid items sent after the first 10 s to honest relays

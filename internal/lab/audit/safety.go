@@ -27,7 +27,6 @@ var (
 		goneWithheld,
 		unsavedWithheld,
 		missedTwoBlocks,
-		overtookBeforeTrouble,
 		replicasLost,
 		falselyReplicated, // or the lab was slow to hear of its coverage
 		stoodStill,

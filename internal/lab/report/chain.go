@@ -13,6 +13,9 @@ func chainFigures(r *audit.Result) (list []figure) {
 		list = append(list, figure{"final", fmt.Sprintf("p50 %s, p99 %s, worst %s, at the wallets of %s; %s never heard",
 			ms(f.P50), ms(f.P99), ms(f.Max), plural(r.FinalFollowed, "item"), count(r.FinalUnheard))})
 	}
+	if r.OvertookLogged > 0 {
+		list = append(list, figure{"order", plural(r.OvertookLogged, "item") + " overtook one that was only logged"})
+	}
 	if c := r.Consensus; c.Copies > 0 {
 		list = append(list, figure{"consensus", fmt.Sprintf("a builder's MB/s in %s, out %s, at worst %.1f copies of what was decided; pieces out %s",
 			usage(c.In, 1e6), usage(c.Out, 1e6), c.Copies, usage(c.PiecesOut, 1e6))})
