@@ -95,3 +95,45 @@ It shared its cores with other work, and the audit then took 12 minutes to ask f
 | the compose file | It loads in Compose's own parser. Its nodes, traffic and Prometheus (2.42) ran as plain processes, on loopback addresses in place of names. | containers, their volumes and their names; the two images that it pulls |
 | alerts and dashboard | `promtool`'s tests; every panel's query, against that Prometheus | **Grafana**, so nobody has seen the panels drawn |
 | releases | `goreleaser check`, and a snapshot of all four archives; the binary for Linux on amd64 | **the binaries for macOS** and arm64; signing; publishing |
+
+## Full size at 8a60a6c
+
+These were in docs/performance.md until the runs of [where-the-time-goes](where-the-time-goes.md) replaced them.
+
+### `--target fast`: 160 machines, and one for each builder
+
+These ran once each on one set of machines, in this order. The control is the commit before [aligning](aligning.md). [The journal](full-size-fourth-time.md) has more.
+Hosts stole 0.9 core from the mean machine. On [a set that lost 0.5](full-size-third-time.md), an earlier commit kept the five promises when healthy, with a p99 of 1.82.
+
+| run | commit | verdict | bound on p99, ticks | p99, worst | p99 with nothing apart | pairs over 6 ticks; more at short machines | also missed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| [sharded-fast-4](../docs/results/sharded-fast-4.json) | 8a60a6c | fail | 2 | 1.99, 5.24 | 3.29 | 0; 14,453 | promise 5 (1 late answer), 53 logged items overtaken ([bug 535](bugs/bug-535-a-logged-item-is-overtaken.md)) |
+| [sharded-fast-control-3](../docs/results/sharded-fast-control-3.json) | 049a39c | fail | 2 | 2.76, 4.95 | 3.97 | 0; 17,151 | promise 5 (10), p99, 5.8% `unconfirmed`. **34 relays started late** |
+| [sharded-faults-fast-3](../docs/results/sharded-faults-fast-3.json) | 8a60a6c | fail | 2.5 | 2.58, 6.35 | 4.07 | 742; 192,079 | promise 5 (17), p99, 24% `unconfirmed`, nothing final for 51 s. **A builder was not ready at the start** |
+| [sharded-hostile-builders-fast-3](../docs/results/sharded-hostile-builders-fast-3.json) | 8a60a6c | void | 3.5 | 3.17, 9.86 | 3.77 | 327; 11,644 | promise 5 (8), 1,687 items included late, 0.5% `unconfirmed` |
+| [sharded-hostile-fast-3](../docs/results/sharded-hostile-fast-3.json) | 8a60a6c | void | 3.5 | 3.23, 14.11 | 4.16 | 5,385; 31,832 | 36 items included late, builders not ready 3 times, 0.3% `unconfirmed`, bytes into 2 relays |
+
+| healthy | bound | 8a60a6c | control |
+| --- | --- | --- | --- |
+| pairs apart | 10% | **21%** | **28%** |
+| send to `logged`, median and p99, ms | p99 100 | 6; 40 | 6; 38 |
+| send to `replicated`, likewise | p99 1,250 | 733; 1,117 | 1,005; **never** |
+| refused, at machines that were not short | 0.1% | 0.000% | 0.030% |
+| refused, at all machines | | 1.3% | 1.9% |
+| MB/s into a relay, and out: worst relay and 10 s | 1.9; 3.1 | 1.90; 2.75 | 1.87; 2.59 |
+| the mean relay's cores, with its prover | 0.13 | 0.123 | 0.127 |
+| a relay's memory, worst MB | 128 | 114 | 110 |
+| MB/s into a builder, worst | 45 | 26 | 31 |
+| a builder's cores, mean and worst | 4 | 2.78; 3.35 | 2.02; 2.85 |
+| a builder's memory, worst GB | 2 | 1.6 | 1.6 |
+
+### The default target: 128 machines, which builders share with relays
+
+**8a60a6c has over five times as many late pairs as ca3703d,** which had no replicas at builders. It refuses fewer items. These ran once each, on 128 of the same machines.
+
+| run | commit | verdict | p99, worst | p99 with nothing apart | late pairs, with nothing apart | refused; `unconfirmed` | a builder's cores, mean and worst, of 2 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| [sharded-20](../docs/results/sharded-20.json) | 8a60a6c | fail | 3.32, 8.91 | 4.69 | 195,683, all but 226 at short machines; 4,436 there were never covered | 16,877; 11,120 | 2.15; 2.70 |
+| [sharded-21](../docs/results/sharded-21.json) | ca3703d | fail | 4.45, 13.19 | 4.45 | 34,691 | 28,968; none possible | 1.64; 2.04 |
+
+Both also broke promise 5, by 3 and 11 late answers. In the first, 24 logged items were overtaken.

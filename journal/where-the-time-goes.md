@@ -99,12 +99,100 @@ No pair was slow. The p99 around blocks and between them was 1.42 and 1.20 in on
 | nodes sync the witnessed height | 4,158 | 4,164 | 4,615 |
 
 So a block's work lasts three to five seconds, which is the length of the rise at full size. In the first run, relays' loops were in long steps for a fifth of the time just after the notice, and again after the witnessed height.
-Each of those relays has 250 times the items of one at full size, so that proves nothing. **One machine does not show the rise, and the question stays open until the run at full size.**
+Each of those relays has 250 times the items of one at full size, so that proves nothing. One machine does not show the rise.
+
+## At full size
+
+Real processes at 7162a09d, on 160 rented machines of 8 cores as they came, with the `rated` prover: 4,000 relays, 40 builders and 20,000 items a second. Each scenario ran once, and 99.0% of the pairs were traced.
+Hosts stole 7.6% of the mean machine, and up to 49%, so the run with 10 s blocks is void. Nothing is apart in any figure here. Every table is in results/where-the-time-goes-[10s](results/where-the-time-goes-10s.txt) and [-1s](results/where-the-time-goes-1s.txt).
+
+### The table
+
+`sharded-10s.toml`, in ms. *Least* is the mean that is counted above. The last three columns are of the machines' own means in that phase.
+
+| phase | least | mean | the median machine | 90% of them | the last |
+| --- | --- | --- | --- | --- | --- |
+| upload, check, sync | 3 | 12 | 8 | 20 | 74 |
+| for the closing | 250 | 251 | 248 | 261 | 318 |
+| the relay's fold | 11 | 61 | 54 | 80 | 176 |
+| feed: the lab's delay | 55 | 54 | 54 | 61 | 76 |
+| feed: the wire, and the check | 2 | 16 | 11 | 22 | 108 |
+| for other feeds' proofs, a missed slot, and the cut | 52 | 55 | 55 | 65 | 72 |
+| the export's folds | 11 | 108 | 104 | 130 | 251 |
+| for its copy's turn, and the wire | 32 | 38 | 36 | 43 | 100 |
+| export: the lab's delay | 55 | 53 | 54 | 59 | 63 |
+| the far builder's check, and the lab's stream | 1 | 7 | 5 | 9 | 44 |
+| another way: a patch, or the mesh | 0 | 6 | 5 | 9 | 17 |
+| **the wait** | **473** | **660** | | | |
+
+The machines' columns add up the parts of a phase, so they overstate a machine that is last in only some of the parts.
+
+| from the intended send, ms | least: p50; p99 | p50 | p90 | p99 | the last |
+| --- | --- | --- | --- | --- | --- |
+| a pair | 475; 770 | 645 | 880 | 1,384 | 4,265 |
+| an item, until half of the builders have it | | 647 | 872 | 1,346 | 3,800 |
+| until nine tenths have it | | 668 | 901 | 1,383 | 3,809 |
+| until the last has it | | 754 | 1,249 | 2,285 | 4,265 |
+
+So the median is 1.4 times the least, and the p99 1.8 times. The aim for the p99 is 1,000.
+
+| the mean pair, ms | computing | sending | on disk | waiting for a core, a worker or the loop | distance | the schedule | other nodes | the lab |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| around blocks | 123 | 51 | 5 | 66 | 107 | 270 | 45 | 4 |
+| between blocks | 123 | 47 | 5 | 48 | 107 | 268 | 41 | 4 |
+
+| % of a machine's time: the median machine; 90%; the highest | computing in nodes | in the kernel | stolen | idle | some thread waits for a core | disk busy | MB/s in; out |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a builder's | 28; 29; 31 | 12; 14; 15 | 7; 16; 49 | 53; 59; 62 | 12; 18; 39 | 6; 10; 21 | 50; 38 |
+| one of 33 relays | 44; 47; 53 | 19; 20; 25 | 5; 20; 44 | 30; 34; 38 | 42; 48; 63 | 14; 23; 41 | 48; 53 |
+
+**Why the last were last: slower machines.** No machine had a fault, and only one had more work. The twelve machines at which the most slow pairs lost their time had 16 to 49% stolen. One builder's, with 49%, has 15% of all slow pairs.
+
+### The answer
+
+**There are two tails, and the blocks make only one.**
+
+1. **Relays' folds wait for a core, all the time.** That, and the late closings which follow, is 68% of the slow pairs between blocks and 36% around them. Over three quarters of these were at a machine that was losing a fifth of its time.
+   It hardly moves with the block. A relays' machine has a thread waiting for a core 42% of the time, though it is 30% idle, so the work comes in bunches. Two thirds of those pairs then miss their slot, which turns 290 ms into a tick.
+   This tail alone keeps the p99 at 2.3 to 2.6 between blocks on these machines. The cure is less work at relays, and a cheaper missed slot.
+2. **A block's cost falls on the builders, in the two seconds after the proposal.** Slow pairs go from 2.4% to 11%, and the p99 from 2.4 to 3.3. The rise begins with gossip and vetting, before any deal.
+
+| s after the proposal | what the mean builder does | where slow pairs lose their time, beyond the usual |
+| --- | --- | --- |
+| 0.25 to 1.25 | It vets 200,000 items, and collects garbage. Its idle time falls from 54% to 30%. | its folds are off their cores, or wait for a worker |
+| 0.5 to 1.5 | It takes in up to 140 MB/s for the usual 44, and sends 141 for 19. Retransmissions go from 5 a second to 130. | exports and feeds on the wire, by about 500 and 230 ms |
+| 1.25 to 1.5 | It applies the block. | both builders' loops; seven in ten of those waits are in a collection |
+| 1.5 to 2.25 | It deals, at 80 MB/s. | segments wait for a later export or a patch, or come by the mesh |
+| 2.25 to 3.5 | It goes on dealing. | little: slow pairs are back to 4 to 6% |
+
+- **Consensus's gossip is the burst on the wire.** A builder took in up to 43 copies of what was decided, and 52 with 1 s blocks. The flood peaks half a second after every builder has the proposal, so most of it is parts that nobody needs any more, and votes.
+- **The pieces are a small part.** Their syncs are blamed for under 1% of the slow pairs. While they flow alone, exports lose time on the wire a quarter to a third as often as at the flood's peak.
+- **The collector is a suspect that we had ranked last.** A block sets it off at every builder at once, and over half of the waits for a loop or the export's wire are inside a collection. The trace shows that they coincide, and not that one causes the other.
+- **Not explained:** why segments miss their export from 1.5 to 2.25 s, just after the block is applied. It is 9% of the slow pairs around blocks, and loses 560 ms.
+
+**In the mean, the gap is folding.** The relay's fold and the export's folds take 169 ms, where 22 would do if all but the last input had been folded beforehand. That is four fifths of the distance from the least.
+
+### The time to `final`
+
+Medians and p99s in ms, at the wallets of 18,778 items, all of which heard it.
+
+| stage | 10 s blocks | 1 s blocks |
+| --- | --- | --- |
+| sent, to covered at half of the builders | 646; 1,336 | 674; 1,489 |
+| to its batch's date | 7,481; 13,126 | 2,698; 4,342 |
+| to decided | 1,277; 1,376 | 402; 670 |
+| to witnessed at a builder | 3,511; 3,598 | 1,609; 1,724 |
+| to the wallet | 1,094; 1,437 | 1,118; 1,474 |
+| **all** | **13,946; 19,738** | **6,547; 8,494** |
+
+With 1 s blocks the longest stage is the wait for a batch. Blocks came 1.4 s apart, and not 1 s, since a proposal took 0.4 s to make. With 10 s blocks they came 10.8 s apart.
+The deal takes 2.0 s with 10 s blocks and 0.24 s with 1 s blocks, and relays now hear of the batch only after it. No control ran, so what that order costs here is not measured.
 
 ## Wrong guesses
 
 - **That the path which an item took says why it was late.** When another way overtakes a stalled link, that link is on no path.
   The tables now follow the direct way of a pair that came by the mesh, as far as that way had come.
 - **That the longest phase is the cause.** A third of the pairs behind a stalled wire were blamed on the wait for other feeds. A proof that is 120 ms late loses a whole tick to a missed slot. Both now pass the blame on.
+- **That the pieces, or relays' work on a block, make the rise.** It is at builders, and is half over when the first piece arrives.
 - **That a block ends with its pieces.** The notice and the witnessed height bring relays more work, up to two seconds later.
 - **That a covering with no known cause came by the mesh.** A builder whose trace was missing made all its exports look so. Such pairs are now left out, and counted.
