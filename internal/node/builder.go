@@ -92,6 +92,9 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 		}
 		b.own = shelf{Batches: owners, keep: 1} // nobody is served them
 		if err = b.own.recall(n.log, n.now().Wall, b.builder.Recall); err == nil {
+			err = n.forgetRestoredStarts()
+		}
+		if err == nil {
 			b.chain, err = openChain(b, cfg.Network)
 		}
 		if err != nil {

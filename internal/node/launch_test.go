@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -114,6 +116,38 @@ func TestAWordFromAFastClockExcusesNoLaterLoss(t *testing.T) {
 	l.give(fast)
 	l.give(l.word(0))
 	l.awaitLaunch(l.apis[:]...)
+}
+
+// Such a snapshot has the starts that the word names. It shows only by the deletions that the guide asks for.
+func TestAWordExcusesNoRestoreOfASnapshotFromBeforeItsUse(t *testing.T) {
+	l, snapshots := newLaunch(t, 2*launchWindow), t.TempDir()
+	word := l.word(0)
+	snapshot := func(n int) string { return filepath.Join(snapshots, l.Genesis.Describe(n)) }
+	for n, stop := range l.stops {
+		stop()
+		fixture.Must(0, os.CopyFS(snapshot(n), os.DirFS(l.folder(n))))
+	}
+	l.restartAll(func(o *Options) { o.Checkpoint = word })
+	l.awaitLaunch(l.apis[:]...)
+	for n, stop := range l.stops {
+		stop()
+		fixture.Must(0, rollBack(l.folder(n), snapshot(n)))
+		fixture.Must(0, os.RemoveAll(filepath.Join(l.folder(n), "tip")))
+		fixture.Must(0, os.RemoveAll(filepath.Join(l.folder(n), "chain", "signed")))
+	}
+	l.restartAll(func(o *Options) { o.Checkpoint = word })
+	l.give(l.word(0))
+	l.awaitLaunch(l.apis[:]...)
+}
+
+// rollBack gives a folder a snapshot's files, and leaves no sign of that.
+func rollBack(folder, snapshot string) error {
+	return errors.Join(fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.Remove(filepath.Join(folder, name))
+	}), os.CopyFS(folder, os.DirFS(snapshot)))
 }
 
 func TestAWordOutlastsRestartsAndMayBeGivenAgain(t *testing.T) {

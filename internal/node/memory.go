@@ -81,6 +81,27 @@ const (
 	unmarkedBirth = 3 // the folder was empty when the key could have no launch mark, so a key's folder that is writable since shows nothing
 )
 
+// forgetRestoredStarts voids every earlier word if the record of votes has been deleted, as the guide asks after a restore: a
+// snapshot may have starts that a word has named since. It comes before that folder is made again, so that no crash hides the deletion.
+func (n *node) forgetRestoredStarts() (err error) {
+	dir := filepath.Join(n.opts.Dir, "chain")
+	if _, err := n.opts.FS.Stat(filepath.Join(dir, "signed")); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	cell, err := store.OpenCell(n.opts.FS, filepath.Join(dir, "origin"))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cell.Close()) }()
+	text, _ := cell.Load()
+	found, err := parseOrigin(string(text))
+	if err != nil || cell.Restored() { // openMemory then takes no start from it, and must still see why
+		return nil
+	}
+	clear(found.starts[:])
+	return cell.Save(found.bytes())
+}
+
 func openMemory(n *node, signed *store.Cell, notices *store.Batches, life uint64) (*memoryFile, error) {
 	path := filepath.Join(n.opts.Dir, "chain", "origin")
 	cell, err := store.OpenCell(n.opts.FS, path)
