@@ -76,7 +76,7 @@ func TestAPageOnAnAllowedOriginTakesNoGatewaysAnswerForARelays(t *testing.T) {
 	open := func(status int, answer string) <-chan []byte {
 		sent := make(chan []byte, 100)
 		check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
-			chromedp.SendKeys("[name=relay]", gateway(t, status, answer, func(s []byte) { sent <- s })), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
+			chromedp.SendKeys("[name=relay]", gateway(t, status, answer, func(s []byte) { sent <- s })), chromedp.SendKeys("[name=builder]", noBuilder),
 			chromedp.SendKeys("[name=prover]", prover), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
 			chromedp.SendKeys("[name=amount]", "4"), chromedp.SendKeys("[name=fee]", "3")))
 		await(ctx, t, `all("#sender")[0].textContent.length == 64`)
