@@ -56,26 +56,30 @@ func afterFailure(ctx context.Context, t *testing.T, failures int) []byte {
 	return []byte(fixture.Must(chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("li:last-child").textContent`))))
 }
 
-func openOnAnInclusion(t *testing.T) (ctx context.Context, relay string) {
+func openOnAnEnd(t *testing.T, state string) (ctx context.Context, relay string) {
 	end := make(chan struct{})
 	close(end)
-	ctx, _ = openOnAnEnding(t, "included", end)
+	ctx, _ = openOnAnEnding(t, state, end)
 	return ctx, fixture.Must(chromedp.Run(ctx, chromedp.Evaluate[string](`document.forms[0].elements.relay.value`)))
 }
 
 func TestAPageOnAnAllowedOriginCallsNoResendSafeOnceThePaymentHasEnded(t *testing.T) {
-	ctx, relay := openOnAnInclusion(t)
-	stalled, holding, letGo, _ := stalledRelay(t, http.MethodPost)
-	sendWith(ctx, t, "document", "relay", stalled)
-	awaitHold(ctx, t, holding)
-	sendWith(ctx, t, "document", "relay", relay)
-	await(ctx, t, `all("ol")[0].textContent.includes("that is final")`)
-	letGo()
-	wantSaid(t, afterFailure(ctx, t, 1), "You have already paid this")
+	for state, want := range map[string]string{"included": "You have already paid this", "expired": "would make a new payment"} {
+		t.Run(state, func(t *testing.T) {
+			ctx, relay := openOnAnEnd(t, state)
+			stalled, holding, letGo, _ := stalledRelay(t, http.MethodPost)
+			sendWith(ctx, t, "document", "relay", stalled)
+			awaitHold(ctx, t, holding)
+			sendWith(ctx, t, "document", "relay", relay)
+			await(ctx, t, `all("ol")[0].textContent.includes("that is final")`)
+			letGo()
+			wantSaid(t, afterFailure(ctx, t, 1), want)
+		})
+	}
 }
 
 func TestAPageOnAnAllowedOriginSignsNothingThatAnotherPagePaidWhileItWaited(t *testing.T) {
-	ctx, relay := openOnAnInclusion(t)
+	ctx, relay := openOnAnEnd(t, "included")
 	stalled, holding, letGo, sent := stalledRelay(t, http.MethodGet)
 	sendWith(ctx, t, "document", "relay", stalled)
 	awaitHold(ctx, t, holding)
@@ -92,8 +96,35 @@ func TestAPageOnAnAllowedOriginSignsNothingThatAnotherPagePaidWhileItWaited(t *t
 	}
 }
 
+// Two tabs that wait for one paused relay hear from it at once, and each sees the other's localStorage a moment late.
+func TestAPageOnAnAllowedOriginSignsNothingThatAnotherPageSignsAtTheSameMoment(t *testing.T) {
+	ctx, _ := openOnAnEnd(t, "included")
+	stalled, holding, letGo, sent := stalledRelay(t, http.MethodGet)
+	sendWith(ctx, t, "document", "relay", stalled)
+	awaitHold(ctx, t, holding)
+
+	// The other page's localStorage is its own, so none of its writes has come yet.
+	await(ctx, t, `(document.body.append(Object.assign(document.createElement("iframe"), {src: location.href})), true)`)
+	await(ctx, t, `frames[0].document.forms[0]?.hidden === false`)
+	await(ctx, t, `Boolean(Object.defineProperty(frames[0], "localStorage", {value: sessionStorage}) && Object.assign(sessionStorage, {seed: localStorage.seed, nonce: 5}))`)
+	await(ctx, t, `(new FormData(document.forms[0]).forEach((value, name) => (frames[0].document.forms[0].elements[name].value = value)), true)`)
+	await(ctx, t, `(addEventListener("storage", event => event.stopImmediatePropagation(), true), true)`)
+	silent, _, _, first := stalledRelay(t, "")
+	sendWith(ctx, t, "frames[0].document", "relay", silent)
+	await(ctx, t, `frames[0].document.querySelector("ol").textContent.includes("Failed")`)
+
+	letGo()
+	if wantSaid(t, afterFailure(ctx, t, 1), "sends the same item"); len(sent) > 0 {
+		t.Fatal("both pages signed a payment")
+	}
+	sendWith(ctx, t, "document", "relay", stalled)
+	if afterFailure(ctx, t, 2); !bytes.Equal(<-sent, <-first) {
+		t.Error("the resend is another payment")
+	}
+}
+
 func TestAPageOnAnAllowedOriginKnowsAPaymentWhoseRecipientsAreInAnotherOrder(t *testing.T) {
-	ctx, _ := openOnAnInclusion(t)
+	ctx, _ := openOnAnEnd(t, "included")
 	silent, _, _, sent := stalledRelay(t, "")
 	a, b := strings.Repeat("0a", 32), strings.Repeat("0b", 32)
 	await(ctx, t, fmt.Sprintf(`(all("[name=relay]")[0].value = %q, true)`, silent))

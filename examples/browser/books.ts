@@ -1,5 +1,5 @@
 // The payments that have been signed, and have not expired. They outlast the page, since to sign one again could pay twice.
-import { save } from "./durable.js";
+import { save, saveFirst } from "./durable.js";
 
 /** paidIn is the height of a batch that has one of the items. */
 export type Entry = { name: string; fee: string; items: string[]; reopened?: boolean; paidIn?: number };
@@ -20,10 +20,20 @@ export function find(which: string): Entry | null {
   return JSON.parse(localStorage.getItem(keyOf(which)) ?? "null");
 }
 
-/** This throws if the browser has no room, so call it before anything is sent. */
-export function enter(which: string, entry: Entry): Entry {
+function enter(which: string, entry: Entry): Entry {
   localStorage.setItem(keyOf(which), JSON.stringify(entry));
   return entry;
+}
+
+/** Enters a new payment, and reports whether this page was the first to. It throws if the browser has no room, so call it before anything is sent. */
+export async function begin(which: string, entry: Entry): Promise<boolean> {
+  const first: Entry = JSON.parse(await saveFirst(keyOf(which), JSON.stringify(entry)));
+  try {
+    if (!find(which)) enter(which, first);
+  } finally {
+    if (first.items[0] === entry.items[0] && !has(which, entry)) void save(keyOf(which));
+  }
+  return has(which, entry);
 }
 
 /** Returns once no crash can make the browser forget a payment, or the key that signs it. */

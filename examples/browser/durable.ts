@@ -13,6 +13,21 @@ const copies = () => database.transaction("copies", "readwrite", { durability: "
 
 for (const { key, value } of await done<{ key: string; value: string }[]>(copies().getAll())) localStorage[key] = value;
 
+const committed = (store: IDBObjectStore) =>
+  new Promise<void>((resolve, reject) => {
+    store.transaction.addEventListener("complete", () => resolve());
+    store.transaction.addEventListener("abort", () => reject(store.transaction.error));
+  });
+
+/** Saves a value unless its key has one, and returns whichever it then has. Tabs see each other's localStorage late, so only this can choose between two. */
+export async function saveFirst(key: string, value: string): Promise<string> {
+  const store = copies();
+  const earlier = await done<{ value: string } | undefined>(store.get(key));
+  if (!earlier) store.put({ key, value });
+  await committed(store);
+  return earlier?.value ?? value;
+}
+
 /** Returns once the disk has what localStorage now has under some keys, or lacks it likewise. */
 export function save(...keys: string[]): Promise<void> {
   const store = copies();
@@ -21,8 +36,5 @@ export function save(...keys: string[]): Promise<void> {
     if (value === null) store.delete(key);
     else store.put({ key, value });
   }
-  return new Promise((resolve, reject) => {
-    store.transaction.addEventListener("complete", () => resolve());
-    store.transaction.addEventListener("abort", () => reject(store.transaction.error));
-  });
+  return committed(store);
 }

@@ -148,8 +148,9 @@ async function signAndProve({ relay, prover }: Nodes, payment: Payment, signed: 
   if (!signed.entry) {
     // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
     const { network } = await call<Status>(new URL("/v1/status", relay));
-    if (signed.entry || books.find(whichOf(payment))) throw new Error("another page has just signed this payment");
-    signed.entry = books.enter(whichOf(payment), { name: nameOf(payment), fee: `${payment.fee}`, items: draft(network, payment) });
+    const entry = !signed.entry && !books.find(whichOf(payment)) && { name: nameOf(payment), fee: `${payment.fee}`, items: draft(network, payment) };
+    if (!entry || !(await books.begin(whichOf(payment), entry))) throw new Error("another page has just signed this payment");
+    signed.entry = entry;
   }
   await books.secure(whichOf(payment));
   return prove(prover, sign(signed.entry.items), signed.entry.items.length);
