@@ -115,6 +115,18 @@ func TestOnlyAQuorumsAttestationOfThatBatchMakesItFinalOffline(t *testing.T) {
 	}
 }
 
+// The history's newest head has only a commit, so all that is above the checkpoint may be a replaced branch.
+func TestHeadsAboveTheCheckpointMakeNothingFinal(t *testing.T) {
+	s := newStory(lately(), 6)
+	v := s.wallet(2).Tracing(func(from uint64, _ int) ([]byte, error) { return s.Notices[from].Head.Append(nil), nil })
+	for height, want := range map[uint64]string{1: "final", 2: "final", 3: "signed", 5: "signed", 6: "signed"} {
+		file, _ := s.included.Evidence(s.Notices[height].Certificate(), item.ID{})
+		if got := verdict(v, file); got != want {
+			t.Errorf("batch %d: %s, want %s", height, got, want)
+		}
+	}
+}
+
 func TestOnlyThePresentBuildersAttest(t *testing.T) {
 	s := newStory(lately(), 2)
 	saved := s.evidence(1, s.attest(1, 1, founders))
