@@ -531,3 +531,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1131](bugs/bug-1131-a-queued-leave-takes-batches-away.md) | a queued leave took the only copy of a batch away | closed |
 | [1140](bugs/bug-1140-a-follower-begins-late.md) | a follower that started out of reach skipped payments in silence | closed |
 | [1180](bugs/bug-1180-the-page-repeats-a-payment.md) | the example page paid twice for a double click on a resend | closed |
+| [1200](bugs/bug-1200-a-snapshot-revives-a-word.md) | a restored snapshot made an old word count again | closed |
+| [1201](bugs/bug-1201-two-tabs-sign-at-once.md) | two tabs of the example page signed one payment at once | closed |

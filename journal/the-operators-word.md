@@ -15,12 +15,12 @@ And a launch needed no word unless a file beside the key said that there had bee
 | One word with every builder's latest `life`, of which a builder keeps its last unvouched one | Tried. By reading, any restart before the word is in the settings voids it, and a builder that took one word refuses a second. |
 | **The same, and a builder keeps its last 16 lives** | Chosen. A life is a random number that pledges already carry, so no message changes. The text grows by 11 characters for each builder. |
 
-A builder forgets those lives when it sees the chain go on, and when its folder shows itself to be a copy. So a word can name a kept life only if it was made after the loss.
+A builder forgets those lives when it sees the chain go on, when its folder shows itself to be a copy, and when `chain/signed` has been deleted ([bug 1200](bugs/bug-1200-a-snapshot-revives-a-word.md)). So a word can name a kept life only if it was made after the loss.
 
 The lives are in a new field of the status, `renewable`. In `unwitnessed` they would have broken older readers, and made a word of a checkpoint that an operator had only copied from there.
 The folder's format is unchanged: an older release reads the lives in `chain/origin` as no date, and the checkpoint in `roster/witnessed/given` is saved without them.
 
-**What it doesn't cover.** A snapshot that does not show as a copy, and was taken while the builder waited for a word, has the life that this word names. That is the fault model's row on old disks that don't show.
+**What it doesn't cover.** A snapshot that was taken while the builder waited for a word has the life that this word names. If it does not show as a copy, and nobody deletes `chain/signed`, the word counts again. That is the fault model's row on old disks that don't show.
 
 ## What tells a launch
 
@@ -43,6 +43,9 @@ So a design is safe only if no batch is final until the time for a launch is ove
 | No batch is final until the hour is over. | A new network serves nothing for an hour. |
 
 A mark inside the key's file, or in its attributes, would pass a test that leaves that file in place, and do nothing for a key that comes back from a safe.
+
+The mark could also be turned round: `keygen` makes a file that permits one launch, and the launch deletes it. Losing that file is then safe, and nodes that start where their keys were made need no word.
+But [the guide](../docs/operations.md#installing-a-node) installs only `node.key` and genesis, which is just what comes back from the safe. So every such launch would need the word, and a backup from before the launch would bring the file back. This was not built.
 
 ## Measured
 
