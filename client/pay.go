@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/turn"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -135,23 +136,33 @@ func (e *errand) step(ctx context.Context) error {
 	if err := e.wallet.awaitRelay(ctx); err != nil {
 		return err
 	}
-	next := issueOf(e.nextItem())
-	e.own = next.ID
-	return e.record.add(next)
+	body, err := e.nextItem()
+	if err != nil {
+		return err
+	}
+	e.own = body.ID()
+	return e.record.add(issueOf(body))
 }
 
 // nextItem keeps the nonce of the payment's earlier items, so that an application which refuses used nonces is a second guard.
-func (e *errand) nextItem() item.Body {
+func (e *errand) nextItem() (item.Body, error) {
 	it := e.payment.Item
 	if last := e.record.last; last.body != nil && e.payment.isMadeBy(last.body) {
 		it.Nonce = last.body.Nonce()
 	} else if !e.payment.statesNonce() {
 		it.Nonce = NewNonce()
 	}
+	if e.payment.statesNonce() { // or else an equal payment under another name could get this very item, and both be told as paid
+		taken, err := turn.Take(e.payment.Records, turn.Place(it), true)
+		if err != nil {
+			return nil, err
+		}
+		defer taken.Close()
+		defer time.Sleep(time.Millisecond)
+	}
 	undated, _ := it.Encode() // the payment has been checked
 	it.Expiry = expiries.expiry(undated.ID(), e.payment.Lifetime)
-	body, _ := it.Encode()
-	return body
+	return it.Encode()
 }
 
 // settle sends the record's open item for as long as it lives and may be missing, and records its ending.

@@ -337,6 +337,27 @@ func TestNothingIsIssuedThatCouldNotBeFollowed(t *testing.T) {
 	}
 }
 
+func TestEqualPaymentsOfOneMillisecondUnderTwoNamesAreBothMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, p := ledgerOf(4, 4, 0), invoice(t)
+		var processes sync.WaitGroup
+		for _, name := range []string{"first", "second"} {
+			expiries.mu.Lock()
+			clear(expiries.taken) // as in another process
+			expiries.mu.Unlock()
+			processes.Go(func() {
+				if _, err := l.wallet(l).Pay(t.Context(), Payment{Records: p.Records, Name: name, Item: p.Item, ZeroNonce: true}); err != nil {
+					t.Error(err)
+				}
+			})
+			synctest.Wait()
+		}
+		if processes.Wait(); l.paid() != 2 {
+			t.Errorf("both were told as paid, and %d was", l.paid())
+		}
+	})
+}
+
 func TestANameIsOnePayments(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, p := ledgerOf(4, 4, 0), invoice(t)

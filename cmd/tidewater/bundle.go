@@ -19,12 +19,12 @@ import (
 )
 
 // bundle makes an item of each line, and folds their proofs into one.
-func (f itemFields) bundle(ctx context.Context, wallet *client.Wallet, in io.Reader) (client.Bundle, error) {
+func (f *senderFlags) bundle(ctx context.Context, wallet *client.Wallet, fields itemFields, in io.Reader) (client.Bundle, error) {
 	var bundle client.Bundle
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		bundle, err = f.foldLines(wallet, in)
+		bundle, err = f.foldLines(wallet, fields, in)
 		done <- err
 	}()
 	select {
@@ -35,7 +35,7 @@ func (f itemFields) bundle(ctx context.Context, wallet *client.Wallet, in io.Rea
 	}
 }
 
-func (f itemFields) foldLines(wallet *client.Wallet, in io.Reader) (client.Bundle, error) {
+func (f *senderFlags) foldLines(wallet *client.Wallet, fields itemFields, in io.Reader) (client.Bundle, error) {
 	var items []client.Submission
 	var numbers []int // of their lines
 	lines, n := bufio.NewScanner(in), 1
@@ -46,7 +46,7 @@ func (f itemFields) foldLines(wallet *client.Wallet, in io.Reader) (client.Bundl
 		if len(items) == item.MaxBundle {
 			return client.Bundle{}, fmt.Errorf("line %d: a bundle has at most %d items; split the lines", n, item.MaxBundle)
 		}
-		s, err := f.proveLine(wallet, lines.Bytes())
+		s, err := f.proveLine(wallet, fields, lines.Bytes())
 		if err != nil {
 			return client.Bundle{}, fmt.Errorf("line %d: %w", n, err)
 		}
@@ -64,7 +64,7 @@ func (f itemFields) foldLines(wallet *client.Wallet, in io.Reader) (client.Bundl
 
 func (c *submitCmd) submitBundle(ctx context.Context, k *kong.Context, wallet *client.Wallet) error {
 	began := time.Now()
-	bundle, err := c.bundle(ctx, wallet, text.Reader(os.Stdin))
+	bundle, err := c.bundle(ctx, wallet, c.itemFields, text.Reader(os.Stdin))
 	if err != nil {
 		return err
 	}

@@ -131,6 +131,22 @@ func TestAnUnknownFateCanBeFoundOut(t *testing.T) {
 	}
 }
 
+func TestCommandsThatShareAKeyFileMakeDifferentItemsOfEqualPayments(t *testing.T) {
+	inPayersFolder(t)
+	mustExecute(t, "keygen", "sender")
+	synctest.Test(t, func(t *testing.T) {
+		made := make(chan string)
+		for range 2 {
+			go func() {
+				made <- fixture.Must(execute(t, "prove", "--sender", "sender.key", "--amount", "5", "--nonce", "0"))
+			}()
+		}
+		if first, second := <-made, <-made; first[:item.HeaderSize] == second[:item.HeaderSize] {
+			t.Error("they made one item")
+		}
+	})
+}
+
 func provenLines(t *testing.T, lines []string, flags ...string) (items []item.Item) {
 	typeLines(t, strings.Join(lines, "\n"))
 	rest := []byte(mustExecute(t, append([]string{"prove", "--bundle"}, flags...)...))

@@ -31,6 +31,10 @@ import (
 type senderFlags struct {
 	Genesis string  `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	Sender  *string `placeholder:"FILE" help:"The sender's key file, from keygen sender. Without one, a new key is used and forgotten."`
+
+	seed     genesis.Key
+	given    map[item.Time]dated // in the last lifetime
+	lastTurn time.Time
 }
 
 func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
@@ -38,15 +42,14 @@ func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	var seed genesis.Key
 	if f.Sender == nil {
-		rand.Read(seed[:])
+		rand.Read(f.seed[:])
 	} else if *f.Sender == "" {
 		return nil, exitError{errors.New("--sender is empty: name a key file, or leave it out to sign with a new key"), usageStatus}
-	} else if seed, err = genesis.LoadKey(*f.Sender); err != nil {
+	} else if f.seed, err = genesis.LoadKey(*f.Sender); err != nil {
 		return nil, err
 	}
-	return client.NewWallet(g, item.NewKey(seed), relays...)
+	return client.NewWallet(g, item.NewKey(f.seed), relays...)
 }
 
 // wide is a number that JSON may give as a string, which is how JavaScript keeps all 64 bits.
@@ -136,6 +139,7 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	if c.Serve != "" {
 		return c.serve(ctx, k.Stdout)
 	}
+	defer c.finishTurns()
 	wallet, err := c.wallet()
 	if err != nil {
 		return err
@@ -144,14 +148,14 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 		return errors.New("the output is binary: pipe it to a program, or redirect it to a file")
 	}
 	if c.Bundle {
-		bundle, err := c.bundle(ctx, wallet, text.Reader(os.Stdin))
+		bundle, err := c.bundle(ctx, wallet, c.itemFields, text.Reader(os.Stdin))
 		if err == nil {
 			_, err = bundle.WriteTo(k.Stdout)
 		}
 		return err
 	}
 	if !c.Stdin {
-		s, err := c.prove(wallet)
+		s, err := c.proveInTurn(wallet, c.itemFields)
 		if err != nil {
 			return err
 		}
@@ -201,7 +205,7 @@ func (c *proveCmd) proveLines(wallet *client.Wallet, in io.Reader, out, complain
 		case len(line) == 0:
 			return nil
 		}
-		s, err := c.proveLine(wallet, line)
+		s, err := c.proveLine(wallet, c.itemFields, line)
 		if err != nil {
 			fmt.Fprintf(complaints, "line %d: %v\n", n, err)
 			s, bad = failure(err, len(sample.Proof)), bad+1
@@ -245,11 +249,11 @@ func checkFields(line []byte) error {
 }
 
 // proveLine makes the item that a line of JSON describes. The fields fill in what it leaves out.
-func (f itemFields) proveLine(wallet *client.Wallet, line []byte) (client.Submission, error) {
+func (f *senderFlags) proveLine(wallet *client.Wallet, fields itemFields, line []byte) (client.Submission, error) {
 	request := struct {
 		itemFields
 		Seed *item.Hash `json:"seed"`
-	}{itemFields: f}
+	}{itemFields: fields}
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&request); err != nil {
@@ -261,8 +265,8 @@ func (f itemFields) proveLine(wallet *client.Wallet, line []byte) (client.Submis
 	if err := checkFields(line); err != nil {
 		return client.Submission{}, err
 	}
-	if request.Seed != nil {
-		wallet = wallet.WithKey(item.NewKey(*request.Seed))
+	if request.Seed != nil && genesis.Key(*request.Seed) != f.seed { // another sender's, so the key file has no turn for it
+		return request.prove(wallet.WithKey(item.NewKey(*request.Seed)))
 	}
-	return request.prove(wallet)
+	return f.proveInTurn(wallet, request.itemFields)
 }

@@ -45,6 +45,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	for i, url := range c.Relay {
 		relays[i] = client.NewNode(url, nil).WithAck(c.Ack)
 	}
+	defer c.finishTurns()
 	wallet, err := c.wallet(relays...)
 	if err != nil {
 		return err
@@ -57,7 +58,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	if c.Bundle {
 		return c.submitBundle(ctx, k, wallet)
 	}
-	submission, err := c.prove(wallet)
+	submission, err := c.proveInTurn(wallet, c.itemFields)
 	if err != nil {
 		return err
 	}

@@ -22,10 +22,12 @@ from tidewater import (
     NotPaid,
     Payment,
     Prover,
+    ProverError,
     Record,
     Undecided,
     Wallet,
 )
+from tidewater.distinct import Dater
 from tidewater.items import encode
 
 NETWORK = "01" * 8
@@ -229,6 +231,24 @@ def test_nothing_is_issued_that_could_not_be_followed() -> None:
     with pytest.raises(ValueError, match="key file"):
         Wallet(nodes("relay", ledger, ledger)).pay(Record("payments", "1"), Payment(), prover=CommandProver("genesis.json"), genesis="genesis.json")
     assert not list(Path("payments").glob("*/*"))
+
+
+def test_equal_payments_of_one_millisecond_under_two_names_are_both_made(monkeypatch: pytest.MonkeyPatch) -> None:
+    ledger, sleep = Ledger(), time.sleep
+
+    def rival(seconds: float) -> None:
+        """Another process comes while the first waits for anything, and leaves once it has issued."""
+        monkeypatch.setattr(time, "sleep", sleep)
+        monkeypatch.setattr("tidewater.prover.DATER", Dater())
+        with suppress(ProverError, Undecided):
+            pay(ledger, payments=(Payment(nonce=0),), name="second", timeout=-1)
+        sleep(seconds)
+
+    monkeypatch.setattr("tidewater.prover.DATER", Dater())
+    monkeypatch.setattr(time, "sleep", rival)
+    for name in "first", "second":
+        pay(ledger, payments=(Payment(nonce=0),), name=name)
+    assert len(ledger.paid()) == 2
 
 
 def test_a_name_is_one_payments() -> None:

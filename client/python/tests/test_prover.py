@@ -1,5 +1,6 @@
 import fcntl
 import os
+import zlib
 from hashlib import sha256
 from pathlib import Path
 
@@ -53,6 +54,21 @@ def test_equal_payments_with_different_lifetimes_are_different_items(monkeypatch
     monkeypatch.setattr("time.time", lambda: 1050.0)
     bundles += [Encoder().prove(Payment(nonce=0, amount=i % 10), lifetime=60) for i in range(20)]
     assert len({i for bundle in bundles for i in bundle.ids}) == 23
+
+
+def test_the_key_file_is_locked_until_the_milliseconds_of_equal_payments_have_passed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    key, held = tmp_path / "sender.key", []
+    key.touch()
+
+    def sleep(seconds: float) -> None:
+        with key.open("r+") as other, pytest.raises(BlockingIOError):
+            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, zlib.crc32(b"1 2 3 " + b"0" * 64 + b" cafe"))  # as in the commands' test
+        held.append(seconds)
+
+    monkeypatch.setattr("time.sleep", sleep)
+    with pytest.raises(ProverError, match="no-such-program"):
+        CommandProver("genesis.json", key, program="no-such-program").prove(*[Payment(nonce=1, fee=2, amount=3, payload=b"\xca\xfe")] * 7, *[Payment()] * 9)
+    assert held == [0.007]
 
 
 def test_nonces_that_are_left_out_rise_and_stated_ones_stay() -> None:

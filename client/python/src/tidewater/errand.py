@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 from .answers import Fate, Json
 from .courier import Courier, Sender
@@ -13,8 +14,9 @@ from .failover import MAX_PAUSE, MIN_PAUSE
 from .items import MAX_BUNDLE, MAX_LIFE, MIN_LIFE, Body, Payment, encode
 from .node import Node
 from .panel import Panel, poll
-from .prover import DATER, NONCES, Prover
+from .prover import Prover
 from .record import Issue, Record
+from .turn import in_turns
 
 MOST_POLL_PAUSE = 2.0  # seconds, by which a wallet may learn late that a halt is over
 
@@ -117,7 +119,9 @@ class Errand:
                 del due[issue.line]
             elif self._is_made_by(issue):
                 due[issue.line] = replace(due[issue.line], nonce=issue.body.nonce)
-        bodies = [self._encode(payment) for payment in DATER.date(NONCES.fill(list(due.values())), self.lifetime)]
+        # Or else an equal payment under another name could get this very item, and both be told as paid.
+        complete = in_turns(self.record.path.parent, list(due.values()), partial(self.prover.complete, lifetime=self.lifetime))
+        bodies = [self._encode(payment) for payment in complete]
         self._own = set(bodies)
         self.record.add([Issue(line, body) for line, body in zip(due, bodies)])
 

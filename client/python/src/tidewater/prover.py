@@ -5,12 +5,14 @@ import os
 import subprocess
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from functools import partial
 from hashlib import sha256
 
 from .distinct import Dater, Nonces, check_distinct
 from .errors import ProverError, TidewaterError
 from .items import DEFAULT_LIFETIME, MAX_BUNDLE, Bundle, Kind, Payment, encode
 from .node import Node, nodes_of
+from .turn import in_turns
 
 Path = str | os.PathLike[str]
 SIGNING_CONTEXT = b"tidewater/item"
@@ -31,7 +33,7 @@ class Prover(ABC):
         """
         if not 1 <= len(payments) <= MAX_BUNDLE:
             raise ValueError(f"a bundle has 1 to {MAX_BUNDLE} items, and not {len(payments)}; prove_all makes several")
-        check_distinct(dated := DATER.date(NONCES.fill(payments), lifetime))
+        check_distinct(dated := self.complete(payments, lifetime))
         return Bundle.from_bytes(self._prove(dated), len(payments))
 
     def prove_all(self, payments: Sequence[Payment], *, per_bundle: int = MAX_BUNDLE, lifetime: float = DEFAULT_LIFETIME) -> list[Bundle]:
@@ -44,6 +46,10 @@ class Prover(ABC):
         check_distinct(payment if payment.expiry_ms and payment.nonce is not None else position for position, payment in enumerate(payments))
         return [self.prove(*payments[at : at + per_bundle], lifetime=lifetime) for at in range(0, len(payments), per_bundle)]
 
+    def complete(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
+        """Gives payments the nonces and expiries that they lack, and signs nothing."""
+        return DATER.date(NONCES.fill(payments), lifetime)
+
     @abstractmethod
     def _prove(self, payments: list[Payment]) -> bytes:
         """Returns the encoded items, and then their proof."""
@@ -54,7 +60,12 @@ class CommandProver(Prover):
 
     def __init__(self, genesis: Path, sender: Path | None = None, *, program: Path = "tidewater") -> None:
         self._command = [program, "prove", "--bundle", "--genesis", genesis, *(["--sender", sender] if sender is not None else [])]
-        self.keeps_key = sender is not None
+        self._sender, self.keeps_key = sender, sender is not None
+
+    def complete(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
+        if self._sender is None or not os.path.isfile(self._sender) or not os.access(self._sender, os.R_OK):  # the command says what is wrong
+            return super().complete(payments, lifetime)
+        return in_turns(self._sender, payments, partial(super().complete, lifetime=lifetime))
 
     def _prove(self, payments: list[Payment]) -> bytes:
         lines = (
