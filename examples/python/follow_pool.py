@@ -72,11 +72,14 @@ class Follower:
             raise tidewater.NoAnswer(f"{builder.name} is not ready")
         self.chain = "chain" in status
         # The checkpoint begins with the last final height. The items of a batch that is only decided are pending, and in no pool.
-        self.height = int(status.get("chain", {}).get("checkpoint", "0").partition(":")[0]) if self.after is None else self.after
+        final = int(status.get("chain", {}).get("checkpoint", "0").partition(":")[0])
+        self.height = final if self.after is None else self.after
+        if self.chain and self.height > final:  # it would follow the stream, but read no batch to fill a gap
+            raise tidewater.NoAnswer(f"--after: waiting for batch {self.height}, since the last final batch at {builder.name} is {final}")
         if self.chain:
             print(f"beginning after batch {self.height}; for earlier payments, give --after HEIGHT", file=sys.stderr)
         elif self.after is None:
-            self.whole_ms = status["time_ms"]
+            self.whole_ms, self.unread = status["time_ms"], list(self.builders)  # the time until the stream is open is a gap too
             print(f"beginning with what is pending at {self.whole_ms} ms, since this network has no chain", file=sys.stderr)
         else:
             raise ValueError("--after: this network has no chain, so a height names another batch at each builder")

@@ -113,3 +113,31 @@ def test_a_follower_that_gets_through_late_says_where_it_begins(
     said = capsys.readouterr()
     assert [line.split()[0] for line in said.out.splitlines()] == printed
     assert f"beginning after batch {begins};" in said.err
+
+
+def test_with_no_chain_it_prints_what_was_sealed_before_its_stream_opened(monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]) -> None:
+    def stream() -> Iterator[bytes]:
+        yield frame(b"alive")
+        raise InterruptedError
+
+    answers = {
+        "/v1/status": {"ready": True, "height": 0, "time_ms": 1000},
+        "/v1/pool": {"items": []},
+        "/v1/batches": {"batches": [{"height": 1, "time_ms": 900, "items": 1}, {"height": 2, "time_ms": 2000, "items": 1}]},
+        "/v1/batches/2/items": {"items": [item("missed", 2)]},
+    }
+    follow(monkeypatch, stream(), lambda request: answers[request.url.path], "builder", SHOP)
+    assert [line.split()[0] for line in capsys.readouterr().out.splitlines()] == ["missed"]
+
+
+def test_it_does_not_begin_after_a_batch_that_is_still_to_come(monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]) -> None:
+    heights = [7, 6]
+
+    def stream() -> Iterator[bytes]:
+        assert not heights
+        yield frame(b"alive")
+        raise InterruptedError
+
+    lists = {"/v1/pool": {"items": []}, "/v1/items": {"items": [], "searched": {"from_height": 1, "to_height": 7}}}
+    follow(monkeypatch, stream(), lambda request: lists.get(request.url.path) or {"ready": True, "chain": {"checkpoint": f"{heights.pop()}:AAAA"}}, "builder", SHOP, "--after", "7")
+    assert "waiting for batch 7" in capsys.readouterr().err
