@@ -133,7 +133,8 @@ func (e *errand) step(ctx context.Context) error {
 	case open:
 		return e.settle(ctx, panels)
 	}
-	if err := e.wallet.awaitRelay(ctx); err != nil {
+	pages := e.record.pages
+	if err := e.awaitRelay(ctx); err != nil || e.record.pages > pages {
 		return err
 	}
 	body, err := e.nextItem()
@@ -232,9 +233,10 @@ func (c *courier) sendIfDue(ctx context.Context) (err error) {
 	return nil
 }
 
-// awaitRelay returns once some relay could take an item. An item that is issued with none in reach, or by a clock that
+// awaitRelay returns once some relay could take an item, or another process has added to the record. An item that is issued with none in reach, or by a clock that
 // is hours off, could be forgotten before the wallet can ask about it, and would then hold its payment up for ever.
-func (w *Wallet) awaitRelay(ctx context.Context) error {
+func (e *errand) awaitRelay(ctx context.Context) error {
+	w, pages := e.wallet, e.record.pages
 	for pause := pollInterval; ; pause = min(2*pause, maxPause) {
 		var unfit []error
 		for i := range w.relays {
@@ -247,9 +249,11 @@ func (w *Wallet) awaitRelay(ctx context.Context) error {
 				w.complain(ctx, err)
 			case status.Network != w.network:
 				unfit = append(unfit, fmt.Errorf("relay %s is of network %v, and not of %v", url, status.Network, w.network))
+			case status.Role == "builder":
+				unfit = append(unfit, fmt.Errorf("%s is a builder, and only relays take items", url))
 			case !status.Ready:
 				w.complain(ctx, fmt.Errorf("relay %s is not ready: %s", url, status.NotReady))
-			case lead.Abs() > item.MaxLifetime:
+			case lead > item.MaxLifetime || e.payment.Lifetime+lead <= w.minLife: // each item would be too old when it is made
 				unfit = append(unfit, fmt.Errorf("this machine's clock is %v off that of relay %s; set it, and try again", lead.Round(time.Second), url))
 			default:
 				w.first.Store(int64(at))
@@ -261,7 +265,11 @@ func (w *Wallet) awaitRelay(ctx context.Context) error {
 		} else if err != nil {
 			w.complain(ctx, err)
 		}
-		if !wait.For(ctx, pause) {
+		waited := wait.For(ctx, pause)
+		if err := e.record.read(); err != nil || e.record.pages > pages {
+			return err
+		}
+		if !waited {
 			return fmt.Errorf("no relay was ready: %w", ctx.Err())
 		}
 	}

@@ -322,10 +322,12 @@ func TestNothingIsIssuedThatCouldNotBeFollowed(t *testing.T) {
 		return l.wallet(says(s), says(s))
 	}
 	for want, wallet := range map[string]func(*ledger) *Wallet{
-		"relays: 1 of 2": func(l *ledger) *Wallet { w := l.wallet(); w.relays = nodesOf(l, l); return w }, // one address twice
-		"no relay was":   func(l *ledger) *Wallet { return l.wallet(says(errDown), says(errDown)) },
-		"clock is":       func(l *ledger) *Wallet { return status(l, func(s *Status) { s.Time = s.Time.Add(time.Hour) }) },
-		"is of network":  func(l *ledger) *Wallet { return status(l, func(s *Status) { s.Network[0]++ }) },
+		"relays: 1 of 2":  func(l *ledger) *Wallet { w := l.wallet(); w.relays = nodesOf(l, l); return w }, // one address twice
+		"no relay was":    func(l *ledger) *Wallet { return l.wallet(says(errDown), says(errDown)) },
+		"clock is":        func(l *ledger) *Wallet { return status(l, func(s *Status) { s.Time = s.Time.Add(time.Hour) }) },
+		"clock is -1m55s": func(l *ledger) *Wallet { return status(l, func(s *Status) { s.Time = s.Time.Add(115 * time.Second) }) },
+		"is a builder":    func(l *ledger) *Wallet { return status(l, func(s *Status) { s.Role = "builder" }) },
+		"is of network":   func(l *ledger) *Wallet { return status(l, func(s *Status) { s.Network[0]++ }) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			p := invoice(t)
@@ -354,6 +356,16 @@ func TestEqualPaymentsOfOneMillisecondUnderTwoNamesAreBothMade(t *testing.T) {
 		}
 		if processes.Wait(); l.paid() != 2 {
 			t.Errorf("both were told as paid, and %d was", l.paid())
+		}
+	})
+}
+
+func TestACallThatReachesNoRelayLearnsThatAnotherHasPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, p := ledgerOf(4, 4, 0), invoice(t)
+		time.AfterFunc(10*time.Second, func() { _, _ = l.wallet(l).Pay(t.Context(), p) })
+		if _, err := l.wallet(says(errDown)).Pay(within(t, 2*item.MaxLifetime), p); err != nil || l.paid() != 1 { // it tries to send the open item for as long as that lives
+			t.Errorf("%d paid: %v", l.paid(), err)
 		}
 	})
 }

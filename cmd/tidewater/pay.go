@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -34,7 +36,9 @@ func (c *submitCmd) Validate() error {
 	case !c.UntilIncluded && (c.Name != "" || c.Records != "" || len(c.Builder)+len(c.Trust) > 0):
 		return errors.New("--name, --records, --builder and --trust are for --until-included")
 	case c.UntilIncluded && (c.Name == "" || c.Sender == nil):
-		return errors.New("--until-included needs --name and --sender, by which a second run knows the payment")
+		return errors.New("--until-included needs --name and --sender, by which a second run knows the payment: say --name invoice-17 --sender sender.key, after `tidewater keygen sender`")
+	case strings.ContainsRune(c.Name, utf8.RuneError): // the flags' parser puts that for any byte that is not UTF-8
+		return errors.New("--name must be UTF-8 text, or two names could be taken for one")
 	case c.UntilIncluded && c.Bundle:
 		return errors.New("--until-included pays one item, and takes no --bundle")
 	}

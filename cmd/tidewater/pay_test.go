@@ -19,9 +19,10 @@ func TestUntilIncludedSaysWhatItLacks(t *testing.T) {
 	mustExecute(t, "genesis", "--relays", "10", "--prover", "free")
 	mustExecute(t, "keygen", "sender")
 	for flags, want := range map[string]string{
-		"--name 17":                            "are for --until-included",
-		"--until-included --name 17":           "needs --name and --sender",
-		"--until-included --sender sender.key": "needs --name and --sender",
+		"--name 17":                                                    "are for --until-included",
+		"--until-included --name 17":                                   "needs --name and --sender",
+		"--until-included --sender sender.key":                         "needs --name and --sender",
+		"--until-included --sender sender.key --name caf\xe9":          "must be UTF-8",
 		"--until-included --sender sender.key --name 17 --bundle":      "no --bundle",
 		"--until-included --sender sender.key --name 17 --lifetime 3m": "at most 2m0s",
 		"--until-included --sender sender.key --name 17":               "give --trust, --builder",

@@ -251,6 +251,36 @@ def test_equal_payments_of_one_millisecond_under_two_names_are_both_made(monkeyp
     assert len(ledger.paid()) == 2
 
 
+@pytest.mark.parametrize(("role", "slow_ms", "complaint"), [("builder", 0, "is a builder"), ("relay", 115_000, "115 s behind"), ("relay", -200_000, "200 s ahead")])
+def test_nothing_is_issued_that_no_relay_would_take(role: str, slow_ms: int, complaint: str) -> None:
+    Ledger()
+    status = {"network": NETWORK, "ready": True, "role": role, "time_ms": int(1000 * time.time()) + slow_ms}
+    with pytest.raises(ValueError, match=complaint):
+        pay(lambda _: httpx.Response(200, json=status), timeout=5)
+    assert not list(Path("payments").glob("*/*"))
+
+
+def test_a_call_that_reaches_no_relay_learns_that_another_has_paid() -> None:
+    ledger = Ledger()
+
+    def down_meanwhile(request: httpx.Request) -> httpx.Response:
+        pay(ledger)
+        return unreachable(request)
+
+    assert [fate.id for fate in pay(down_meanwhile, timeout=60)] == list(ledger.taken)
+
+
+def test_a_disk_that_fills_after_an_item_is_sent_leaves_the_payment_undecided(monkeypatch: pytest.MonkeyPatch) -> None:
+    def full(*_: Path) -> None:
+        raise OSError("No space left on device")
+
+    ledger = Ledger()
+    with monkeypatch.context() as patched, pytest.raises(Undecided, match="No space"):
+        ledger.on_upload = lambda _: patched.setattr(os, "link", full)
+        pay(ledger)
+    assert [fate.id for fate in pay(ledger)] == list(ledger.taken)
+
+
 def test_a_name_is_one_payments() -> None:
     ledger = Ledger()
     with pytest.raises(Undecided):

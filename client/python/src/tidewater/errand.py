@@ -9,7 +9,14 @@ from functools import partial
 from .answers import Fate, Json
 from .courier import Courier, Sender
 from .distinct import check_distinct
-from .errors import Forgotten, NameTaken, NotPaid, TidewaterError, Undecided
+from .errors import (
+    Forgotten,
+    NameTaken,
+    NotPaid,
+    ProverError,
+    TidewaterError,
+    Undecided,
+)
 from .failover import MAX_PAUSE, MIN_PAUSE
 from .items import MAX_BUNDLE, MAX_LIFE, MIN_LIFE, Body, Payment, encode
 from .node import Node
@@ -41,14 +48,21 @@ class Errand:
 
     def run(self) -> list[Fate]:
         self._check_input()
+        try:
+            return self._pay()
+        except (OSError, ValueError, ProverError) as error:
+            if waiting := [issue.body.id for issue in self.record.lines if issue.state == "issued"]:
+                raise Undecided(f"item {waiting[0]} has no ending in the record: {error}") from error
+            raise
+
+    def _pay(self) -> list[Fate]:
         (self._sample,) = self.prover.prove(Payment(nonce=0, expiry_ms=1)).bodies  # it has long expired
         self.record.read()
         while self._check_terms() or len(self.record.lines) < len(self.payments) or any(issue.state != "included" for issue in self.record.lines):
             panels = self.panels()
             if any(issue.state == "issued" for issue in self.record.lines):
                 self._settle(panels)
-            else:
-                self._await_relay()
+            elif self._await_relay():
                 self._issue()
         return [Fate(i.body.id, "included", True, i.height, f"/v1/batches/{i.height}/items/{i.body.id}") for i in self.record.lines]
 
@@ -84,8 +98,11 @@ class Errand:
             raise NameTaken(f"it has {len(lines)} lines, and not {len(self.payments)}", min(len(lines), len(self.payments)) + 1)
         return bool(others)
 
-    def _await_relay(self) -> None:
-        """An item that is issued with no relay in reach, or by a clock that is hours off, could be forgotten before the wallet can ask about it."""
+    def _await_relay(self) -> bool:
+        """An item that is issued with no relay in reach, or by a clock that is hours off, could be forgotten before the wallet can ask about it.
+
+        Returns False if another process has added to the record meanwhile.
+        """
         pause = MIN_PAUSE
         while True:
             unfit: list[str] = []
@@ -97,16 +114,20 @@ class Errand:
                     continue
                 if status.get("network") != self._sample.network:
                     unfit.append(f"{relay.name} is of network {status.get('network')}, and not of {self._sample.network}")
+                elif status.get("role") == "builder":
+                    unfit.append(f"{relay.name} is a builder, and only relays take items")
                 elif not status.get("ready") or not isinstance(status.get("time_ms"), int):
                     log.warning("%s is not ready: %s", relay.name, status.get("not_ready"))
-                elif complaint := clock_complaint(relay, status):
+                elif complaint := clock_complaint(relay, status, self.lifetime - MIN_LIFE):
                     unfit.append(complaint)
                 else:
-                    return
+                    return True
             if len(unfit) == len(self.relays):
                 raise ValueError(unfit[0])
             for complaint in unfit:
                 log.warning("%s", complaint)
+            if self.record.read():
+                return False
             if time.monotonic() > self.deadline:
                 raise NotPaid("no relay was ready in time")
             time.sleep(pause := min(2 * pause, MAX_PAUSE))
@@ -156,7 +177,7 @@ class Errand:
                 raise NotPaid(f"item {parcel.last.id} has expired, and another would fare no better: {parcel.rejection}") from parcel.rejection
 
 
-def clock_complaint(relay: Node, status: Json) -> str | None:
-    if abs(slow := status["time_ms"] / 1000 - time.time()) <= MAX_LIFE:
+def clock_complaint(relay: Node, status: Json, most_slow: float = MAX_LIFE) -> str | None:
+    if -MAX_LIFE <= (slow := status["time_ms"] / 1000 - time.time()) <= most_slow:
         return None
     return f"this machine's clock is {abs(slow):.0f} s {'behind' if slow > 0 else 'ahead of'} that of {relay.name}; set it, and try again"

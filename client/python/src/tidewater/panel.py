@@ -29,7 +29,7 @@ def panels_of(genesis: Json, relays: list[Node], builders: list[Node], trusted: 
     panels = [Panel(kind, list({node.address: node for node in nodes}.values()), liars) for kind, nodes, liars in kinds]
     if not (able := [panel for panel in panels if len(panel.nodes) > panel.liars]):
         counts = "; ".join(f"{panel.kind}: {len(panel.nodes)} of {panel.liars + 1}" for panel in panels)
-        raise ValueError(f"too few nodes to ask how a payment has ended. The wallet needs enough of one kind, and has {counts}")
+        raise ValueError(f"too few nodes to ask how a payment has ended. The wallet needs enough of one kind, and has {counts}. Name a node of your own as trusted, or give more builders or relays")
     return able
 
 
