@@ -251,10 +251,13 @@ def test_equal_payments_of_one_millisecond_under_two_names_are_both_made(monkeyp
     assert len(ledger.paid()) == 2
 
 
-@pytest.mark.parametrize(("role", "slow_ms", "complaint"), [("builder", 0, "is a builder"), ("relay", 115_000, "115 s behind"), ("relay", -200_000, "200 s ahead")])
-def test_nothing_is_issued_that_no_relay_would_take(role: str, slow_ms: int, complaint: str) -> None:
+@pytest.mark.parametrize(
+    ("odd", "slow_ms", "complaint"),
+    [({"role": "builder"}, 0, "is a builder"), ({"network": "02" * 8}, 0, "is of network"), ({}, 115_000, "115 s behind"), ({}, -200_000, "200 s ahead")],
+)
+def test_nothing_is_issued_that_no_relay_would_take(odd: dict[str, str], slow_ms: int, complaint: str) -> None:
     Ledger()
-    status = {"network": NETWORK, "ready": True, "role": role, "time_ms": int(1000 * time.time()) + slow_ms}
+    status = {"network": NETWORK, "ready": True, "time_ms": int(1000 * time.time()) + slow_ms} | odd
     with pytest.raises(ValueError, match=complaint):
         pay(lambda _: httpx.Response(200, json=status), timeout=5)
     assert not list(Path("payments").glob("*/*"))
@@ -279,6 +282,48 @@ def test_a_disk_that_fills_after_an_item_is_sent_leaves_the_payment_undecided(mo
         ledger.on_upload = lambda _: patched.setattr(os, "link", full)
         pay(ledger)
     assert [fate.id for fate in pay(ledger)] == list(ledger.taken)
+
+
+def test_one_address_that_is_given_twice_counts_once() -> None:
+    (relay,) = nodes("relay", Ledger(relays=10))
+    with pytest.raises(ValueError, match="relays: 1 of 2"):
+        Wallet([relay, Node("http://relay0/")]).pay(Record("payments", "1"), Payment(), prover=Encoder(), genesis="genesis.json", timeout=-1)
+
+
+def test_a_liar_neither_chooses_the_height_nor_costs_an_items_life() -> None:
+    ledger = Ledger(relays=10)
+
+    def misplacing(request: httpx.Request) -> httpx.Response:
+        told = ledger(request).json()
+        return httpx.Response(200, json={"items": [fate | {"height": 8} for fate in told["items"]]} if request.url.path == "/v1/fates" else told)
+
+    assert pay(misplacing, ledger, ledger)[0].height == 7
+    began = time.time()
+    pay(ledger.liar("pending"), ledger, ledger, name="18")
+    assert time.time() - began < 10
+
+
+def test_a_page_and_the_way_to_it_are_synced_before_its_item_is_sent(monkeypatch: pytest.MonkeyPatch) -> None:
+    ledger, synced = Ledger(), set[int]()
+
+    def upload(_: tuple[Body, ...]) -> None:
+        assert {os.stat(path).st_ino for path in (".", "payments", "payments/1", "payments/1/1.json")} <= synced
+
+    ledger.on_upload = upload
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    pay(ledger, name="1")
+
+
+def test_a_page_that_is_out_of_turn_pays_nothing() -> None:
+    ledger = Ledger()
+    pay(ledger, name="1")
+    Path("payments/1/3.json").write_bytes(Path("payments/1/1.json").read_bytes())
+    with pytest.raises(Undecided, match="3.json"):
+        pay(ledger, name="1")
+
+
+def test_names_that_look_escaped_have_their_own_records() -> None:
+    assert len({Record("payments", name).path for name in ("A", "a", "%41", "%", "%25", ".", "..")}) == 7
 
 
 def test_a_name_is_one_payments() -> None:
