@@ -31,7 +31,7 @@ Roles come from the caller, since a relay can call itself a builder. Counts come
 
 ## What else could hold a payment up for ever
 
-An item whose fate is pruned blocks its name, so the call issues none while no relay is ready, or by a clock that is over 120 s off.
+An item whose fate is pruned blocks its name, so the call issues none while no relay is ready, or by a clock that is a whole life off.
 It still can't save a payer that is cut off for 33 minutes just after it has issued. Recording "not sent yet" would be no help, since a kill can come between the send and the record.
 
 The call stops if every relay rejected an item at every try, once that item is `never`. Otherwise a declined payment would be signed for ever. Refusals for load, `fee_too_low` among them, never stop it.

@@ -4,9 +4,9 @@
 
 **Cause.** Only the expiry tells such payments apart, and two processes read the clock in the same millisecond. Both print the same ID.
 
-**Fix.** A nonce that is left out is drawn, in the commands and in Python. Go can't tell 0 from none, so `Prove` signs what it is given, and `NewNonce` draws one for it. `Wallet.Pay` draws one unless it is told that the 0 is meant. The locks that are described below are deleted, with their tests.
+**Fix.** A nonce that is left out is drawn, in the commands and in Python. Go can't tell 0 from none, so `Prove` signs what it is given, and `NewNonce` draws one for it. `Wallet.Pay` draws one unless it is told that the 0 is meant. The locks that are described below are kept for stated nonces: see [bug 1210](bug-1210-two-names-one-item.md).
 `TestSignersThatShareNothingMakeDifferentItemsOfEqualPayments` and `test_processes_make_different_items_of_equal_payments_in_one_millisecond` fail without the fix.
-Two callers that state the same nonce for an equal payment in one millisecond still make one item. They have asked for the same bytes, and the API's page says so.
+Two callers that state the same nonce for an equal payment in one millisecond, and share no key file, still make one item. They have asked for the same bytes, and the API's page says so.
 
 | how to draw | |
 | --- | --- |
