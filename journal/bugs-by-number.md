@@ -533,3 +533,6 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1180](bugs/bug-1180-the-page-repeats-a-payment.md) | the example page paid twice for a double click on a resend | closed |
 | [1200](bugs/bug-1200-a-snapshot-revives-a-word.md) | a restored snapshot made an old word count again | closed |
 | [1201](bugs/bug-1201-two-tabs-sign-at-once.md) | two tabs of the example page signed one payment at once | closed |
+| [1210](bugs/bug-1210-two-names-one-item.md) | equal payments that stated one nonce became one item | closed |
+| [1211](bugs/bug-1211-the-call-that-pays-misreports.md) | the call that pays said "not paid", or "paid", falsely | closed |
+| [1212](bugs/bug-1212-the-follower-begins-with-a-gap.md) | the follower missed payments before its stream opened | closed |
