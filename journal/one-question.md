@@ -22,7 +22,7 @@ Bug [882](bugs/bug-882-a-copy-is-pending-through-a-halt.md) is left for the answ
 | An answer that waits to hear of a copy succeeds when its time is up. | `unconfirmed` | The item is replicated either way. 64 copies in a tick still make a gateway's answers wait that long. |
 | A relay asks only when enough builders name an item. | When any does | A hostile builder could have every item of the network asked about. |
 | A segment is checked once, while it is fresh. | At each request for its voucher | A hostile builder could ask for millions of lookups in a tick. |
-| The check runs on the builder's loop. | In a task | The voucher would wait for a core. The loop now waits while the ledger takes a batch. |
+| The check runs on the builder's loop. | In a task | The voucher would wait for a core. The loop waits only while the ledger files a part of a batch. |
 | In a halt, a relay asks one builder for evidence of its older pending items. | Their fates | That was built first. By arithmetic, each failed round at the rating would have used all the builders' allowance for fates for 4 s. |
 | An item that a stranger asks about begins no story. | It did, up to 65,536, and then slowly | The relay's memory of final fates serves, and is bounded. |
 | The tags stay. | Take every item as `undecided` for 130 s after a start | Every new network's first answers would be `undecided`. |
@@ -31,6 +31,18 @@ Bug [882](bugs/bug-882-a-copy-is-pending-through-a-halt.md) is left for the answ
 
 Expired stories can end by their fates alone, and all the relay's tests passed with the census deleted, which saves 770 lines. But on the stage, 160,000 stories then end 29 s after a halt, against 2 s.
 `TestTheCensusEndsTheStoriesOfAHaltFasterThanFatesCould` now fails without it.
+
+## Measured
+
+One run of each, before and after.
+
+| simulated, with a third of the relays restarting | searches | one question |
+| --- | --- | --- |
+| 480 relays in 4 shards, 16 builders, 5,000 items/s: `unconfirmed`, and the p99 of `replicated` | none, 1,659 ms | none, 1,674 ms |
+| the same: the busiest builder's loop | 0.059 core | 0.040 core |
+| 500 relays, 40 builders, 1,000 fates a second: p99, and refusals | 762 ms, none | 765 ms, none |
+
+The simulator charges nothing for a check. On a real core it took 125 ns for each item, in a ledger of 100,000 items. No run was at full size.
 
 ## Costs
 
@@ -44,4 +56,5 @@ Expired stories can end by their fates alone, and all the relay's tests passed w
 - A relay took no fate until hashes led from its checkpoint to its tip. Searches had no such rule, and after a loss the notice between may be gone, so a restarted relay said 503 of every story. The rule now holds only for the fates that it tells clients.
 - The vouchers for a segment seemed always to be newer than its items' submission. But a peer can bring back an earlier life's segment with its old vouchers: `TestTheVouchersOfAnEarlierLifeClearNoItem`.
 - A byte more in each voucher seemed free. But a builder's loop pays for bytes, and in simulated `a-slow-prover-among-many-builders` that was enough to show the first row of [bug 535](bugs/bug-535-a-logged-item-is-overtaken.md) with seed 1, as seed 2 already did. That scenario is at the edge of its mark.
+- The ledger's lock seemed brief. But a batch of 384,000 items held it for 49 to 135 ms, on busy cores, and the loop would have waited that long. The ledger now files a batch in parts, and the longest wait was 2 to 5 ms.
 - An own question was put once, whatever came back. With no search beside it, one empty answer then cost a client its `replicated`.

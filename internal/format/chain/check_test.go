@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 func TestALedgersCheckNamesEachRepeatOrSaysThatItMayMissOne(t *testing.T) {
@@ -44,5 +46,38 @@ func TestEveryItemOfALargeSegmentHasAGroup(t *testing.T) {
 		if all != math.MaxUint64 {
 			t.Errorf("%d items have the groups %b", items, all)
 		}
+	}
+}
+
+// unlocking calls a function in place of each reader that a lock lets in.
+type unlocking func()
+
+func (unlocking) Lock()     {}
+func (u unlocking) Unlock() { u() }
+
+// A builder's loop waits for that lock.
+func TestALedgerCanBeCheckedWhileItTakesALargeBatch(t *testing.T) {
+	const segments, each = 80, 512
+	var all []*set.Segment
+	for tick := range segments {
+		nonces := make([]int, each)
+		for i := range nonces {
+			nonces[i] = tick*each + i
+		}
+		all = append(all, network.Segment(fixture.Tick-set.Tick(tick), 0, nonces...))
+	}
+	var ledger chain.Ledger
+	var found []int
+	d := fixture.Must(ledger.Draft(network.ID, chain.Limits{Items: segments * each, Segments: segments}, 0, proof.Aggregate{Set: fixture.Must(set.Of(all...)), Cutoff: dawn - 50_000}))
+	ledger.AddUnder(unlocking(func() {
+		found = append(found, 0)
+		for id, body := range d.Batch.Items() {
+			if does, _ := ledger.Includes(id, body.Expiry()); does {
+				found[len(found)-1]++
+			}
+		}
+	}), d)
+	if len(found) < 3 || found[1] == segments*each || found[len(found)-1] != segments*each {
+		t.Errorf("readers found these many of %d items: %v", segments*each, found)
 	}
 }

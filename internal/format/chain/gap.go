@@ -105,13 +105,15 @@ func (l *Ledger) Blank() Loss {
 
 // Narrow takes the head at the top of the gap, and its batch unless that is nil. It ignores any other.
 func (l *Ledger) Narrow(head Head, b *batch.Batch) {
-	l.changing.Lock()
-	defer l.changing.Unlock()
 	if l.Gap().Height != head.Height {
 		return
 	}
+	if b != nil {
+		l.live.add(head, b, l.tip, &l.changing)
+	}
+	l.changing.Lock()
+	defer l.changing.Unlock()
 	if l.gaps.narrow(head, b != nil); b != nil {
-		l.live.add(head, b, l.tip)
 		l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return r.height == head.Height }) // tags make repeats only within a head's loss
 	}
 	if l.blanks.now().Height == head.Height {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -64,8 +65,11 @@ var keySeed = maphash.MakeSeed()
 
 func keyOf(id item.ID) uint32 { return uint32(maphash.Comparable(keySeed, id)) }
 
-// add takes those of a batch's items whose expiries the tip has not closed.
-func (x *inclusions) add(head Head, b *batch.Batch, tip Head) {
+// filedAtOnce items take about a millisecond.
+const filedAtOnce = 1 << 15
+
+// add takes those of a batch's items whose expiries the tip has not closed. It holds a lock against readers for only a few at a time, since a builder's loop is one.
+func (x *inclusions) add(head Head, b *batch.Batch, tip Head, changing sync.Locker) {
 	added := &included{height: head.Height, date: head.Date(), first: x.next}
 	items := collect(b, func(e *batch.Entry) inclusion { return inclusion{e.ID, int32(e.Body.Expiry() - added.date)} })
 	if tip != head { // which includes nothing that it closes
@@ -77,14 +81,21 @@ func (x *inclusions) add(head Head, b *batch.Batch, tip Head) {
 	added.sort(items)
 	keys := make([]uint32, len(items))
 	parallel.Each(len(keys), len(keys), func(i int) { keys[i] = keyOf(added.items[i].id) })
-	parallel.Each(stripes, len(keys), func(stripe int) {
-		for i, key := range keys {
-			if int(key%stripes) == stripe {
-				x.file(key, added.expiry(&added.items[i]), added.first+serial(i))
-			}
-		}
-	})
+	changing.Lock()
 	x.batches, x.next = append(x.batches, added), x.next+serial(len(items))
+	changing.Unlock()
+	for from := 0; from < len(keys); from += filedAtOnce {
+		some := keys[from:min(len(keys), from+filedAtOnce)]
+		changing.Lock()
+		parallel.Each(stripes, len(some), func(stripe int) {
+			for i, key := range some {
+				if int(key%stripes) == stripe {
+					x.file(key, added.expiry(&added.items[from+i]), added.first+serial(from+i))
+				}
+			}
+		})
+		changing.Unlock()
+	}
 }
 
 // sort gives a batch its items, in cohorts.

@@ -35,7 +35,7 @@ var ErrUnfit = errors.New("not fit for the next batch")
 // It may have had to skip a batch. The invariant is that it has every included
 // item whose expiry is open and after its own blank, or that item's tag, and drafts no other.
 type Ledger struct {
-	changing     sync.RWMutex // for Includes; nothing else runs beside a change
+	changing     sync.RWMutex // for Includes, Had and Check; nothing else runs beside a change
 	tip          Head
 	gaps, blanks lack       // since it last skipped a batch
 	recalled     []recalled // the batches between its blank and its gap
@@ -222,6 +222,7 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	if census == nil || census.Root() != head.Census {
 		census = l.census(head)
 	}
+	l.live.add(head, b, head, &l.changing) // first, so that no reader finds the tip without its items
 	l.changing.Lock()
 	defer l.changing.Unlock()
 	l.live.close(head)
@@ -231,7 +232,6 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	l.dates.note(l.tip, head)
 	l.taken.add(l.tip, head, b)
 	l.tip, l.drafted = head, nil
-	l.live.add(head, b, head)
 	if census.Root() != head.Census {
 		return nil
 	}
