@@ -8,9 +8,12 @@ import (
 	"testing"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
 // withhold has a running builder send no batch while it is told so. It still says which batches it has.
@@ -88,4 +91,56 @@ func TestNoBuilderKeepsItsSeatFromAQuorumByWithholdingBatches(t *testing.T) {
 	if _, left, _ := queueLeave(t, true, true); !left() {
 		t.Error("it still has its seat")
 	}
+}
+
+// With a minority down, one builder that lacks a batch is enough to vote a leave down.
+func TestALeaveThatIsVotedDownCostsAHeightOneRound(t *testing.T) {
+	c := councilOf(t, 7, nil, fixture.NoExitQueue, func(g *genesis.Genesis) { g.BlockIntervalMs = 10_000 })
+	c.start()
+	c.advance(3, c.seats...)
+	time.Sleep(chain.Horizon + 30*time.Second)
+	up, down, slow := c.seats[:5], c.seats[5:], new(atomic.Bool)
+	lacking, leaver := up[0], up[4]
+	slow.Store(true)
+	for _, s := range c.seats {
+		s.withhold(slow)
+	}
+	lacking.stop()
+	lacking.lose("/batches", 2)
+	lacking.start()
+	c.advance(2, c.seats...)
+	for _, s := range down {
+		s.stop()
+	}
+	q := c.Request(leaver.roster.Current(), relays+leaver.index, genesis.Member{})
+	q.Sign(leaver.key.Signer())
+	if err := up[1].validator.Request(t.Context(), q); err != nil {
+		t.Fatal(err)
+	}
+	from := up[1].height() + 2
+	for began := time.Now(); up[1].height() < from+4; time.Sleep(time.Second) {
+		if time.Since(began) > 20*time.Minute {
+			t.Fatal("the chain stands still")
+		}
+	}
+	for height := from; height < from+4; height++ {
+		lost := 0
+		for round, builder := range chain.Turns(up[1].roster.Current(), height) {
+			if builder < len(up) && c.hasSigned(up[1].index, step{int64(height), int32(round) + 1, cmtproto.PrecommitType}) {
+				lost++
+			}
+		}
+		c.mu.Lock()
+		took := c.heads[height].Date().Sub(c.heads[height-1].Date())
+		c.mu.Unlock()
+		if lost > 1 {
+			t.Errorf("at height %d, %d builders that are up lost their turns, and it took %v", height, lost, took)
+		}
+	}
+	left := func() bool { return up[1].roster.Current().Granting(q) != nil }
+	if left() {
+		t.Fatal("the leave was not voted down")
+	}
+	slow.Store(false)
+	c.await("the leave", left)
 }

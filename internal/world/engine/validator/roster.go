@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -28,6 +29,8 @@ const (
 type requests struct {
 	roster.Queue
 	tellings map[bool]*rate.Limiter // to the other builders, by whether a request is a quorum's
+
+	leaveTriedAt atomic.Uint64 // the height of the latest valid proposal that vacates a builder's seat
 }
 
 func newTellings(tick set.Cadence) map[bool]*rate.Limiter {
@@ -65,7 +68,24 @@ func (v *Validator) answerRequest(_ int, encoded []byte) ([]byte, error) {
 // nextRequests is for a block that is yet to be dated, so that the choice takes none of its time.
 func (v *Validator) nextRequests() []byte {
 	earliest := v.Now().Add(-v.Tick.Of(chain.MaxAge))
-	return roster.AppendRequests(nil, v.requests.NextBut(v.Roster.Current(), v.Network, earliest, v.needsLeaver)...)
+	return roster.AppendRequests(nil, v.requests.NextBut(v.Roster.Current(), v.Network, earliest, v.holdsBack)...)
+}
+
+// holdsBack reports whether a holder's request stays out of this builder's proposal. A leave gets one try at each height:
+// with a minority silent, one builder that lacks batches can vote it down, and would cost all the others their turns.
+func (v *Validator) holdsBack(q *roster.Request) bool {
+	return v.needsLeaver(q) || v.requests.leaveTriedAt.Load() > v.Tip().Height() && len(v.leavers(q)) > 0
+}
+
+// leavers lists the builders whose seats a request vacates.
+func (v *Validator) leavers(q *roster.Request) (builders []int) {
+	g := v.Roster.Current().Genesis()
+	for _, c := range q.Changes {
+		if !g.IsRelay(c.Node) && c.Member.Vacant() {
+			builders = append(builders, c.Node-len(g.Relays))
+		}
+	}
+	return builders
 }
 
 var errNeedsLeaver = errors.New("it lets a builder leave, which may have batches that this builder lacks")
@@ -75,10 +95,7 @@ var errNeedsLeaver = errors.New("it lets a builder leave, which may have batches
 // Invariant: a builder's own leave takes a quorum that need nothing more from it. Once it has left, nobody can fetch from it.
 // A quorum's request is never held back so, or a hostile builder could keep its seat by doling out batches.
 func (v *Validator) needsLeaver(q *roster.Request) bool {
-	g := v.Roster.Current().Genesis()
-	leaves := slices.ContainsFunc(q.Changes, func(c roster.Change) bool {
-		return !g.IsRelay(c.Node) && c.Member.Vacant() && c.Node != len(g.Relays)+v.Backbone.Self()
-	})
+	leaves := slices.ContainsFunc(v.leavers(q), func(builder int) bool { return builder != v.Backbone.Self() })
 	if !leaves || v.Missing(0) == 0 {
 		return false
 	}
@@ -86,10 +103,13 @@ func (v *Validator) needsLeaver(q *roster.Request) bool {
 	return h.Filling > 0 || h.Unanswered
 }
 
-// vetLeaves takes the requests of a block that is otherwise valid.
-func (v *Validator) vetLeaves(encoded []byte) error {
-	requests, err := roster.ParseRequests(encoded)
+// vetLeaves takes a block that is otherwise valid.
+func (v *Validator) vetLeaves(block chain.Block) error {
+	requests, err := roster.ParseRequests(block.Requests)
 	for _, q := range requests {
+		if len(v.leavers(q)) > 0 {
+			v.requests.leaveTriedAt.Store(block.Head.Height)
+		}
 		if v.needsLeaver(q) {
 			if byBuilders, _ := v.Roster.Current().Check(v.Network, q); !byBuilders {
 				return errNeedsLeaver

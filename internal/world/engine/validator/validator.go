@@ -280,7 +280,7 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 		b, err = v.retrieve(ctx, p.Head, false)
 	}
 	if err == nil && !p.Endorsed {
-		err = v.vetLeaves(p.Requests)
+		err = v.vetLeaves(p.Block)
 	}
 	if err != nil {
 		return err
