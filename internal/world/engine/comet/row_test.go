@@ -4,6 +4,7 @@ package comet
 
 import (
 	"context"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -113,6 +114,7 @@ func (r *row) useEveryTimeout(h *traitor, turn *cstypes.RoundState) {
 }
 
 func TestNoMinoritysTurnsOutlastADefaultLife(t *testing.T) {
+	debug.SetGCPercent(50) // the councils hold 3 GB, and with the tests' usual growth the process takes 16
 	for name, c := range map[string]struct {
 		builders int
 		interval time.Duration
