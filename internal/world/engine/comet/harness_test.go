@@ -52,6 +52,7 @@ type council struct {
 	seats    []*seat
 	sluggish atomic.Int64  // how much longer than it expects each proposal takes, as a Duration
 	eager    atomic.Int64  // and how much less
+	checking atomic.Int64  // and how long each builder's prover takes to check its proof
 	lag      time.Duration // of consensus streams, each way
 	// With witnessed, relays hear of each batch. Without, they know of none.
 	witnessed atomic.Bool
@@ -283,6 +284,7 @@ func (p seatProver) Verify(s set.Statement, pr proof.Proof) error {
 	if p.seat.unproven.Load() {
 		return errors.New("the prover is down")
 	}
+	time.Sleep(time.Duration(p.seat.checking.Load()))
 	return p.System.Verify(s, pr)
 }
 
@@ -470,8 +472,8 @@ func (c *council) redate(a proof.Aggregate, cutoff item.Time) proof.Aggregate {
 }
 
 // Segments implements validator.Pool.
-func (s *seat) Segments(context.Context, *chain.Settlement) ([]*set.Segment, error) {
-	return s.pool(), nil
+func (s *seat) Segments(ctx context.Context, _ *chain.Settlement) ([]*set.Segment, error) {
+	return s.pool(), ctx.Err()
 }
 
 // Finalized implements validator.Pool, and fails the test if the chain forks.

@@ -231,3 +231,18 @@ func TestTimeoutsBeginAnewAtASecondReturnToo(t *testing.T) {
 	g.restart(24)
 	knownbug.Expect(t, 767, !g.restart(48), "they stay as they have grown in 24 rounds")
 }
+
+// Were a slow check thrown away, a few would use up the height's budget, and the block would wait for a third of the turns.
+func TestABlockIsNotRefusedBecauseItsVotersOwnProversAreSlow(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.start()
+	c.checking.Store(int64(5 * chain.ProposeTimeout(c.Genesis, 0)))
+	c.advance(2, c.seats...)
+	height := int64(c.seats[0].height())
+	c.advance(2, c.seats...)
+	for _, s := range c.seats {
+		if c.hasSigned(s.index, step{height + 1, 1, cmtproto.PrevoteType}) {
+			t.Errorf("builder %d needed a second round", s.index)
+		}
+	}
+}

@@ -71,7 +71,7 @@ func (v *Validator) gather(ctx context.Context, p chain.Proposal) (set.Set, erro
 	if n := block.Settlement.Len(); n > v.Limits.Segments {
 		return set.Set{}, fmt.Errorf("%w: %d segments, at most %d", chain.ErrUnfit, n, v.Limits.Segments)
 	}
-	held, err := v.Pool.Segments(ctx, block.Settlement)
+	held, err := v.Pool.Segments(context.WithoutCancel(ctx), block.Settlement) // only a wait for others can run out of time
 	if err != nil {
 		return set.Set{}, err
 	}
