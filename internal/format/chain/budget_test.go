@@ -64,3 +64,24 @@ func TestNoNumberOfBuildersMakesAHaltOutlastADefaultLife(t *testing.T) {
 	waited := waitBehindRow(fixture.NewChain(1, 1, 10*time.Second).Genesis, 100, whole)
 	knownbug.Expect(t, 92, waited > chain.OutlivesHalts, "33 builders of 100 keep an item waiting for %v", waited)
 }
+
+// A voter can't tell an honest proposal whose segments are slow to come from one whose segments are kept back.
+func TestTheBudgetCostsNoRoundsWhileEveryProposalIsSlowToFetch(t *testing.T) {
+	const fetch = 11 * time.Second
+	g := fixture.NewChain(1, 1, 10*time.Second).Genesis
+	budget, without, with := chain.NewBudget(g, 40), 0, 0
+	for 2*chain.ProposeTimeout(g, without) < fetch {
+		without++
+	}
+	for ; ; with++ {
+		wait := 2 * chain.ProposeTimeout(g, budget.Growth(with, with))
+		if limit, limited := budget.Limit(with); limited {
+			wait = min(wait, limit)
+		}
+		if wait >= fetch {
+			break
+		}
+		budget.Spend(with, wait+chain.ProposeTimeout(g, with)/2)
+	}
+	knownbug.Expect(t, 1242, with > without, "round %d has the block, and with no budget round %d", with, without)
+}
