@@ -12,7 +12,7 @@ Until then the leaver is a full builder, and serves. A batch of which every buil
 
 **Not built.** The leaver could serve after it has left. That takes a new service for former keys, and the leaver can't tell when the others are done, since they no longer link to it.
 
-**Cost.** While over a third of the builders lack batches, the turn of any that proposes the leave is lost. A builder's own leave also waits while a lost batch may be at a builder that is down; a quorum can then `remove` the leaver.
+**Cost.** While over a third of the builders lack batches, or one does while a minority is down, [each height loses a round](bug-1240-a-leave-costs-every-turn.md). A builder's own leave also waits while a lost batch may be at a builder that is down; a quorum can then `remove` the leaver.
 
 **What is left.** A quorum's request is never held back, or a hostile builder could keep its seat by doling out batches. There only `roster submit` guards the batches: it does not succeed, and says to keep the folder.
 

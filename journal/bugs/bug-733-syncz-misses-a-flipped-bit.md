@@ -26,3 +26,6 @@ Meanwhile reading takes a fifth of the time: ten minutes for those 60 GB, by ari
 
 **A wipe by hand** still went by the plain probe. The guide's rule now asks for a fresh read, and `deploy/roll.sh --wait` waits for one. `TestTheGuidesStepBeforeAWipeByHandWaitsForAFreshRead` runs the guide's own command.
 What a plain probe can miss is an edge of the fault model.
+
+**A leave** went by no fresh read either. On real processes, one bit of a batch was flipped at all three builders that stay, and the relays' pieces were deleted. The fourth builder's leave was granted and `roster submit` succeeded, with the only good copy in the leaver's folder.
+The guide now asks for `deploy/roll.sh --wait` first. With that step, all three mended the batch from the leaver.
