@@ -23,9 +23,10 @@ An independent test, by a model, of the fixes of bugs 92, 977, 87 and 1131 at 37
 | it takes 5 s for a check | 22 s | 25 s |
 | every builder runs for 30 ms in each half second | 16 s | 10 s |
 | every builder's syncs take 2 s longer, for 50 s: items of 60 s that expired | 0 | 0 |
+| all that builders send takes 400 ms longer, for 50 s: likewise | 0 | 0 |
 | every builder's line has 3 Mbit/s, for 50 s: likewise | 0 | 0 |
 
-A builder that is killed or paused soon loses its connection, and such a turn was excused before. So the first row shows no gain. Both binaries miss the audit's bounds in the last two rows.
+A builder that is killed or paused soon loses its connection, and such a turn was excused before. So the first row shows no gain. With slow syncs or thin lines, both binaries miss the audit's bounds.
 
 **Lost folds.** A proxy before a real outside prover lost valid folds for 85 s, and answered invalid ones. A relay had its next proof 17 s after the fault, for 66 s in the control.
 With the fault at the only builder, a block was final after 37 s, for 88 s, and 26 items of 211 expired, for 113 of 297. The profiles `laptop` and `core`, with ticks of 1.5 and 3 s, got no copy while nothing was lost.
