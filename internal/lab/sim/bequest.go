@@ -35,7 +35,21 @@ func (p *process) bequeath(offer bequest.Offer) {
 		}
 	}
 	p.later(cmp.Or(offer.Appeal, bequestPatience), func() { end(offer.Failure()) })
-	if p.plan.Cut(p.node, heir.node, p.now) || p.plan.Cut(heir.node, p.node, p.now) {
+	cut := func() bool { return p.plan.Cut(p.node, heir.node, p.now) || p.plan.Cut(heir.node, p.node, p.now) }
+	// As in package p2p, an appeal outlasts its patience only while its bytes reach the heir's process.
+	sending := false
+	var look func()
+	look = func() {
+		if c := p.plan.Condition(heir.node, p.now); sending && !ended && !c.Killed && !c.Paused && !cut() {
+			p.later(time.Second, look)
+			return
+		}
+		end(bequest.Offered{Offer: offer, Failed: true, Stalled: true})
+	}
+	if offer.Appeal > wire.AppealPatience {
+		p.later(wire.AppealPatience, look)
+	}
+	if cut() {
 		return
 	}
 	handshakes := 1
@@ -51,6 +65,7 @@ func (p *process) bequeath(offer bequest.Offer) {
 		b, outcome := offer.Draw(reply)
 		if offer.Appeal > 0 && outcome.Bytes > 0 {
 			to.post(giver.actor, trip/2, func() {
+				sending = true
 				leaving = giver.uplink.carry(listed+outcome.Bytes, func() {
 					if ended || giver.process != p || giver.plan.Cut(giver.node, heir.node, giver.now) {
 						return

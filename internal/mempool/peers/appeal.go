@@ -48,7 +48,7 @@ func (t *Table) AppealTime() time.Duration {
 	if t.appeals.timedOut {
 		return wire.LongestAppeal
 	}
-	return wire.LongestAppeal / 2
+	return wire.AppealPatience / 2
 }
 
 // Appealed ends an appeal, however it went.

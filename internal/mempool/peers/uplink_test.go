@@ -178,7 +178,7 @@ func TestALineThatLosesALoneProofIsLeftToAnAppeal(t *testing.T) {
 func TestAnAppealThatRunsOutOfTimeOnAChokedLineIsFollowedAtOnceByALongerOne(t *testing.T) {
 	s := newSender()
 	s.run(40, everywhere)
-	for _, seconds := range []time.Duration{16, 32, 32, 32, 32} {
+	for _, seconds := range []time.Duration{16, 64, 64, 64, 64} {
 		if _, due := s.Appeal(); !due || s.AppealTime() != seconds*time.Second {
 			t.Fatalf("an appeal is due: %v, for %v; want %d s", due, s.AppealTime(), seconds)
 		}
@@ -195,7 +195,7 @@ func TestAnAppealThatRunsOutOfTimeOnAChokedLineIsFollowedAtOnceByALongerOne(t *t
 func TestAnAppealThatStallsOnAChokedLineIsFollowedAtOnceByOneAsLong(t *testing.T) {
 	s := newSender()
 	s.run(40, everywhere)
-	for _, seconds := range []time.Duration{16, 32} {
+	for _, seconds := range []time.Duration{16, 64} {
 		stopped, _ := s.Appeal()
 		s.run(8, everywhere)
 		s.Appealed(true)

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
 
 // ErrStalled ends an appeal that has left its line idle: the builder's machine has all that was sent, and the builder neither reads on nor answers.
+// It also ends one that has had wire.AppealPatience, and is not seen to fill its line.
 var ErrStalled = errors.New("the builder has stopped taking the appeal")
 
 const (
@@ -27,18 +30,23 @@ type flow struct {
 
 // stalls waits until a connection has left its line idle, or the context ends, and reports whether it was the former.
 //
-// Invariant: silence counts only with nothing in flight, and only on a connection whose own packets have queued.
+// Invariant: until wire.AppealPatience, silence counts only with nothing in flight, and only on a connection whose own packets have queued.
 // A proxy before the thin line acknowledges at once, and is then silent for as long as its buffers take to drain.
+// After that, only bytes that have come through a queue keep the call going. A dead machine takes none, and a slow reader's don't queue.
 func stalls(ctx context.Context, measure func() flow) bool {
 	looks := time.NewTicker(lookEvery)
 	defer looks.Stop()
 	var last flow
 	var longest time.Duration
-	for idle := 0; idle < idleLooks; {
+	patient := time.Now().Add(wire.AppealPatience)
+	for idle, unfilled := 0, 0; idle < idleLooks && (unfilled < idleLooks || time.Now().Before(patient)); {
 		now := measure()
 		longest = max(longest, now.recent)
 		if idle++; now.moved != last.moved || now.inFlight || longest-now.least < thinQueue {
 			idle = 0
+		}
+		if unfilled++; now.moved != last.moved && now.recent-now.least >= thinQueue {
+			unfilled = 0
 		}
 		last = now
 		select {
