@@ -87,7 +87,9 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		if err != nil {
 			return nil, nil, errors.Join(err, disk.Close())
 		}
-		r.tip = file
+		if r.tip = file; file.copied {
+			r.relay.DoubtDisk()
+		}
 		r.relay.Follower().Recall(tip)
 		file.tell(r.relay.Tally())
 		r.relay.Tally().RecallWitnessed(*n.firm.saved.Load())

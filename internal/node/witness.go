@@ -23,6 +23,7 @@ type tipFile struct {
 	writer  sync.WaitGroup
 	writing atomic.Bool
 	saved   atomic.Pointer[savedTip] // what is on the disk
+	copied  bool                     // its folder was found to be a copy at this start
 }
 
 // A savedTip is blank from a start that finds none, or a copy, until one is saved that was sealed after a start. No lost pledge can be above that.
@@ -91,11 +92,12 @@ func openTip(n *node) (*tipFile, *chain.Notice, error) {
 		blank, disputedAt, sureAt = true, 0, math.MaxUint64
 	}
 	birth := store.Birth(n.opts.FS, path)
-	if savedIn != 0 && birth != 0 && birth != savedIn || cell.Restored() {
+	copied := savedIn != 0 && birth != 0 && birth != savedIn || cell.Restored()
+	if copied {
 		n.log.Warn("this relay's folder is a copy, so it may have forgotten what it has witnessed")
 		blank, sureAt = true, math.MaxUint64
 	}
-	f := &tipFile{node: n, cell: cell}
+	f := &tipFile{node: n, cell: cell, copied: copied}
 	f.saved.Store(&savedTip{tip, blank, disputedAt, sureAt, birth})
 	return f, tip, nil
 }

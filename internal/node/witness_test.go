@@ -390,6 +390,34 @@ func TestAWitnessOnACopyOfItsFolderCannotVouchThatTheChainHasNothingMore(t *test
 	}
 }
 
+func TestARelayOnACopyOfItsFolderCountsTheClaimsThatItMayHaveForgotten(t *testing.T) {
+	j, backup := newJury(t), t.TempDir()
+	if store.Birth(vfs.Default, backup) == 0 {
+		t.Skip("this file system doesn't say when a folder was made")
+	}
+	j.awaitHeight(j.apis[1], 1)
+	j.awaitTicks(1, 6)
+	j.down(1)
+	if err := os.CopyFS(backup, os.DirFS(j.folder(1))); err != nil {
+		t.Fatal(err)
+	}
+	j.wipe(1)
+	if err := os.CopyFS(j.folder(1), os.DirFS(backup)); err != nil {
+		t.Fatal(err)
+	}
+	j.up(1)
+	j.awaitTicks(1, 16) // until its first checkpoint
+	j.down(1)
+	disk, recovered, err := store.OpenLog(vfs.Default, j.folder(1), j.Genesis.Network(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer disk.Close()
+	if recovered.Spent == 0 {
+		t.Error("the relay has its whole claim")
+	}
+}
+
 // A slowApp holds up the first block with items, once that has its votes.
 type slowApp struct {
 	chain.App

@@ -54,8 +54,9 @@ func (c *claimant) signsAsExcess(items int) bool {
 		bodies = append(bodies, fixture.Must(it.Encode()))
 	}
 	bundle := bundleOf(c.Stage, bodies...)
-	if bundle.Ack = core.AckLogged; sendBundle(c.t, c.Stage, bundle) != "" {
-		c.t.Fatal("the bundle was refused")
+	bundle.Ack = core.AckLogged
+	if code := sendBundle(c.t, c.Stage, bundle); code != "" {
+		c.t.Fatalf("a bundle of %d was refused: %s", items, code)
 	}
 	c.blocks(2)
 	story, _ := c.Relay(0).Story(bodies[0].ID())
@@ -140,5 +141,34 @@ func TestABuilderLearnsWhatWasDrawnWhileItWasCutOff(t *testing.T) {
 	s.Intercept = nil
 	if s.Pass(30 * time.Second); vouchesAtOnce(s) {
 		t.Error("the builder vouches at once for a relay that has drawn on its allowance at the others")
+	}
+}
+
+func TestARestartDoesNotGiveBackTheClaimThatWasLostWithADisk(t *testing.T) {
+	t.Parallel()
+	c := newClaimant(t)
+	c.bundlesOfLives(1)
+	c.signsAsExcess(1)
+	for range 2 {
+		c.blocks(30)
+		restart(c.Stage, 0)
+		if c.blocks(6); c.signsAsExcess(10) || !c.signsAsExcess(500) {
+			t.Fatal("the relay must claim room for 10 items, and not for 500")
+		}
+	}
+	if c.outlastClaims(); c.signsAsExcess(500) {
+		t.Error("the relay never has its claim back")
+	}
+}
+
+func TestAClaimCountsThoughItsSegmentExpiredWhileTheRelayWasDown(t *testing.T) {
+	t.Parallel()
+	c := newClaimant(t)
+	c.signsAsExcess(item.MaxBundle)
+	c.Kill(0)
+	c.blocks(300)
+	c.Start(0)
+	if c.blocks(6); c.signsAsExcess(50) || !c.signsAsExcess(500) {
+		t.Error("the relay must claim room for 50 further items, and not for 500")
 	}
 }

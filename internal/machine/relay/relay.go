@@ -213,6 +213,9 @@ func (r *Relay) Follower() *follower.Follower { return r.finality.Follower }
 // Tally says which batches are witnessed.
 func (r *Relay) Tally() *witness.Tally { return r.finality.Tally }
 
+// DoubtDisk is to be called at the start if the relay's folder is a copy.
+func (r *Relay) DoubtDisk() { r.outbox.DoubtDisk() }
+
 // Drain makes the relay refuse new items, and go on with the rest.
 func (r *Relay) Drain() { r.draining = true }
 

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
@@ -22,11 +20,8 @@ type exposure struct {
 	spent   []claim        // of those that have lately ended without a quorum's vouchers
 	load    int            // a weight that fades, which builders count too
 	fadedAt uint64         // in ticks
-	forgot  bool           // its disk was empty or damaged at its start
-}
-
-func newExposure(g *genesis.Genesis, disk core.Recovered) exposure {
-	return exposure{spent: []claim{{disk.Spent, uint64(bequest.ClaimTicks(g))}}, forgot: disk.Damage > 0}
+	before  int            // what its disk says that its former lives have spent
+	forgot  bool           // that disk was empty, damaged or a copy
 }
 
 // A claim is a weight for which the builders may have drawn on the allowance, and the last tick in which one that vouches may not know it.
@@ -55,11 +50,7 @@ func (o *Outbox) Delivers(items, bytes int) bool {
 
 // claimLeft is the weight that the relay may yet claim, apart from its load.
 func (o *Outbox) claimLeft() int {
-	x, left := &o.own.exposure, bequest.BaseClaim(o.mesh.Rated())
-	if o.young() {
-		left = bequest.YoungClaim(o.mesh.Rated())
-	}
-	left -= o.Spent()
+	x, left := &o.own.exposure, bequest.BaseClaim(o.mesh.Rated())-o.Spent()
 	x.unsure = slices.DeleteFunc(x.unsure, func(s *set.Segment) bool {
 		sure := o.owner.Vouchers(s) >= o.mesh.Roster().Builders()
 		if sure {
@@ -72,11 +63,20 @@ func (o *Outbox) claimLeft() int {
 	return left
 }
 
-// young reports whether claims may still count that the relay has lost with its disk.
-func (o *Outbox) young() bool {
-	x := &o.own.exposure
-	return x.forgot && o.mesh.Ticks() < uint64(bequest.ClaimTicks(o.cfg.Genesis))
+// spentBefore is the weight of its former lives' claims that may still count. If it has lost them with its disk, only a young claim is left.
+func (o *Outbox) spentBefore() int {
+	switch x, g := &o.own.exposure, o.mesh.Rated(); {
+	case o.mesh.Ticks() > uint64(bequest.ClaimTicks(g)):
+		return 0
+	case x.forgot:
+		return max(x.before, bequest.BaseClaim(g)-bequest.YoungClaim(g))
+	default:
+		return x.before
+	}
 }
+
+// DoubtDisk is for a relay whose folder is a copy, and so may lack its last claims.
+func (o *Outbox) DoubtDisk() { o.own.exposure.forgot = true }
 
 // judgeDisk is for each tick. A relay that began with its network is taken to be in its first life, or all of a network's first bundles would be excess.
 func (o *Outbox) judgeDisk() {
@@ -85,9 +85,10 @@ func (o *Outbox) judgeDisk() {
 	o.own.exposure.forgot = o.own.exposure.forgot || len(o.earlier) == 0 && chainAge > ran+item.MaxLifetime
 }
 
-// Spent is the weight of the claims that count though their segments have ended. A checkpoint keeps it.
-func (o *Outbox) Spent() (weight int) {
+// Spent is the weight of the claims that count though their segments have ended or are forgotten. A checkpoint keeps it.
+func (o *Outbox) Spent() int {
 	o.fadeExposure()
+	weight := o.spentBefore()
 	for _, c := range o.own.exposure.spent {
 		weight += c.weight
 	}
