@@ -24,6 +24,9 @@ func (n *node) bequeath(offer bequest.Offer) {
 	give := func(call p2p.Call) {
 		var err error
 		outcome := offer.Make(func(request []byte, carried proof.Proof) (answer []byte, _ error) {
+			if carried != nil && !n.opts.Genesis.IsRelay(n.self) {
+				n.post(bequest.Proving{Heir: offer.Heir})
+			}
 			answer, err = call(request, carried)
 			return answer, err
 		})

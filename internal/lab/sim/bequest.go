@@ -97,6 +97,9 @@ func (p *process) bequeath(offer bequest.Offer) {
 				finish()
 				return
 			}
+			if p.builder != nil {
+				p.do(func() { p.step(bequest.Proving{Heir: heir.node}) })
+			}
 			p.prove(heir.node, b.Proof, func() {
 				p.post(heir.actor, trip/2, func() { to.do(func() { to.step(bequest.Received{From: key, Bequest: b}) }) })
 				p.after(trip, finish)

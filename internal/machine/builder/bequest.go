@@ -49,6 +49,14 @@ func (b *Builder) inReach(builder genesis.Node) bool {
 	return p != nil && p.Live()
 }
 
+// proving has the heir miss an export, which the next one makes up for. The link would otherwise drop its proof, and the heir would have to ask.
+func (b *Builder) proving(e bequest.Proving) {
+	if p := b.mesh.Peers().Find(e.Heir); p != nil {
+		to, tick := b.exchange.partner(p), b.cfg.Genesis.Tick().Length()
+		to.nextProof = max(to.nextProof, b.mesh.Steady()-tick*3/4) + tick
+	}
+}
+
 func (b *Builder) offered(e bequest.Offered) {
 	if len(e.Assets) == 0 {
 		b.orphans.Owe(b.survey.Offered(e, b.mesh.Roster()))

@@ -151,6 +151,8 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 		b.expired.apply(e.Notice.Head)
 		b.finality.Finalized(e)
 		b.ration.spend(b.mesh.Rated(), b.mesh.Time(), e.Notice, b.orphans.Drop(e.Notice.Settlement.Settles))
+	case bequest.Proving:
+		b.proving(e)
 	case bequest.Offered:
 		b.offered(e)
 	case resubmit.Answered:

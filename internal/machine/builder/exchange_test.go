@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/export"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -83,6 +84,29 @@ func TestAnExportThatFollowsALateOneIsNotLost(t *testing.T) {
 	for i := range items {
 		if *due == 0 || !s.Covered(s.Body(i)) {
 			t.Errorf("item %d did not come; an export was held until %v", i, *due)
+		}
+	}
+}
+
+// The heir has nothing but exports to go by.
+func TestABequestTakesTheTurnOfOneExportWhichComesWithTheNext(t *testing.T) {
+	const giver, heir, ticks = 8, 9, 6
+	s, _ := heldExport(0)
+	for i := range 2 * ticks {
+		if i == ticks {
+			s.Nodes[giver].Effects = nil
+			s.Post(giver, bequest.Proving{Heir: heir})
+		}
+		s.Submit(0, s.Body(i))
+		s.Ticks(1)
+	}
+	if proofs := sentTo(s.Nodes[giver], heir, wire.KindProof); proofs != ticks-1 {
+		t.Errorf("%d proofs beside a bequest in %d ticks", proofs, ticks)
+	}
+	s.Ticks(3)
+	for i := range 2 * ticks {
+		if !s.Covered(s.Body(i)) {
+			t.Errorf("item %d did not come", i)
 		}
 	}
 }

@@ -53,3 +53,36 @@ func TestWordThatASegmentIsSecuredSpreadsBeforeAnyVoucher(t *testing.T) {
 		}
 	}
 }
+
+// Each tick brings a new segment whose voucher waits, and one heir lacks them all, and is asking about the first.
+func TestAskingAgainSendsNoBequestBeforeItsTurn(t *testing.T) {
+	const builders, slow, ticks = 4, 4, 24
+	n := fixture.NewChain(1, builders, 4*set.DefaultTick)
+	var offers []bequest.Offer
+	will := bequest.NewWill(core.Config{Genesis: n.Genesis, Self: 1}, func(e core.Effect) { offers = append(offers, e.(bequest.Offer)) })
+	var estate []bequest.Asset
+	calls, bequests, always := 0, 0, func(genesis.Seat) bool { return true }
+	for tick := range ticks {
+		segments := []*set.Segment{n.Segment(fixture.Tick+set.Tick(tick), 0, tick)}
+		will.Vouchable(segments, always, always)
+		estate, offers = bequest.Under(estate, n.Aggregate(segments...).Input(), segments), nil
+		will.Tick(estate, roster.New(n.Genesis))
+		for _, offer := range offers {
+			var answer bequest.Answer
+			for i := range offer.Assets {
+				if answer.Room.Add(i); offer.Heir == slow && i > 0 {
+					answer.Lacking.Add(i)
+				} else {
+					answer.Asking.Add(i)
+				}
+			}
+			_, outcome := offer.Draw(answer)
+			if will.Offered(outcome); offer.Heir == slow {
+				calls, bequests = calls+1, bequests+min(1, outcome.Bytes)
+			}
+		}
+	}
+	if calls <= ticks/2 || bequests == 0 || bequests > ticks/4 {
+		t.Errorf("in %d ticks the heir had %d calls, and %d bequests", ticks, calls, bequests)
+	}
+}
