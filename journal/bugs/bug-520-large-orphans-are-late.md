@@ -125,9 +125,13 @@ Three simulated runs have the same figures for `replicated` as before: cuts of 9
 **Still a loss,** since hostile nodes choose how long the item waits:
 
 - The relay loses its disk while the chain has under 120 s of blocks. `TestInANewNetworkNoLivesOfATwinLeaveItsBundleInThatQueue` is expected to fail.
-- It loses its disk three times in 430 s, which passes the room for young claims. Or it starts on a disk that lacks its last claims, and shows no damage: an old copy, or one on which those segments expired while it was down. By reading.
+- It loses its disk three times in 430 s, which passes the room for young claims. Or it starts on a disk that lacks its last claims, and shows no damage: an old copy that does not show, or one that is restarted again before its first checkpoint, 6 s after its start. By reading.
 - Its one honest voucher restarts, and vouches before a quorum has answered its survey. Or hostile builders make up that quorum, and no more than a third of the builders report the debt. Both need an allowance that was spent over seven minutes before. By reading.
 
 **Only late** are the first three rows of the first table: each has a bound that hostile nodes can't move, though that bound is over two blocks.
 
 **Tests.** `TestNoLivesOfATwinLeaveItsBundleInAQueueOfHostileRelays`, and the same with 400 in the long tier, take the twin's bundles from a relay that loses its disk. `claim_test.go` has each of the three rules alone.
+
+**Two more gaps, since closed,** were found by [an independent test](../reviews/review-of-claims-appeals-and-calls.md). A relay that had lost its disk got a whole claim back at its next restart, and one whose folder showed itself to be a copy had a whole claim at once.
+What a relay may have forgotten now counts as spent, so the checkpoint keeps it. Each restart begins its 430 s again.
+The tests are `TestARestartDoesNotGiveBackTheClaimThatWasLostWithADisk` and `TestARelayOnACopyOfItsFolderCountsTheClaimsThatItMayHaveForgotten`.

@@ -10,7 +10,7 @@
 
 **Left to try.** The late requests were not traced. A builder could tell the others unasked when a segment is secured.
 
-**Expected failure:** `open/seed-56016-a-gateway-returns`. `a-gateway-returns-among-hostile-builders` showed it too, until [calls' proofs took turns](../proofs-in-calls.md). That is chance and no fix: of its seeds 1 to 5, two showed the bug before, and another does now.
+**Expected failures:** `open/seed-56016-a-gateway-returns` and `open/a-gateway-returns-among-hostile-builders`. The second passed by chance for a while, after [calls' proofs took turns](../proofs-in-calls.md).
 
-**That scenario fails again, and has no mark,** since relays [ask one question](../one-question.md). Simulated, with seeds 1 to 5, the share of `unconfirmed` was 0.8, 2.2, 0.4, 0.0 and 0.2% before, and is 2.1, 1.3, 3.3, 0.0 and 0.4%. Five seeds don't tell chance from a small cost.
+**It has failed again** since relays [ask one question](../one-question.md). Simulated, with seeds 1 to 5, the share of `unconfirmed` was 0.8, 2.2, 0.4, 0.0 and 0.2% before, and is 2.1, 1.3, 3.3, 0.0 and 0.4%. Five seeds don't tell chance from a small cost.
 With seed 3, the gateway's first segments after it turned ready had enough vouchers 1.4 to 2 s after their rows began, and those vouchers cleared every item, so no answer waited for a fate. Asking for no fates of its inherited items changed nothing.

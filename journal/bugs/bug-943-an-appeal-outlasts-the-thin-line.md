@@ -37,7 +37,7 @@ If the line stays thin, the stopped builder's kernel goes on taking bytes, and t
 
 ## The cap
 
-An appeal now has 16 s, and then 32 s, however many have run out of time. A builder waits no longer for one either, so a hostile relay holds its room for 32 s in place of 120.
+An appeal was first capped at 32 s, however many had run out of time, and a builder waited no longer for one either.
 The cap is what an item of 60 s can waste: delivery takes 3 s and two blocks 20, which leaves 37. So the wait no longer grows with the fault, and the bug is only lateness.
 
 **What it gives up** is lines that need over 32 s for a handshake and a proof. This is `an-appeal-needs-more-time` with other lines and lives, simulated once each. Of 37 items, 25 are pending when the line falls.
@@ -54,4 +54,21 @@ A real appeal once got only 45 kbit/s of a line of 120 ([bug 770](bug-770-a-line
 
 **Wrong guess:** that a third call, of 64 s, comes too late for any item. It saved those of 110 s in the third row.
 
-**Test.** `TestAnAppealThatRunsOutOfTimeOnAChokedLineIsFollowedAtOnceByALongerOne` now wants no call over 32 s.
+## A call that fills its line goes on
+
+Those 25 items were a new loss. A second call may now last 64 s, but it ends from 32 s on unless bytes have come through a queue in the last 4 s (`p2p.stalls`).
+A dead machine takes no bytes, a slow reader's don't queue, and a proxy or macOS shows none, so each of those still has 32 s. The simulator goes on while the call is on the line and its builder runs.
+
+| simulated, lives of 110 s | expired with the cap alone | now |
+| --- | --- | --- |
+| 30, 35, 40 and 45 kbit/s | 25 | 0 |
+| 20 and 25 | 25 | 25 |
+
+**Real processes** under `tc`, one run each, say little, since most handshakes fail on such lines. At 100 kbit/s nothing expired with either rule. At 80, nothing did with the cap alone, and 26 items did with this rule, in a run whose first seven calls got no handshake.
+At 40 and 60 both lost all that was pending, which is [bug 770](bug-770-a-line-too-thin-for-one-proof.md). One call at 60 went on for its 64 s.
+
+**Not chosen:** calls of 16, 32 and then 64 s. A dead builder would hold the third for all its time.
+
+**Left.** Behind a TCP proxy, and on macOS, a line that needs over 32 s is still given up. A hostile builder that delays its acknowledgements can pose as a thin line, and hold the relay for 64 s. Both are by reading.
+
+**Tests.** `regressions/an-appeal-fills-its-line`, and `TestAnAppealStallsOnlyIfItLeavesItsThinLineIdle` for the calls that end at 32 s.
