@@ -52,8 +52,7 @@ func (b *Builder) inReach(builder genesis.Node) bool {
 // proving has the heir miss an export, which the next one makes up for. The link would otherwise drop its proof, and the heir would have to ask.
 func (b *Builder) proving(e bequest.Proving) {
 	if p := b.mesh.Peers().Find(e.Heir); p != nil {
-		to, tick := b.exchange.partner(p), b.cfg.Genesis.Tick().Length()
-		to.nextProof = max(to.nextProof, b.mesh.Steady()-tick*3/4) + tick
+		b.exchange.takeTurn(p)
 	}
 }
 

@@ -310,19 +310,23 @@ func (x *exchange) prove(e fold.Extract, to ...*peers.Peer) {
 	x.mesh.Emit(e.Task(core.LaneSpare, x.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{to, a} }))
 }
 
-// send keeps each peer's proofs a tick apart on average. One may be three quarters of a tick sooner than an earlier one would have it,
+// takeTurn keeps a peer's proofs a tick apart on average. One may be three quarters of a tick sooner than an earlier one would have it,
 // since an aligned builder's cut varies.
+func (x *exchange) takeTurn(p *peers.Peer) {
+	to, tick := x.partner(p), x.cfg.Genesis.Tick().Length()
+	to.nextProof = max(to.nextProof, x.mesh.Steady()-tick*3/4) + tick
+}
+
 func (x *exchange) send(to []*peers.Peer, a proof.Aggregate) {
 	var heard []*peers.Peer
-	tick, now := x.cfg.Genesis.Tick().Length(), x.mesh.Steady()
 	for _, p := range to {
-		partner := x.partner(p)
-		if partner.proving = false; p.Heard() {
-			partner.nextProof, heard = max(partner.nextProof, now-tick*3/4)+tick, append(heard, p)
+		if x.partner(p).proving = false; p.Heard() {
+			x.takeTurn(p)
+			heard = append(heard, p)
 			x.backfill.Sent(p, a.Set)
 		}
 	}
-	x.line.add(now, heard, a)
+	x.line.add(x.mesh.Steady(), heard, a)
 }
 
 // returnColumn gives a feed that has lost its disk its own segments back. Its peers would, unless they are all hostile.
