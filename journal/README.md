@@ -157,6 +157,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-copies-vouchers-and-marks](reviews/review-of-copies-vouchers-and-marks.md), [review-of-fates-forks-and-operators-tools](reviews/review-of-fates-forks-and-operators-tools.md), [review-of-first-clocks-turns-and-restores](reviews/review-of-first-clocks-turns-and-restores.md), [review-of-handing-on-and-older-fixes](reviews/review-of-handing-on-and-older-fixes.md), [review-of-lost-folds-and-lag](reviews/review-of-lost-folds-and-lag.md), [review-of-stored-votes-and-deals](reviews/review-of-stored-votes-and-deals.md), [review-of-vouchers-twins-and-thin-lines](reviews/review-of-vouchers-twins-and-thin-lines.md) | Could others break the fixes that followed d87160f? |
 | [review-from-outside-of-bundles](reviews/review-from-outside-of-bundles.md) | Do the promises hold for bundles, by what clients were told while nodes failed? |
 | [review-of-the-word-and-attestations](reviews/review-of-the-word-and-attestations.md) | Could others break the operator's word, attestations or the example page? |
+| [review-of-claims-appeals-and-calls](reviews/review-of-claims-appeals-and-calls.md) | Could others break a relay's claims, its appeals, or promise 4 for calls? |
 | [review-of-the-call-that-pays](reviews/review-of-the-call-that-pays.md) | Could others make the call that pays, the new defaults or the follower answer wrongly? |
 | [review-of-budgets-and-leaves](reviews/review-of-budgets-and-leaves.md) | Could others break the budget for turns, the copies of lost folds, the verdict on a distant expiry or a held leave? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
