@@ -1,4 +1,4 @@
-"""The timetables and scripts that are expected to fail, until a bug in the README's known issues is mended.
+"""The timetables and scripts that are expected to fail, until a bug in docs/known-issues.md is mended.
 
 A scenario is its bug's trigger. A mark is how one kind of miss begins as it is printed, with the most of them that it excuses.
 Only a Grave one covers a loss or a wrong answer: see marks.py. A new cap is twice what was seen, rounded up to one digit,

@@ -1,6 +1,6 @@
 // Package knownbug marks the tests of bugs that are still open. Such a test is run like any
 // other, and must fail in the way that its mark says: if it passes, or fails in another way,
-// so does CI. Each number is that of a line in the README's known issues.
+// so does CI. Each number is that of a row in docs/known-issues.md.
 package knownbug
 
 import "fmt"
@@ -24,5 +24,5 @@ func Expect(t T, number int, broken bool, format string, args ...any) {
 }
 
 func gone(number int) error {
-	return fmt.Errorf("bug %d did not show; if it is fixed, remove this mark and its line in the README", number)
+	return fmt.Errorf("bug %d did not show; if it is fixed, remove this mark and its row in docs/known-issues.md", number)
 }
