@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -72,7 +73,7 @@ func (a *audit) listAims() {
 	aim("nothing apart", "late pairs", float64(latePairs), 0)
 	aim("nothing apart", "late answers", float64(lateAnswers), 0)
 	aim("nothing apart", "items that stayed refused, in percent", 100*float64(r.Refused+r.Unanswered)/float64(max(r.Sent, 1)), 100*ratedRefusals)
-	aim("consensus", "copies of what was decided", r.Consensus.Copies, 4)
+	aim("consensus", "copies of what was decided", cmp.Or(r.Consensus.Copies, Infinite), 4) // what was not counted is not met
 	aim("consensus", "MB/s, over any 10 s", max(r.Consensus.In.Max, r.Consensus.Out.Max)/1e6, 4)
 	aim("a relay in shards", "the mean relay's cores", r.RelayCores.Mean, 0.10)
 	aim("a relay in shards", "MB/s into the mean relay", r.RelayIn.Mean/1e6, relayIn)

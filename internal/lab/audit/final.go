@@ -30,9 +30,11 @@ func (a *audit) timeFinals() {
 		if e.defect != scenario.Valid || !a.plan.Followed(item) {
 			continue
 		}
-		if whole.add(since(e.intended, e.heard)); e.heard == never || e.included == never {
+		if e.heard == never || e.included == never { // a wallet's word counts only for an item that a batch has
+			whole.add(never)
 			continue
 		}
+		whole.add(e.heard - e.intended)
 		reached := e.intended
 		for stage, end := range [...]record.Time{a.coveredByHalf(item), dates[e.height], e.included, e.witnessed, e.heard} {
 			end = min(max(end, reached), e.heard) // so the stages add up, though a batch may be dated ahead, or take an item that few builders had

@@ -33,11 +33,15 @@ func (r *Result) broke(what string) bool {
 	return slices.ContainsFunc(r.Violations, func(v Violation) bool { return v.What == what })
 }
 
-const finalBounds = "[expect]\nfinal_p50_ms = 1500\nfinal_p99_ms = 2500"
+func includedAll(t *testing.T) *run {
+	r := flawless(t, "2s", "[expect]\nfinal_p50_ms = 1500\nfinal_p99_ms = 2500")
+	r.seal(1, 42*second, r.sends...)
+	return r
+}
 
 func TestTheTimeToFinalIsHeldToAScenariosBounds(t *testing.T) {
 	for after, want := range map[record.Time][2]bool{1500: {false, false}, 1501: {true, false}, 2501: {true, true}} {
-		got := flawless(t, "2s", finalBounds).hearAll(after).audited()
+		got := includedAll(t).hearAll(after).audited()
 		if got.FinalMs.P50 != float64(after) || [2]bool{got.broke("final_p50_ms"), got.broke("final_p99_ms")} != want {
 			t.Errorf("wallets heard after %v, and the audit has %+v and %v", after, got.FinalMs, got.Violations)
 		}
@@ -48,10 +52,16 @@ func TestTheTimeToFinalIsHeldToAScenariosBounds(t *testing.T) {
 }
 
 func TestAWalletThatNeverHearsCountsAsInfinite(t *testing.T) {
-	r := flawless(t, "2s", finalBounds).hearAll(second)
+	r := includedAll(t).hearAll(second)
 	r.Finals = r.Finals[1:]
 	if got := r.audited(); got.FinalMs.Max != Infinite || got.FinalUnheard != 1 || !got.broke("final_p99_ms") {
 		t.Errorf("the audit has %+v, %d unheard, and %v", got.FinalMs, got.FinalUnheard, got.Violations)
+	}
+}
+
+func TestAWalletsWordCountsOnlyForAnItemThatABatchHas(t *testing.T) {
+	if got := flawless(t, "2s").hearAll(second).audited(); got.FinalMs.P50 != Infinite {
+		t.Errorf("the audit has %+v", got.FinalMs)
 	}
 }
 
@@ -105,7 +115,7 @@ func TestEachAimOfTheFourthTargetCanBeMissedAlone(t *testing.T) {
 	} {
 		r := fourthTarget(t)
 		for i := range r.Samples {
-			r.Samples[i].In = 0.78e6
+			r.Samples[i].In, r.Samples[i].Chain = 0.78e6, record.ChainBytes{In: 1, Decided: 1}
 		}
 		for _, c := range r.Coverage {
 			for i := range c.Times {
