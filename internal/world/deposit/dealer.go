@@ -38,8 +38,9 @@ type Dealer struct {
 	withdrawing chan struct{}
 	// unchecked is set by each new stream, since its relay may have been away, or lost its disk; and when
 	// one takes pieces again that had refused some, as it does on the same stream while its disk is full; and when a height is passed over.
-	unchecked atomic.Bool
-	lookedAt  time.Time // when the last round of mending began
+	unchecked  atomic.Bool
+	lookedAt   time.Time // when the last round of mending began
+	lookedOver []*holder // the group then
 
 	mu     sync.Mutex
 	newest uint64            // that it has dealt

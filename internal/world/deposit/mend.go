@@ -11,7 +11,7 @@ import (
 )
 
 // A deal is content with half of a group, and what a builder remembers of the rest goes with its life.
-// So it goes by what relays have: whenever it reaches one anew, each is given every piece that it lacks and has room for.
+// So it goes by what relays have: whenever it reaches one anew, or one leaves, each is given every piece that it lacks and has room for.
 // All are asked, since a batch is cut otherwise once the group has changed, and pieces of two cuts don't go together.
 
 // lookEvery is how long relays go unasked, as they would in a halt, and how long one waits whose last round failed.
@@ -21,12 +21,12 @@ const lookEvery = 30 * time.Second
 // batch after another, newest first, until it reports that no relay takes older ones.
 // A round that is only a look asks all for the newest, and goes on with those that have failed since their last.
 func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file []byte) (more bool) {
-	look := !d.unchecked.Swap(false)
+	round := d.holders()
+	look := !d.unchecked.Swap(false) && slices.Equal(round, d.lookedOver)
 	if look && time.Since(d.lookedAt) < lookEvery {
 		return nil
 	}
-	d.lookedAt = time.Now()
-	round := d.holders()
+	d.lookedAt, d.lookedOver = time.Now(), round
 	settled := slices.DeleteFunc(slices.Clone(round), func(h *holder) bool { return h.owed.Swap(false) || !look })
 	mayRecut := d.recutting(d.holders())
 	return func(ctx context.Context, height uint64, notice, file []byte) bool {

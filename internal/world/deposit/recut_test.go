@@ -2,6 +2,7 @@ package deposit
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -32,6 +33,28 @@ func TestABatchThatWasCutBeforeRelaysJoinedIsFound(t *testing.T) {
 		founders.Close()
 		if below := grown.Below(b.t.Context(), 9); below != 1 {
 			b.t.Errorf("it finds height %d", below)
+		}
+	})
+}
+
+// No new stream tells of a leave, and those that stay have the newest batch in its new cut.
+func TestOldBatchesAreCutAgainWhenRelaysLeave(t *testing.T) {
+	inBank(t, func(b *bank) {
+		var left atomic.Bool
+		seated := func(r genesis.Node) bool { return r < 4 || r < relays && !left.Load() }
+		d := NewDealer(network.Genesis, dealerNode, plug{b, dealerNode}, seated)
+		defer d.Close()
+		b.deal(d, 1, 1000)
+		b.mend(d, 2, 1000)
+		left.Store(true)
+		for relay := 4; relay < relays; relay++ {
+			b.stop(relay)
+		}
+		b.mend(d, 3, 1000)
+		for height := range uint64(3) {
+			if !b.returns(height+1, 1000) {
+				b.t.Errorf("every relay of the group is up, and they can't rebuild batch %d", height+1)
+			}
 		}
 	})
 }
