@@ -67,6 +67,8 @@ class Speaker:
         require(state < 256, "a clock has no such state")
         for field in (reader.int, reader.uint, reader.flag, reader.flag, reader.flag, reader.uint):
             field()
+        if state & 8:
+            reader.int()
         if state & 16:
             skip_mark(reader)
         witnessing(reader)

@@ -61,7 +61,7 @@ class Beat(NamedTuple):
     time: int
     echo: int
     held: int
-    sure: int  # 2 is added if it is anchored, 4 if it is surveying, and 8 if it is fresh
+    sure: int  # 2 is added if it is anchored, and 4 if it is surveying
     lead: int
     offers: int
     wanted: bool
@@ -76,6 +76,9 @@ class Beat(NamedTuple):
     def read(cls, message):
         r = Reader(message[1:])
         fields = [field() for field in (r.int, r.int, r.int, r.uint, r.int, r.uint, r.flag, r.flag, r.flag, r.uint)]
+        if fields[3] & 8:  # a forged Beat names no time since which its clock has run
+            fields[3] -= 8
+            r.int()
         start = r.at
         witnessing(r)
         return cls(*fields, r.data[start:r.at], (r.int(), r.uint(), r.uint(), r.flag(), r.uint(), r.uint()) if r.flag() else (), r.data[r.at:])

@@ -223,7 +223,7 @@ type Watch struct {
 	Since    item.Time // from when its time has gone by the steady clock alone
 	Anchored bool      // since then it has seen a batch that cleared all up to its date, by that time, or its peers vouch for it
 	Unbacked bool      // some builder doesn't vouch for that time, and no quorum does
-	Shared   bool      // the builders that it hears have all kept their times since their tips' dates, so they have seen as much pass
+	Shared   item.Time // the latest Since among the builders that it hears, so each has seen as much pass; 0 if it can't tell
 }
 
 // Stride is how far a head may move the cleared time on by the dates alone. A proposer that kept silent would make items wait as long.
@@ -246,10 +246,8 @@ func (w Watch) paced(tip Head, date item.Time) item.Time {
 
 // Cleared is the one that a proposer gives the head after the tip.
 func (w Watch) Cleared(tip Head, date item.Time) item.Time {
-	at := w.steady(tip, date)
-	if !w.Shared {
-		at = min(at, w.paced(tip, date))
-	}
+	byOthers := Watch{Since: cmp.Or(w.Shared, date)}.steady(tip, date)
+	at := min(w.steady(tip, date), max(byOthers, w.paced(tip, date)))
 	if tip.Height == 0 || !w.Unbacked && w.sure(tip, date) || tip.catchesUp(at, date) {
 		return date
 	}

@@ -121,7 +121,6 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Held:       time.Duration(held),
 		Sure:       clock&clockSure != 0,
 		Anchored:   clock&clockAnchored != 0,
-		Fresh:      clock&clockFresh != 0,
 		Surveying:  clock&surveying != 0,
 		Shedding:   clock&shedding != 0,
 		Starved:    clock&starved != 0,
@@ -132,6 +131,11 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Subscribed: r.Bool(),
 		Stranded:   r.Bool(),
 		Height:     r.Uint(),
+	}
+	if clock&clockFresh != 0 {
+		if m.Since = item.Time(r.Int()); m.Since == 0 {
+			r.Failf("a clock is fresh, and names no time")
+		}
 	}
 	if clock&hasApplied != 0 {
 		m.Applied = new(readMark(r))

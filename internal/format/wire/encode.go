@@ -134,7 +134,7 @@ func (m *Beat) encode(w *codec.Writer) {
 	if m.Anchored {
 		clock |= clockAnchored
 	}
-	if m.Fresh {
+	if m.Since != 0 {
 		clock |= clockFresh
 	}
 	if m.Shedding {
@@ -159,6 +159,9 @@ func (m *Beat) encode(w *codec.Writer) {
 	w.Bool(m.Subscribed)
 	w.Bool(m.Stranded)
 	w.Uint(m.Height)
+	if m.Since != 0 {
+		w.Int(int64(m.Since))
+	}
 	if m.Applied != nil {
 		m.Applied.encode(w)
 	}

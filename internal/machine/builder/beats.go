@@ -14,11 +14,13 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 	beat.Aligns = b.schedule.aligned
 	if !p.IsRelay() {
 		beat.Shedding, beat.Starved = b.relief.shed > 0, b.relief.wantsEveryExport()
-		beat.Feeds, beat.Fresh = b.feeds, true
+		watch := b.Watch()
+		beat.Feeds, beat.Since = b.feeds, watch.Since
 		if tip := b.mesh.Chain().Tip(); tip != nil {
-			watch := b.Watch()
 			beat.Anchored = watch.Vouches(tip.Head, beat.Time)
-			beat.Fresh = tip.Head.Date().Sub(watch.Since) < b.cfg.Genesis.Tick().Length() // Since moves as the clock slews
+			if tip.Head.Date().Sub(watch.Since) >= b.cfg.Genesis.Tick().Length() { // Since moves as the clock slews
+				beat.Since = 0
+			}
 		}
 		return
 	}

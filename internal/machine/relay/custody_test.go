@@ -848,6 +848,25 @@ func TestAHaltSoonAfterAnOutagePutsNoExpiryOffFurther(t *testing.T) {
 	s.seconds(2)
 }
 
+// Builders that have lost their disks can wait long for a relay. They all see that time pass, though each has seen another share of it.
+func TestAWaitForTheFirstBlockAfterAnOutagePutsNoExpiryOffFurther(t *testing.T) {
+	const outage, apart = 5 * time.Second, 10 * time.Second
+	s := newTimed(4, 4)
+	voter := s.Genesis.Nodes() - 1
+	skewAll(s.Stage, outage)
+	s.restartAll()
+	s.Ticks(int(apart / s.Genesis.Tick().Length()))
+	s.Kill(voter)
+	s.Start(voter)
+	s.tellBuilders()
+	s.needsVote(t, voter)
+	s.Ticks(60)
+	s.seconds(2)
+	if behind := s.ledger.Tip().Date().Sub(s.ledger.Tip().Cleared()); behind < outage+apart || behind > outage+apart+5*time.Second {
+		t.Errorf("the last builder was back %v after the outage began, and expiries are closed %v late", outage+apart, behind)
+	}
+}
+
 // A builder that restarts late in the others' trial of their time takes their word, so that they need not wait for its own.
 func TestTheTrialOfATimeEndsForAllBuildersTogether(t *testing.T) {
 	s := newTimed(4, 4)

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/clock"
-	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -189,8 +188,19 @@ func (m *Mesh) Watch() chain.Watch {
 	return chain.Watch{
 		Stride: m.stride, Since: m.clock.At(m.clock.SetAt()),
 		Anchored: m.anchored() || m.anchors.builders > m.clock.SetAt(), Unbacked: m.ticks < m.anchors.backedBy,
-		Shared: !slices.ContainsFunc(m.peers.Linked(), func(p *peers.Peer) bool { return !p.IsRelay() && p.Beat != nil && p.Beat.Fresh }),
+		Shared: m.sharedSince(),
 	}
+}
+
+// sharedSince leaves each other builder a tick, since its Since moves as its clock slews.
+func (m *Mesh) sharedSince() item.Time {
+	since := m.clock.At(m.clock.SetAt())
+	for _, p := range m.peers.Linked() {
+		if !p.IsRelay() && p.Beat != nil && p.Beat.Since != 0 {
+			since = max(since, min(p.Beat.Since, m.Time()).Add(m.cadence.Length()))
+		}
+	}
+	return since
 }
 
 func (m *Mesh) anchored() bool {
