@@ -536,6 +536,8 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1210](bugs/bug-1210-two-names-one-item.md) | equal payments that stated one nonce became one item | closed |
 | [1211](bugs/bug-1211-the-call-that-pays-misreports.md) | the call that pays said "not paid", or "paid", falsely | closed |
 | [1212](bugs/bug-1212-the-follower-begins-with-a-gap.md) | the follower missed payments before its stream opened | closed |
+| [1220](bugs/bug-1220-pieces-leave-with-their-relays.md) | old batches were not cut again when relays left | closed |
+| [1221](bugs/bug-1221-final-waits-for-each-old-batch.md) | after the builders lose their disks, `final` waits for each old batch in turn | open |
 | [1240](bugs/bug-1240-a-leave-costs-every-turn.md) | a leave that was voted down cost every proposer its turn | closed |
 | [1241](bugs/bug-1241-a-slow-check-is-thrown-away.md) | a slow check was thrown away, and spent the budget | closed |
 | [1242](bugs/bug-1242-slow-rounds-spend-the-budget.md) | slow honest rounds spend the budget for turns | open |

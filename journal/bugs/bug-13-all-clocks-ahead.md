@@ -80,7 +80,10 @@ That showed one more fault. A relay with a slow clock took a batch to bear it ou
 A proposer asked for a stride at most, in case a voter had only just started. Builders now say in their beats whether they have started since their newest batch, and if none has, it asks for all that it has seen pass.
 Voters allow what they did before, so a liar can only bring the old delay back, or fail a round. `TestAHaltSoonAfterAnOutagePutsNoExpiryOffFurther` failed before.
 On real processes and busy cores, that case then had no lag. With three builders wiped before the cut, it was 12 s after it.
-A halt in which some builder restarts still counts as an outage, until the two minutes are over.
+
+**The wait for the first block** counted as an outage too, though every builder saw it pass. In the outside check's `one-witness-wiped`, `expired` was 57 s late, of which 29 s were such a wait, and 201 to 274 stories had not ended when the run did.
+A Beat now says since when its builder has kept its time, in place of whether that is after the newest batch. A proposer asks for what has passed since the latest such time, less a tick. Voters allow what they did before.
+In two runs every story then ended, about 32 s after its expiry. `TestAWaitForTheFirstBlockAfterAnOutagePutsNoExpiryOffFurther` fails without it. The time from the last batch that survives until the last builder is back still counts.
 
 **A change to the roster** that a falsely dated block granted was in force for relays only from that date. A block with no requests now has an empty amendment if its date has fallen back from the last one's, and that brings in all before it, 12 ticks later.
 `TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended` failed before. It costs one more certificate at every node.

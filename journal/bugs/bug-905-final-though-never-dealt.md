@@ -67,9 +67,9 @@ While no builder can deal, relays drop no segment until it expires, so near the 
 That looks like chance, but the patch would need those marks changed, so it was not kept. The random searches were not run with it.
 
 **Under faults,** on real processes and four cores, `tidewater forks` passed on four seeds, on three with `--relays` and on three with `--hostile`. Twelve of fourteen disk scripts of the outside check broke only what their marks allow, though three of those had too few cores for a verdict on lateness.
-`stale-relay-first` leaves stories `undecided` for over 12 ticks, with the fix and without it.
+`stale-relay-first` leaves stories `undecided` for over 12 ticks, with the fix and without it: [bug 1221](bug-1221-final-waits-for-each-old-batch.md).
 
-**`one-witness-wiped` now exceeds its mark,** which was left as it is. Five relays of six are cut off for 26 s, the builders are wiped, and the chain then stands for 28 s, by [bug 100](bug-100-most-relays-away.md). Items live 40 to 50 s.
+**`one-witness-wiped` exceeded its mark,** which [a review](../reviews/review-of-the-deal-before-the-notice.md#the-outside-check) then replaced. Five relays of six are cut off for 26 s, the builders are wiped, and the chain then stands for 28 s, by [bug 100](bug-100-most-relays-away.md). Items live 40 to 50 s.
 
 | | included | in a batch that nobody could fetch | barred | expired in the halt | stories still `undecided` at the end |
 | --- | --- | --- | --- | --- | --- |
@@ -97,7 +97,8 @@ Otherwise the story waits for the batch, or for a proof from a census or a searc
 ## What is left
 
 Every honest builder that has a decided batch loses its disk before the batch is final, no pieces can rebuild the batch, and some node still shows the commit. The chain gives the batch up. Its items are in no batch that anybody has, though their relays kept them, and their stories stay `undecided`.
-That node is a hostile builder, or a relay to which one has shown the notice. By reading, it can also be an honest builder that kept the commit and never had the batch, or a relay that kept the notice while the pieces were lost.
+That node is a hostile builder, or a relay to which one has shown the notice. It can also be an honest relay that kept the notice while the pieces were lost. On real processes, with three relays of six away, the builder and two other relays were wiped, and 20 `replicated` items of the sixth stayed `undecided`.
+By reading, it can be an honest builder that kept the commit and never had the batch, too.
 The last test above has the expected failure. A hostile builder that kept the batch can also give the relay a proof of inclusion, and the story then says `included`, truly, of a batch that no honest builder serves.
 
 **No rule for relays closes this.** Say that a relay took a notice only with the word of over a third of the builders that the batch is dealt. That costs a tick more. But the hostile builder needs no relay: it shows the commit to the wiped builders itself, and they must take a quorum's commit.

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
@@ -71,4 +72,39 @@ func TestPiecesThatFailToComeHoldTheChainUpOnlyOnce(t *testing.T) {
 			t.Errorf("five batches that no relay has took %v, and one takes %v", took, holdOut/2)
 		}
 	})
+}
+
+// Remnants are pieces that show in a survey, and are too few to rebuild anything.
+type remnants struct{ *group }
+
+func (remnants) Withdraw(context.Context, uint64, func(_, _ []byte) bool) (notice, file []byte) {
+	return nil, nil
+}
+
+func TestTheWaitForLostBatchesBeforeANewDealDoesNotGrowWithTheirNumber(t *testing.T) {
+	var waits []time.Duration
+	for _, lost := range []int{1, tipHeight - 2} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin()
+			r.v.Deposits = remnants{r.group(r.chain[1 : lost+1]...)}
+			r.silence(5) // as a spare seat is
+			r.store(t, r.chain[lost+1:]...)
+			for _, d := range r.chain[1 : lost+1] {
+				if err := r.v.putNotice(r.notice(d)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			r.v.Witnessed = func() uint64 { return tipHeight - 1 }
+			r.restart()
+			began := time.Now()
+			defer r.run(t)()
+			for r.v.Dealt() < tipHeight {
+				if time.Sleep(time.Second); time.Since(began) > 10*time.Minute {
+					t.Fatalf("with %d batches lost, nothing is dealt again", lost)
+				}
+			}
+			waits = append(waits, time.Since(began))
+		})
+	}
+	knownbug.Expect(t, 1221, waits[1] > waits[0]+gapTime, "a deal waits %v for one lost batch, and %v for %d", waits[0], waits[1], tipHeight-2)
 }
