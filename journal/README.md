@@ -159,6 +159,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-the-word-and-attestations](reviews/review-of-the-word-and-attestations.md) | Could others break the operator's word, attestations or the example page? |
 | [review-of-claims-appeals-and-calls](reviews/review-of-claims-appeals-and-calls.md) | Could others break a relay's claims, its appeals, or promise 4 for calls? |
 | [review-of-the-call-that-pays](reviews/review-of-the-call-that-pays.md) | Could others make the call that pays, the new defaults or the follower answer wrongly? |
+| [review-of-the-deal-before-the-notice](reviews/review-of-the-deal-before-the-notice.md) | Could others get `included` for a lost batch, lose an item or stall `final`, now that the deal comes first? |
 | [review-of-budgets-and-leaves](reviews/review-of-budgets-and-leaves.md) | Could others break the budget for turns, the copies of lost folds, the verdict on a distant expiry or a held leave? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
 | [changed-tests](reviews/changed-tests.md), [changed-tests-of-the-corrections](reviews/changed-tests-of-the-corrections.md), [changed-tests-of-the-later-corrections](reviews/changed-tests-of-the-later-corrections.md), [changed-tests-of-the-replicas](reviews/changed-tests-of-the-replicas.md), [changed-judges](reviews/changed-judges.md), [changed-tests-of-the-seam](reviews/changed-tests-of-the-seam.md), [changed-tests-of-fates-and-order](reviews/changed-tests-of-fates-and-order.md), [changed-tests-of-the-last-fixes](reviews/changed-tests-of-the-last-fixes.md) | Is each test that was changed as strict as it was? |
