@@ -14,10 +14,11 @@ A model that wrote none of it tested the work on bugs 520, 118 and 943, and on [
 
 - **A relay's lives,** on real processes: 4 relays and 4 builders, with bundles of up to 400 items at one relay and of up to 3 at another. Both were killed, wiped twice and restored, beside a dead builder, a paused one and three halts.
   Each accepted item was included once, of 42,105. No request was `unconfirmed` outside a halt, and none was refused as busy. In the halt after a wipe, half of the large bundles' items were `unconfirmed`. The control had none in that halt, and a third or more in the other two.
-  That run's twin never turned ready. The outside check's `bundles-at-twins`, `twins-beside-rivals` and `bundles-at-a-removed-relay` broke no promise, and only the last has a cut.
+  After the mending all of 45,135 were included once. One bundle of ten was then `unconfirmed` while a builder was paused, at the restored relay, which now has a young claim. That was not traced.
+  The runs' twin never turned ready. The outside check's `bundles-at-twins`, `twins-beside-rivals` and `bundles-at-a-removed-relay` broke no promise, and only the last has a cut.
 - **Folders** of 5d0383a8 and of format 2, each with 45 accepted items of which 35 were pending, opened on real processes. All were included once. Whether those checkpoints ended with a tick was not looked at: a unit test has that case.
 - **A healthy network sends no bequest:** simulated with 240 relays and 20 builders, its only calls were the surveys.
-- **`sharded-hostile-builders`** at a quarter of its size, cut at 30 s, passed before the mending: p99 2.13 against 1.86. Neither heat was run at full size.
+- **`sharded-hostile-builders`** at a quarter of its size, cut at 30 s, passes: its p99 was 2.13, and is 2.01, against the control's 1.86. Neither heat was run at full size.
 - **A lost export or patch loses no item,** by reading. An asker keeps a builder's announcement until it has the cell, and asks again, of all who have it. Patches from one builder wait while its backlog of bequests takes every turn.
 - **Bug 118's refusal** was only read, and run in its own test.
 
