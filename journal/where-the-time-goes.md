@@ -167,8 +167,8 @@ So the median is 1.4 times the least, and the p99 1.8 times. The aim for the p99
 
 - **Consensus's gossip is the burst on the wire.** A builder took in up to 43 copies of what was decided, and 52 with 1 s blocks. The flood peaks half a second after every builder has the proposal, so most of it is parts that nobody needs any more, and votes.
 - **The pieces are a small part.** Their syncs are blamed for under 1% of the slow pairs. While they flow alone, exports lose time on the wire a quarter to a third as often as at the flood's peak.
-- **The collector is a suspect that we had ranked last.** A block sets it off at every builder at once, and over half of the waits for a loop or the export's wire are inside a collection. The trace shows that they coincide, and not that one causes the other.
-- **Not explained:** why segments miss their export from 1.5 to 2.25 s, just after the block is applied. It is 9% of the slow pairs around blocks, and loses 560 ms.
+- **The collector stops a builder's loop when a thread has lost its core,** and hardly otherwise. A block sets it off at every builder at once, by [allocating 1.1 GB](#what-a-block-computes-and-allocates).
+- **Segments miss their export because senders [pause for the flood](#why-segments-miss-their-export), a second too late.** It is 9% of the slow pairs around blocks, and loses 560 ms.
 
 **In the mean, the gap is folding.** The relay's fold and the export's folds take 169 ms, where 22 would do if all but the last input had been folded beforehand. That is four fifths of the distance from the least.
 
@@ -185,11 +185,118 @@ Medians and p99s in ms, at the wallets of 18,778 items, all of which heard it.
 | to the wallet | 1,094; 1,437 | 1,118; 1,474 |
 | **all** | **13,946; 19,738** | **6,547; 8,494** |
 
-With 1 s blocks the longest stage is the wait for a batch. Blocks came 1.4 s apart, and not 1 s, since a proposal took 0.4 s to make. With 10 s blocks they came 10.8 s apart.
+With 1 s blocks the longest stage is the wait for a batch. Blocks came 1.4 s apart, and not 1 s. With 10 s blocks they came 10.8 s apart, [for the same reason](#why-blocks-come-late).
 The deal takes 2.0 s with 10 s blocks and 0.24 s with 1 s blocks, and relays now hear of the batch only after it. No control ran, so what that order costs here is not measured.
+
+## What a block costs
+
+No change below is in the product. [One patch](results/block-cost-trials.patch) has the switches and the counters of these trials, chosen by the variable `TRIAL`. Each trial ran once.
+
+### Why segments miss their export
+
+The cause is [`Peer.Pause`](full-lines.md), which spares a full line. One beat that waited 150 ms, and longer than the beat before, makes a sender leave out its next proof.
+Consensus's flood holds up beats for about half a second. The sender learns that from the echo in the peer's next beat, and acts at its own next export. So it withholds a proof about a second later, from a line that is free again.
+At full size the flood ran from 0.5 to 1.5 s, and segments missed their export from 1.5 to 2.25 s. That the block was applied in between is a coincidence.
+
+- **For a later export or a patch:** a builder withheld its export (`exchange.serve`). The trace blames the sender, whose own machine may be well, so this does not go with stolen time.
+- **For a later proof:** a relay withheld its proof from its builder (`Publisher.offer`).
+- **For the mesh, with no direct way** is probably the same pause, when the mesh came first. No trial separated it.
+
+`Pause` has a guard: if most links show a queue, nobody is singled out. But a builder's hundred feeds outvote its 39 builders, so the guard fails in the flood.
+
+These are simulated: the first 24 s of `sharded-10s.toml` on 160 machines of 8 cores, with two blocks under load. The simulator's flood begins as a block is applied. All four runs are void, with 28 or 29% of the pairs apart.
+Waits are in ticks, of the pairs that were judged. The second block came at about 16 s.
+
+| each by itself | exports paused | feeds' proofs paused | pairs over 2 ticks | p99 | p99 of seconds 17; 19; 21 | p99 with nothing apart |
+| --- | --- | --- | --- | --- | --- | --- |
+| unchanged | 781 | 71 | 9.1% | 2.83 | 3.51; 3.22; 2.84 | 4.64 |
+| nobody pauses | 0 | 0 | 6.9% | 2.59 | 2.72; 3.11; 2.31 | 4.50 |
+| [a builder's guard counts only builders](results/pause-counts-builders.patch) | 296 | 71 | 6.7% | 2.59 | 3.17; 2.31; 2.16 | 4.58 |
+| **the flood takes no line and no CPU** | **3** | **1** | **2.9%** | **2.21** | 2.41; 2.25; 2.16 | 4.47 |
+
+Unchanged, 738 of the 781 copies were withheld from 1 to 2 s after the flood began. 604 were withheld for a single late beat, and 539 by a builder that withheld the same export from 15 or more.
+With pauses the median was still 1.5 ticks six seconds after the block, and without them 1.39. We did not find what lingers.
+
+**A held loop does the same,** since a beat is timed when the loop takes it. On real processes, with 32 relays, 8 builders and the `free` prover, two builders' loops slept 300 ms at each block of 5 s.
+Then 63 exports and 45 feeds' proofs were paused in 50 s, against 3 and 1 with no sleep. The longest wait for a later export was 512 ms, against 114 with no sleep, and 213 with the sleep and no pauses.
+The p99 did not move with the pauses (1.65 ticks with them, 1.67 without). So small a network has other quick ways.
+
+**The pause can't just go.** These are the violations in simulated runs on thin lines, for seeds 1 to 4.
+
+| | `a-builder-too-thin-for-the-exports` | `a-heal-fills-thin-lines` |
+| --- | --- | --- |
+| unchanged | 0, 0, 1, 0 | 0, 0, 0, 0 |
+| nobody pauses | 82, 116, 76, 92 | 14, 36, 139, 0 |
+| [only after two late beats, or one that waited a tick](results/pause-after-two-beats.patch); not run at full size | 4, 2, 1, 0 | 0, 0, 0, 0 |
+| a builder's guard counts only builders | 0, 2, 1, 0 | 0, 0, 0, 0 |
+
+So send a block once: that removes the pauses, and nearly all of the simulated rise. The guard's one line gains a third as much, but its new failure on seed 2 must be understood first.
+
+### What a block computes and allocates
+
+These are from the profiles of three builders in the run at full size, for each 200,000 items, which are a file of 60 MB. CPU is of 4.65 such blocks at each builder, and allocation of 3.6. The last column is reasoned, and not tried.
+
+| | CPU, ms | allocated, MB | what would do |
+| --- | --- | --- | --- |
+| consensus's gossip and polling | 720 | 590 | A tenth. Each part is copied about four times for each peer, in encoding and decoding. |
+| vetting: finding the segments | 65 | 7 | The same, but in a few calls on the loop. It makes one for each row, about 350. |
+| vetting: the draft | 250 | 47 | One look in the ledger for each item is needed. |
+| vetting: making the file | 140 | 67 | No buffer: write the bodies from the pool. |
+| vetting: opening that file again | 190 | 54 | None, if a builder trusts its own encoder. That gives up a check. |
+| vetting: writing the file | 125 | 0 | The same. |
+| applying: the ledger | 105 | 21 | The same. |
+| applying: dropping segments, from the pool on the loop and from the announcements | 120 | 29 | About half. Each segment's row is searched for, and its check hashed, again. |
+| the index of items | 380 | 32 | The same, but later and slowly. |
+| dealing | 320 | 180 | 110 MB or a kept buffer: the file is read back from the disk. |
+| the disk's review, which reads a whole file every 10 s | 70 | 67 | A small buffer. |
+| the rest | 125 | 34 | |
+| **all** | **2,600** | **1,130** | |
+
+All else at a builder allocates 115 MB/s, a quarter of it peers' proofs. Its live heap is 630 MB, and its budget 1,300. So a block's garbage can't fit, and every builder collects within the same second. The collector takes 530 ms of CPU from one block to the next.
+
+**The fall in idle time is as much the flood as the vetting.** From 0.25 to 1.25 s, user time rises by 10 points of the machine, and the kernel's by 11. Vetting is 0.77 core-seconds, or 10 points.
+Vetting and the collector each spread over all the cores, beside the export's folds.
+
+### Does the collector hold up the loop?
+
+Not by its work: in the profiles, the loop spent under 20 ms helping it, in 180 s. But each cycle stops all threads twice, and **a stop lasts until the slowest thread has come to it.**
+On real processes, a call on the loop was due every 5 ms, and we timed how late it ran.
+
+| 4 small builders, and a collection every 2 s | cycles | those in which the loop waited over 50 ms | such waits outside a cycle |
+| --- | --- | --- | --- |
+| healthy | 75 | 0 | 0 |
+| one idle thread is frozen for 100 ms in every 200, as if its core were stolen | 74 | 19 | 1 |
+
+Those waits were as long as the cycle's first stop, by the runtime's own count. So the collector turns one thread's loss into the whole builder's.
+The run at full size agrees. Between blocks, 65% of the far builder's slow waits for its loop were in a collection, but only 18% of the slow folds, though both were all at robbed machines. Around blocks it was 78% and 35%. No stop was timed there.
+
+With blocks of 200,000 items, on 16 relays and 2 builders, we also moved the collection to 6 s after each block. Each builder held 1.5 million extra objects, for the segments that so few relays don't make.
+Each row is of eight windows of 2 s. The 4 cores were overloaded, and both runs missed their bounds on time, so this is rough.
+
+| the loop's longest wait, ms | the median window | the worst |
+| --- | --- | --- |
+| neither | 21 | 41 |
+| a collection alone | 19 | 61 |
+| a block alone | 57 | 151 |
+| both, as the product has it | 95 | 318 |
+
+So a block holds up the loop by itself, and a collection beside it makes that about twice as long. To move the collection needs room for all of a block's garbage, so allocate less first. Gossip is half of it.
+
+### Why blocks come late
+
+`untilNextBlock` counts the interval from the last block's date, and only then does the proposer begin. But a block is dated for when its making should end. So every interval has one making added to it.
+
+| the making, ms | choosing segments | the fold | allowed for the draft | all |
+| --- | --- | --- | --- | --- |
+| 10 s blocks | 290 | 400, by subtraction | 150 | 840 |
+| 1 s blocks | about 40 | about 320 | 20 | 400 |
+
+To begin early by the draft's allowance alone would gain 150 of the 840 ms, and 20 of the 400. [A patch](results/blocks-on-time.patch) counts the interval from when the last block was due, and takes off half an interval at most.
+On real processes, with 4 builders, 1 s blocks and 350 ms planted in the making, blocks came 1,350 ms apart without it and 1,000 with it. It has not been run with faults.
 
 ## Wrong guesses
 
+- **That dropping a block's segments makes others miss their export.** The simulator drops them too, and with no flood it pauses 3 exports in place of 781.
 - **That the path which an item took says why it was late.** When another way overtakes a stalled link, that link is on no path.
   The tables now follow the direct way of a pair that came by the mesh, as far as that way had come.
 - **That the longest phase is the cause.** A third of the pairs behind a stalled wire were blamed on the wait for other feeds. A proof that is 120 ms late loses a whole tick to a missed slot. Both now pass the blame on.
