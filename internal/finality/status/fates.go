@@ -23,6 +23,8 @@ const (
 	hedges = 3
 	// maxRemembered final fates, and up to as many again, take 3 MB.
 	maxRemembered = 1 << 14
+	// maxPinned final fates take 6 MB.
+	maxPinned = 1 << 16
 )
 
 // fates is how a relay answers clients about any items, whoever accepted those.
@@ -41,6 +43,7 @@ type fates struct {
 
 	// Builders witness a batch at different moments, so the next to be asked may not know yet what the last have said.
 	remembered, older map[item.ID]chain.Fate
+	pinned            map[item.ID]chain.Fate // see pin
 }
 
 type call struct {
@@ -89,7 +92,9 @@ func (t *Tracker) knownFate(id item.ID) chain.Fate {
 	return chain.Fate{}
 }
 
-func (f *fates) recall(id item.ID) chain.Fate { return cmp.Or(f.remembered[id], f.older[id]) }
+func (f *fates) recall(id item.ID) chain.Fate {
+	return cmp.Or(f.pinned[id], f.remembered[id], f.older[id])
+}
 
 func (f *fates) remember(id item.ID, fate chain.Fate) {
 	if f.remembered == nil || len(f.remembered) == maxRemembered {

@@ -68,6 +68,7 @@ func (t *Tracker) pursue() {
 		p.unvouched.left, p.doubted = p.doubted, slices.DeleteFunc(slices.Clone(t.stories.open), func(s *story) bool { return !s.inDoubt() })
 	}
 	if t.follower.Ticks()%lookTicks == 0 {
+		maps.DeleteFunc(t.fates.pinned, func(_ item.ID, f chain.Fate) bool { return t.closed(f.Expiry) })
 		for _, d := range t.stories.wantedDoubts() {
 			p.awaited.add(chain.Question(d))
 		}

@@ -112,6 +112,21 @@ func (t *Tracker) finalFate(id item.ID) (_ core.Story, told bool) {
 	return core.Story{ID: id, State: core.StateIncluded, Final: true, Height: fate.Height, Expiry: fate.Expiry, Replicated: true}, true
 }
 
+// pin must succeed before a client hears a finalFate as a story. Anybody's questions can push a fate out of the relay's memory,
+// and a copy of the item would then be pending. So the fate stays for as long as a copy can come.
+func (t *Tracker) pin(ending core.Story) *core.Refusal {
+	switch f := &t.fates; {
+	case t.closed(ending.Expiry) || f.pinned[ending.ID].Told():
+	case len(f.pinned) == maxPinned:
+		return errTooManyPinned
+	default:
+		f.pinned[ending.ID] = f.recall(ending.ID)
+	}
+	return nil
+}
+
+var errTooManyPinned = core.Refuse(core.CodeNotReady, "this relay has lately told as many of other relays' stories as it can keep; ask /v1/fates, or a builder")
+
 // endByFate ends any story of an item by that. It begins none, since strangers can ask about anything.
 func (t *Tracker) endByFate(id item.ID) {
 	if ending, told := t.finalFate(id); told {

@@ -38,7 +38,9 @@ func (t *Tracker) RulesOut(expiry item.Time) *core.Refusal {
 func (t *Tracker) Receipt(id item.ID) (r boundary.Receipt) {
 	s := t.stories.byID[id]
 	if s == nil {
-		r.Story, _ = t.finalFate(id)
+		if ending, told := t.finalFate(id); told {
+			r.Story, r.Withheld = ending, t.pin(ending)
+		}
 		return r
 	}
 	if s.inDoubt() {

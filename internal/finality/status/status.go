@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/finality"
 	"github.com/tidewater-chain/tidewater/internal/finality/follower"
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -50,8 +51,9 @@ func New(cfg core.Config, client *finality.Client, written []core.Story) *Tracke
 	t := &Tracker{
 		cadence: cfg.Genesis.Tick(), interval: cfg.Genesis.BlockInterval(), seat: cfg.Genesis.Seat(cfg.Self), mempool: client.Mempool, follower: client.Follower, tally: client.Tally,
 		stories: newStories(), recovering: true,
+		fates: fates{waiting: fair.NewQueue[*call](maxWaiting), pinned: make(map[item.ID]chain.Fate)},
 	}
-	t.heard, t.earlier, t.fates.waiting = make(map[item.ID]word), make(map[set.Name]bool), fair.NewQueue[*call](maxWaiting)
+	t.heard, t.earlier = make(map[item.ID]word), make(map[set.Name]bool)
 	if t.judge = (byChain{t}); cfg.Genesis.BlockInterval() == 0 {
 		t.judge = byClock{t}
 	}

@@ -29,7 +29,9 @@ func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refu
 	ending, told := t.finalFate(id)
 	switch s, elsewhere := t.stories.byID[id], t.lately(id); {
 	case s == nil && told:
-		return ending, true, nil
+		if refusal = t.pin(ending); refusal == nil {
+			return ending, true, nil
+		}
 	case s == nil && (!t.remembers || t.recovering): // peers may yet bring it back
 		refusal = core.ErrCatchingUp
 	case s == nil && elsewhere.Finding == follower.Absent && elsewhere.Fate.Outcome == chain.Pending: // it has no segment, since this relay doesn't carry it

@@ -124,3 +124,79 @@ func TestAnItemThatTheLastBatchHasFromAnotherRelayIsNotPendingThroughAHalt(t *te
 		}
 	}
 }
+
+// askAboutNothing has a stranger ask relay 0 about items that nobody has sent, and that have expired.
+func (s *saga) askAboutNothing(thousands int) {
+	for call := range thousands {
+		questions := make([]chain.Question, 1000)
+		for i := range questions {
+			questions[i] = chain.Question{ID: item.ID{byte(call), byte(i >> 8), byte(i)}, Expiry: fixture.Now}
+		}
+		s.Post(0, core.AskFates{Questions: questions})
+		s.Ticks(1)
+	}
+}
+
+func TestNoFloodOfFatesTakesBackTheEndingOfAnothersItem(t *testing.T) {
+	for how, hear := range map[string]func(*saga, item.Body) core.Story{
+		"asked for": func(s *saga, body item.Body) core.Story {
+			_, story := s.hear(body, 2)
+			return story
+		},
+		"sent again": func(s *saga, body item.Body) core.Story {
+			s.wantFate(0, about(body), chain.Final, body.Expiry())
+			return s.resend(body).Story()
+		},
+	} {
+		s := inTwoShards(t)
+		body := s.includedElsewhere()
+		told := hear(s, body)
+		s.askAboutNothing(40)
+		if a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{body}, Ack: core.AckLogged}); !told.Final || a.Story() != told {
+			t.Errorf("of an item that was %s it said %+v, and then %+v, %v", how, told, a.Story(), a.Refusal)
+		}
+	}
+}
+
+func TestARelayTellsNoMoreEndingsOfOthersLiveItemsThanItCanKeep(t *testing.T) {
+	t.Parallel()
+	n := fixture.NewChain(3, 1, time.Second)
+	n.Genesis.Shards, n.Genesis.RatedItemsPerS = 2, 20_000
+	s := sagaOf(t, n)
+	s.blocks(8)
+	var ids []item.ID
+	for it := lasting(s.Stage, item.MaxLifetime-time.Second).Decode(); len(ids) < 66_000; s.Ticks(1) {
+		bodies := make([]item.Body, item.MaxBundle)
+		for i := range bodies {
+			it.Nonce++
+			bodies[i] = fixture.Must(it.Encode())
+		}
+		ids = append(ids, item.IDs(bodies)...)
+		s.Post(1, core.Submitted{Request: it.Nonce, Bodies: bodies, Proof: s.Prover.VouchAll(item.IDs(bodies)), Ack: core.AckLogged})
+	}
+	s.blocks(12)
+	untold := func(ids []item.ID) (count int) {
+		for some := range slices.Chunk(ids, chain.MaxQuestions) {
+			for _, id := range some {
+				_, _, _ = s.Relay(0).Tell(id)
+			}
+			s.Ticks(1)
+			for _, id := range some {
+				if story, _, refusal := s.Relay(0).Tell(id); refusal != nil {
+					count++
+				} else if !story.Final || story.Height != s.included[id] {
+					t.Fatalf("of an item in batch %d it says %+v", s.included[id], story)
+				}
+			}
+		}
+		return count
+	}
+	if count := untold(ids); count != len(ids)-1<<16 {
+		t.Errorf("it refuses %d of %d", count, len(ids))
+	}
+	s.blocks(60)
+	later := s.includedElsewhere()
+	if count := untold([]item.ID{ids[len(ids)-1], later.ID()}); count > 0 {
+		t.Errorf("once those have expired, it refuses %d", count)
+	}
+}
