@@ -27,9 +27,6 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// currentFor leaves other builders one of the six ticks, in which to count a batch's witnesses.
-const currentFor set.Ticks = 5
-
 // chainSeat is a builder's seat on the chain: a validator and its engine, on
 // goroutines of their own. It is the validator's Pool.
 type chainSeat struct {
@@ -171,7 +168,7 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	c.curtain.raise(c.feed, c.servable(tally.Witnessed().Height()))
 	at := c.builder.Time(now)
 	age := at.Sub(max(tally.CurrentAsOf(at), at.Add(-time.Hour)))
-	c.currentUntil.Store(int64(now.Steady - age + c.opts.Genesis.Tick().Of(currentFor)))
+	c.currentUntil.Store(int64(now.Steady - age + c.opts.Genesis.Tick().Of(chain.CurrentFor)))
 }
 
 // rivalWitnessed reports whether the branch that the builder has leapt to is witnessed, as the firm batch is.

@@ -140,16 +140,19 @@ func (t *Tracker) Checked(segment *set.Segment, n boundary.Novelty) {
 	if t.earlier[segment.Name()] {
 		n.Level, n.Likely, n.Sure = 0, 0, 0
 	}
+	early := t.isEarly(segment)
 	var open []chain.Question
 	for position, id := range segment.EachID() {
 		s, group := t.stories.byID[id], chain.GroupOf(position, segment.Len())
 		if s == nil || s.Final {
 			continue
 		}
-		repeated := n.Repeated&group != 0
+		repeated, cleared := n.Repeated&group != 0, n.Sure&group != 0 && s.doubt.undecided()
 		switch s.suspect = repeated || n.Passed&group == 0; {
 		case repeated:
-		case n.Sure&group != 0 && s.doubt.undecided():
+		case cleared && early:
+			s.doubt, s.suspect = unlikely, true
+		case cleared:
 			s.doubt = none
 		case s.doubt == blind && (n.Likely&group != 0 || n.Level&group != 0 && n.Height <= s.through):
 			s.doubt = unlikely
@@ -157,10 +160,16 @@ func (t *Tracker) Checked(segment *set.Segment, n boundary.Novelty) {
 		if !repeated && n.Likely&group != 0 {
 			s.through = max(s.through, n.Height)
 		}
-		if repeated || s.doubt == blind {
+		if repeated || s.doubt == blind || cleared && early {
 			open = append(open, s.question())
 		}
 	}
 	t.askOwn(open[:min(len(open), maxWaiting/2)]) // pursuit sees to any more
 	t.askBuilders()
+}
+
+// isEarly reports whether a builder may have checked a segment by what it knew before the relay's start. Then only a quorum's fates clear an item.
+func (t *Tracker) isEarly(segment *set.Segment) bool {
+	started := t.mempool.Time().Add(t.startedAt - t.mempool.Steady())
+	return t.cadence.Start(segment.Name().Tick) < started.Add(t.cadence.Of(chain.CurrentFor+1)) // a segment may be named a tick ahead
 }

@@ -22,6 +22,9 @@ const (
 	Depths
 )
 
+// CurrentFor is how long a builder takes itself to have caught up, after it last knew so. It leaves other builders one of the six ticks, in which to count a batch's witnesses.
+const CurrentFor set.Ticks = 5
+
 // GroupOf is the bit that stands for an item of a segment. Neighbours share one only if the segment has over 64.
 func GroupOf(position, items int) uint64 { return 1 << (position * 64 / max(64, items)) }
 

@@ -196,3 +196,48 @@ func TestTheVouchersOfAnEarlierLifeClearNoItem(t *testing.T) {
 		t.Errorf("it calls an item of batch %d pending", s.included[body.ID()])
 	}
 }
+
+// Half of the builders vouch that the item is new: a liar, and one that missed its batch and doesn't yet know that it is behind.
+func TestNoVoucherClearsAnItemByWhatItsBuilderKnewBeforeTheRelaysStart(t *testing.T) {
+	const liar, behind = sagaBuilder + 2, sagaBuilder + 3
+	s, old := sagaOf(t, fixture.NewChain(3, 4, time.Second).With(fixture.Dated)), new(chaintest.Records)
+	s.Kill(behind)
+	s.Nodes[behind].Records = old
+	s.Start(behind)
+	s.hide(liar)
+	old.Batches, s.deaf = slices.Clone(s.Records.Batches), behind
+	_, last, _ := old.Span()
+	hide, wiped := s.Intercept, false
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		send, _ := hide(from, e).(core.Send)
+		switch m := send.Message.(type) {
+		case *wire.Beat:
+			if beat := *m; send.Peer == behind || send.Peer == 0 && wiped {
+				beat.Height = min(beat.Height, last)
+				return core.Send{Peer: send.Peer, Message: &beat}
+			}
+		case *wire.NoticePull:
+			if m.Height > last && (from == behind || from == 0 && wiped) {
+				return nil
+			}
+		case *wire.Vouchers:
+			if send.Peer == 0 && wiped {
+				return core.Send{Peer: 0, Message: &wire.Vouchers{List: slices.DeleteFunc(slices.Clone(m.List), func(v wire.Voucher) bool { return v.Builder < liar })}}
+			}
+		}
+		return e
+	}
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, body)
+	if _, story := s.hear(body, 6); !story.Final {
+		t.Fatalf("the story is %+v", story)
+	}
+	s.Kill(0)
+	s.Nodes[0].Disk, wiped = core.Recovered{}, true
+	s.starve(new(wire.Verdict))
+	s.Start(0)
+	s.Ticks(3)
+	if a, _ := send(t, s.Stage, core.Submitted{Bodies: []item.Body{body}}); a.Refusal != nil || s.callsPending(body) {
+		t.Errorf("to an item that it told as included the answer is %+v, %v", a.Story(), a.Refusal)
+	}
+}

@@ -26,6 +26,7 @@ type saga struct {
 	unsaved  bool // only relay 0 can save notices
 
 	unrecorded bool // the builder's records take no more batches
+	deaf       int  // a builder that hears of no more batches, or 0
 }
 
 const sagaBuilder = 3
@@ -64,7 +65,9 @@ func (s *saga) finalize(a proof.Aggregate) {
 	}
 	census := s.ledger.Apply(d.Head, d.Batch)
 	for builder := sagaBuilder; builder < len(s.Nodes); builder++ {
-		s.Post(builder, core.Finalized{Notice: n, Census: census})
+		if builder != s.deaf {
+			s.Post(builder, core.Finalized{Notice: n, Census: census})
+		}
 	}
 }
 
