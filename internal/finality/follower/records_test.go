@@ -78,3 +78,20 @@ func TestARecountWaitsForEvidenceOnceForEachPeer(t *testing.T) {
 		t.Errorf("it waited for %d", ahead)
 	}
 }
+
+// Its records take themselves for current, as they do while the keeper applies a batch whose notice has come.
+func TestABuildersCheckClearsNoItemWhileItKnowsOfABatchThatItLacks(t *testing.T) {
+	town, segment := newTown(), network.Segment(fixture.Tick, 0, 1)
+	b := town.nodes[builder]
+	if c := b.Check(segment); c.Depth != chain.Current {
+		t.Errorf("before any batch it says %+v", c)
+	}
+	town.finalize(1)
+	if c := b.Check(segment); c.Depth != chain.Partial || c.Height != 1 {
+		t.Errorf("with the notice of batch 1 alone it says %+v", c)
+	}
+	b.Rely(chain.Checkpoint{Height: 2})
+	if c := b.Check(segment); c.Depth != chain.Unchecked {
+		t.Errorf("below its checkpoint it says %+v", c)
+	}
+}
