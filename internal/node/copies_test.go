@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
@@ -28,5 +30,31 @@ func TestACopyFromAnotherShardIsAnsweredWithItsEnding(t *testing.T) {
 	}
 	if story, err := byShard[1].Submit(t.Context(), fresh, w.Part(fresh).Proof); err != nil || story.State != client.StateCovered {
 		t.Errorf("to a new item the answer is %+v, %v", story, err)
+	}
+}
+
+// With no quorum in reach, the two that are left can't know that the chain has no later batch.
+func TestBuildersThatMayBeBehindClearNoItemOfARestartedRelay(t *testing.T) {
+	w := networkOf(t, fixture.NewChain(4, 4, time.Second).With(fixture.Dated).With(func(g *genesis.Genesis) { g.Shards = 2 }))
+	nodes, stops := make([]*client.Node, w.Genesis.Nodes()), make([]func(), w.Genesis.Nodes())
+	disk := vfs.NewMem()
+	nodes[0], stops[0] = w.start(0, disk)
+	for n := 1; n < len(nodes); n++ {
+		nodes[n], stops[n] = w.start(n, vfs.NewMem())
+	}
+	w.awaitHeight(nodes[4], 5)
+	for _, n := range []int{6, 7, 0} {
+		stops[n]()
+	}
+	relay, _ := w.start(0, disk)
+	time.Sleep(w.Genesis.Tick().Of(3 * chain.CurrentFor))
+	body := w.liveBody(1)
+	var story client.Story
+	w.eventually("replicated", func(ctx context.Context) (err error) {
+		story, err = relay.Submit(ctx, body, w.Part(body).Proof)
+		return err
+	})
+	if story.State != client.StateUndecided {
+		t.Errorf("the answer is %+v", story)
 	}
 }
