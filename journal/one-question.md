@@ -5,7 +5,7 @@ Each came with a fix, and left the one before. A builder had two lookups with th
 
 ## The design
 
-- **A voucher says whether its items are new.** The builder's ledger knows that from memory. So a restarted relay asks nothing about the items that it takes, and any relay hears of a copy before it answers `replicated`.
+- **A voucher says whether its items are new.** The builder's ledger knows that from memory. So after its first ticks a restarted relay asks nothing about the items that it takes, and any relay hears of a copy before it answers `replicated`.
 - **A fate says which batches it speaks for:** up to which height, whether the builder has caught up, and whether it has all whose stories are owed. So a 404, and a story from before a start, go by fates.
 - **Evidence is a request of its own,** to one builder. It also serves where no quorum answers.
 - **A story has one doubt,** of five values. Accepting an item asks `Vet` whether it is new.
@@ -16,7 +16,7 @@ Bug [882](bugs/bug-882-a-copy-is-pending-through-a-halt.md) is left for the answ
 
 | choice | the other way | why |
 | --- | --- | --- |
-| Over a third of the vouchers clear an item, if their builders have caught up. | A quorum, as for a denial. [Sifts](sifts.md) turned the idea down for that. | The count is the one for `replicated`, which allows for builders that have left, so one of them is honest. Its word is as good as its belief that it has caught up, which outlasts a cut by up to 5 ticks. A batch must be decided and witnessed, and the relay start again and get ready, within those. |
+| Over a third of the vouchers clear an item, if their builders have caught up. | A quorum, as for a denial. [Sifts](sifts.md) turned the idea down for that. | The count is the one for `replicated`, which allows for builders that have left, so one of them is honest. Its word is as good as its belief that it has caught up, which outlasts a cut by up to 5 ticks. So a relay's [first segments](bugs/bug-1291-a-voucher-older-than-the-relay.md) go by a quorum's fates. |
 | A voucher names the repeats in 64 groups. | One bit for the segment | A client could then hold up every item of a relay with one copy in each tick. |
 | | A bit for each item | A hostile builder could add 1.5 KB to each voucher, which its courier can't check. |
 | An answer that waits to hear of a copy succeeds when its time is up. | `unconfirmed` | The item is replicated either way. 64 copies in a tick still make a gateway's answers wait that long. |
@@ -24,7 +24,7 @@ Bug [882](bugs/bug-882-a-copy-is-pending-through-a-halt.md) is left for the answ
 | A segment is checked once, while it is fresh. | At each request for its voucher | A hostile builder could ask for millions of lookups in a tick. |
 | The check runs on the builder's loop. | In a task | The voucher would wait for a core. The loop waits only while the ledger files a part of a batch. |
 | In a halt, a relay asks one builder for evidence of its older pending items. | Their fates | That was built first. By arithmetic, each failed round at the rating would have used all the builders' allowance for fates for 4 s. |
-| An item that a stranger asks about begins no story. | It did, up to 65,536, and then slowly | The relay's memory of final fates serves, and is bounded. |
+| An item that a stranger asks about begins no story. | It did, up to 65,536, and then slowly | The relay's memory of final fates serves, and is bounded. It must [keep those that it has told](bugs/bug-1290-a-flushed-fate-takes-back-a-story.md). |
 | The tags stay. | Take every item as `undecided` for 130 s after a start | Every new network's first answers would be `undecided`. |
 
 ## The census stays
@@ -47,7 +47,7 @@ The simulator charges nothing for a check. On a real core it took 125 ns for eac
 ## Costs
 
 - A voucher is no longer unless its check differs from the one before, and a liar can add 21 bytes. A builder that agrees with the first on every fate now costs one byte, where it cost one for each item.
-- A relay's own questions share the line and the allowance for fates with its clients'. They have their own turn in each inquiry, and builders serve the smallest inquiries first.
+- A relay's own questions share the line and the allowance for fates with its clients'. They have their own turn in each inquiry, and builders serve the smallest inquiries first. [A review](reviews/review-of-one-question.md) measured a flood.
 - A fate looks through all of a builder's index, and a search passed over older batches. So a builder that is making its index again tells a restarted relay nothing until that is done.
 - A wiped relay learns each story when it is asked for it. A search brought back the relay's other items of the same batch.
 
