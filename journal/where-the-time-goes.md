@@ -238,7 +238,7 @@ These are from the profiles of three builders in the run at full size, for each 
 
 | | CPU, ms | allocated, MB | what would do |
 | --- | --- | --- | --- |
-| consensus's gossip and polling | 720 | 590 | A tenth. Each part is copied about four times for each peer, in encoding and decoding. |
+| consensus's gossip and polling | 720 | 590 | A tenth. Each byte that is sent or received is copied about four times, in encoding and decoding. |
 | vetting: finding the segments | 65 | 7 | The same, but in a few calls on the loop. It makes one for each row, about 350. |
 | vetting: the draft | 250 | 47 | One look in the ledger for each item is needed. |
 | vetting: making the file | 140 | 67 | No buffer: write the bodies from the pool. |
@@ -254,7 +254,7 @@ These are from the profiles of three builders in the run at full size, for each 
 
 All else at a builder allocates 115 MB/s, a quarter of it peers' proofs. Its live heap is 630 MB, and its budget 1,300. So a block's garbage can't fit, and every builder collects within the same second. The collector takes 530 ms of CPU from one block to the next.
 
-**The fall in idle time is as much the flood as the vetting.** From 0.25 to 1.25 s, user time rises by 10 points of the machine, and the kernel's by 11. Vetting is 0.77 core-seconds, or 10 points.
+**The fall in idle time is as much the flood as the vetting.** From 0.25 to 1.25 s, user time rises by 10 points of the machine, and the kernel's by as much. Vetting is 0.77 core-seconds, or 10 points.
 Vetting and the collector each spread over all the cores, beside the export's folds.
 
 ### Does the collector hold up the loop?
@@ -289,7 +289,7 @@ So a block holds up the loop by itself, and a collection beside it makes that ab
 | the making, ms | choosing segments | the fold | allowed for the draft | all |
 | --- | --- | --- | --- | --- |
 | 10 s blocks | 290 | 400, by subtraction | 150 | 840 |
-| 1 s blocks | about 40 | about 320 | 20 | 400 |
+| 1 s blocks | about 25 of CPU | about 320 | 20 | 400 |
 
 To begin early by the draft's allowance alone would gain 150 of the 840 ms, and 20 of the 400. [A patch](results/blocks-on-time.patch) counts the interval from when the last block was due, and takes off half an interval at most.
 On real processes, with 4 builders, 1 s blocks and 350 ms planted in the making, blocks came 1,350 ms apart without it and 1,000 with it. It has not been run with faults.
