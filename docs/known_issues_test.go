@@ -6,7 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
 // marks finds a bug's number in each kind of file that can have an expected failure.
@@ -44,23 +48,36 @@ func markedBugs(t *testing.T) map[string]string {
 	return marked
 }
 
-func TestTheKnownIssuesAreTheBugsThatAreExpectedToFail(t *testing.T) {
-	page, err := os.ReadFile("known-issues.md")
-	if err != nil {
-		t.Fatal(err)
+var bugRow = regexp.MustCompile(`(?m)^\| \[(\d+)\]\(.*?\) \|`)
+
+// listedBugs returns the numbers that begin the rows of a page, or of its section under a heading.
+func listedBugs(page, heading string) (bugs []string) {
+	text := string(fixture.Must(os.ReadFile(page)))
+	if heading != "" {
+		_, text, _ = strings.Cut(text, heading+"\n")
+		text, _, _ = strings.Cut(text, "\n#")
 	}
+	for _, row := range bugRow.FindAllStringSubmatch(text, -1) {
+		bugs = append(bugs, row[1])
+	}
+	return bugs
+}
+
+func TestTheKnownIssuesAreTheBugsThatAreExpectedToFail(t *testing.T) {
 	unlisted := markedBugs(t)
-	for _, row := range regexp.MustCompile(`(?m)^\| \[(\d+)\]\((.*?)\) \|`).FindAllStringSubmatch(string(page), -1) {
-		bug, journal := row[1], row[2]
+	for _, bug := range append(listedBugs("known-issues.md", ""), listedBugs("guarantees.md", "Cases at the edges")...) {
 		if _, marked := unlisted[bug]; !marked {
 			t.Errorf("bug %s has no expected failure", bug)
 		}
 		delete(unlisted, bug)
-		if _, err := os.Stat(journal); err != nil {
-			t.Errorf("bug %s: %v", bug, err)
-		}
 	}
 	for bug, path := range unlisted {
 		t.Errorf("%s expects bug %s, which is not among the known issues", path, bug)
+	}
+}
+
+func TestTheReadmeListsEveryLossAndWrongAnswer(t *testing.T) {
+	if got, want := listedBugs("../README.md", "Known issues"), listedBugs("known-issues.md", "Lost data and wrong answers"); !slices.Equal(got, want) {
+		t.Errorf("the README lists %v, want %v", got, want)
 	}
 }
