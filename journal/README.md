@@ -137,6 +137,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [collapse](collapse.md), [real-machines-again](real-machines-again.md), [the-gap-to-ca3703d](the-gap-to-ca3703d.md), [closing-the-gap](closing-the-gap.md) | Why did `sharded` fail at full size after the corrections, and how far is it mended? |
 | [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
+| [prompt-refusal](prompt-refusal.md) | How can a starved relay answer in time, and refuse at once what it can't deliver? *Tried, and kept as a patch.* |
 | [where-the-time-goes](where-the-time-goes.md) | Which hop loses a tick around each block, and how little time could each phase take? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
 | [checks-at-1ab9455](checks-at-1ab9455.md) | What did the last independent tests find, and why did the gate fail by chance? |
