@@ -138,6 +138,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [prompt-refusal](prompt-refusal.md) | How can a starved relay answer in time, and refuse at once what it can't deliver? *Tried, and kept as a patch.* |
+| [a-block-once](a-block-once.md) | How can a block and its votes reach each builder once, and not 40 times? *Built, and kept as a patch.* |
 | [where-the-time-goes](where-the-time-goes.md) | Which hop loses a tick around each block, and how little time could each phase take? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
 | [checks-at-1ab9455](checks-at-1ab9455.md) | What did the last independent tests find, and why did the gate fail by chance? |
@@ -161,6 +162,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-claims-appeals-and-calls](reviews/review-of-claims-appeals-and-calls.md) | Could others break a relay's claims, its appeals, or promise 4 for calls? |
 | [review-of-the-call-that-pays](reviews/review-of-the-call-that-pays.md) | Could others make the call that pays, the new defaults or the follower answer wrongly? |
 | [review-of-the-deal-before-the-notice](reviews/review-of-the-deal-before-the-notice.md) | Could others get `included` for a lost batch, lose an item or stall `final`, now that the deal comes first? |
+| [review-of-one-question](reviews/review-of-one-question.md) | Could others get a wrong story or fate, now that a relay has one question? |
 | [review-of-budgets-and-leaves](reviews/review-of-budgets-and-leaves.md) | Could others break the budget for turns, the copies of lost folds, the verdict on a distant expiry or a held leave? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
 | [changed-tests](reviews/changed-tests.md), [changed-tests-of-the-corrections](reviews/changed-tests-of-the-corrections.md), [changed-tests-of-the-later-corrections](reviews/changed-tests-of-the-later-corrections.md), [changed-tests-of-the-replicas](reviews/changed-tests-of-the-replicas.md), [changed-judges](reviews/changed-judges.md), [changed-tests-of-the-seam](reviews/changed-tests-of-the-seam.md), [changed-tests-of-fates-and-order](reviews/changed-tests-of-fates-and-order.md), [changed-tests-of-the-last-fixes](reviews/changed-tests-of-the-last-fixes.md) | Is each test that was changed as strict as it was? |

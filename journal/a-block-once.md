@@ -1,0 +1,81 @@
+# A block once
+
+**The problem.** On 160 real machines, each of 40 builders sent and took in 43 to 52 copies of every decided proposal and its votes, at up to 34 MB/s. Exports share those lines.
+CometBFT sends each part and each vote to every peer that is not known to have it, and word that a peer has it always comes too late. The aim is 4 copies and 4 MB/s at the worst builder, with no later decision.
+
+**This is not in the product yet.** [The patch](results/a-block-once.patch) has the code, its tests, the simulator's model, and the design as a section of docs/protocol/chain.md. The trials' patches apply on top of it.
+It has not run on separate machines, or under the race detector, and nobody but its author has tested it.
+
+## The floor
+
+A builder must take in each part and each vote once. That is more than one copy as the audit counts them, since a block also holds the last block's precommits: 1.3 copies for an empty block among 40 builders, and 1.05 for a full block.
+The mean builder sends as much. A part has 64 KiB, so bearing one among 40 builders costs 2.5 MB, and the worst builder of a short run is well above the mean.
+A decision needs three one-way trips. Stripes add a fourth. Flooding added a poll of 40 to 100 ms to each of the three, and a queue on the line.
+
+## Real processes
+
+The `free` prover, round trips of 20 to 200 ms, and all nodes on four cores of a busy machine. The two versions ran alternately. Each figure is one run's.
+*To decided* is from a batch's date, and is the median over the few items whose wallets were followed. Blocks are made large by their proofs, since four cores can't carry a large load too.
+
+| | copies, worst builder | MB/s, worst builder and 10 s | the mean builder's cores | to decided, ms |
+| --- | --- | --- | --- | --- |
+| **16 builders,** 1 s blocks of 9 parts: flooding | 14.1; 15.0; 13.8 | 9.8; 9.8; 9.4 | 0.151; 0.156; 0.159 | 565; 616; 640 |
+| now | 1.6; 1.8; 1.7 | 1.05; 1.16; 1.12 | 0.105; 0.105; 0.102 | 416; 415; 415 |
+| **40 builders,** 3 s blocks of 5 parts: flooding | 53.6; 45.4; 61.3 | 4.9; 4.7; 4.1 | 0.082; 0.081; 0.081 | 2,999; 2,786; 2,437 |
+| now | 3.4; **4.7; 5.0** | 0.68; 0.67; 1.02 | 0.069; 0.072; 0.076 | 1,288; 1,356; 1,373 |
+
+**With 40 builders, two runs of three miss the 4 copies.** The mean builder had 14 times fewer bytes, and the worst 10 s were a sender's. A run has only 11 small blocks, so each stripe borne is half a copy, and one proposal that is late enough to go directly is over two. That cause is inferred, and not traced.
+Sixty nodes are too many for four cores: all three runs with flooding failed their audit, and so did two of the three without. Those two and the last with flooding had a linter beside them, at idle priority.
+Two more runs came before the look for cuts was made cheaper, between the first two with flooding and after them. One had 6.3 copies. **The other had no final batch when the lab gave up on its launch,** which takes 40 to 58 s here with either version. That is not traced either.
+
+The scenarios are [16](results/a-block-once-16.toml) and [40](results/a-block-once-40.toml). **Nothing here has run on separate machines, or with blocks of megabytes.**
+
+## What each change gains
+
+The real engine in virtual time, where computing is free: 25 builders on lines of 1 Gbit/s, with the same round trips, and 8 blocks of 10 parts. Only the consensus streams are counted, without TLS. Each row is one run.
+
+| | copies: worst builder; mean taken in | proposal to decided, median ms |
+| --- | --- | --- |
+| flooding | 28.9; 26.4 | 354 |
+| own votes to all, every part from the proposer, and the rest when asked for | 3.1; 1.20 | 321 |
+| and stripes, borne by any builder | 1.8; 1.25 | 333 |
+| and only by the nearer half: **the design** | 2.3; 1.25 | 297 |
+| the design, with CometBFT's `HasVote` beside the holdings | 2.3; 1.28 | 299 |
+| *lost:* two bearers for each part | 3.7; 2.16 | 285 |
+| *lost:* flooding, with [its parts paced](results/a-block-once-paced.patch) | 15.8; 14.0 | 539 |
+
+The variants are in [one patch](results/a-block-once-trials.patch).
+
+- **Nearly all of the gain is in not passing things on.** Stripes are for the proposer's line: by arithmetic, a block of 2.5 MB to 39 builders is 0.8 s of it, and 10 MB/s over 10 s. Small blocks still go directly.
+- **Two bearers** gain 12 ms for twice the bytes. They don't spare the asking either, since with a third hostile, both bearers of one part in nine are.
+- **`HasVote`** costs few bytes, but it is 80 messages to each of 39 peers for each block, and says nothing of parts.
+- **Passing on after a pause, unasked,** was not built. A builder that is checking a block announces nothing, so all of its peers would send it everything just when it is busiest.
+
+## Under faults
+
+The same rig with 13 builders, of which four are hostile or dead, so that every other vote is needed. *Swallowers* say that they hold everything, and send no part and no vote. With *cut pairs,* twelve builders each lack one stream.
+No sound proposer loses a round in any row, with either version.
+
+| proposal to decided, median ms | flooding | now |
+| --- | --- | --- |
+| four dead | about 360 | 332 |
+| those, and cut pairs | about 360 | 303 |
+| four silent, and pairs whose streams go silent | about 360 | 423 |
+| **swallowers** | about 360 | **762** |
+| **swallowers and cut pairs** | about 360 | **603** |
+| swallowers, and proposers that take 700 ms | about 360 | 317 |
+| swallowers, with round trips of 600 ms | 1,369 | 1,269 |
+| a proposer shows its block to one builder, or to half: the worst block | 427 | 1,325 |
+
+**Swallowers cost each block a pause and a round trip.** With 500 ms blocks that would slow the chain. A proposer could learn from holdings whose stripes fail, and deal them none; that is not built.
+A proposer that shows its block to one builder comes near to losing its own round, and among 40 builders probably would. It could always lose that by silence.
+
+## Wrong guesses
+
+- **That asking after a pause would do for cut pairs.** Such a builder paid the pause at each step, and asked swallowers first. A block took 1.3 s with four dead, and with swallowers two sound proposers of nine lost their rounds. So a builder that hears of one that it can't hear now asks f + 1 peers all the time.
+- **That such a detour could begin at once, and last for two heights.** A builder ends its streams as it begins to sign, so a launch of 40 looked like hundreds of cuts. Its first three heights had 9 to 12 times the votes, and two runs ended at 4.7 and 6.1 copies, though later heights had under 1% of duplicates. A detour now waits for a redial, and ends with the gap.
+- **That the log's sync in the background was independent of the blocks.** Its pause of 1 s kept step with them. The test of a write that hangs there needs that sync to find something unsaved, which took 31 s with flooding, and once over 90 s with quicker rounds. The pause now varies.
+
+## The simulator
+
+It charges each builder one block, the votes and 2 KiB for each peer, and deals the parts as a proposer does. Nothing is ever asked for there, and its bearers are not the nearest.
