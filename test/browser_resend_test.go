@@ -50,10 +50,11 @@ func sendWith(ctx context.Context, t *testing.T, document, field, value string) 
 	await(ctx, t, fmt.Sprintf(`(%[1]s.forms[0].elements.%s.value = %q, %[1]s.forms[0].requestSubmit(), true)`, document, field, value))
 }
 
-// afterFailure returns what the page says once it has failed so often.
+// afterFailure returns the line that follows one of the page's failures. Another click's lines may come after it.
 func afterFailure(ctx context.Context, t *testing.T, failures int) []byte {
 	await(ctx, t, fmt.Sprint(`all("ol")[0].textContent.split("Failed:").length > `, failures))
-	return []byte(fixture.Must(chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("li:last-child").textContent`))))
+	next := fmt.Sprintf(`[...document.querySelectorAll("li")].filter(line => line.textContent.startsWith("Failed:"))[%d].nextElementSibling.textContent`, failures-1)
+	return []byte(fixture.Must(chromedp.Run(ctx, chromedp.Evaluate[string](next))))
 }
 
 func openOnAnEnd(t *testing.T, state string) (ctx context.Context, relay string) {
