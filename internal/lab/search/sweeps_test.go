@@ -8,9 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/search"
 )
@@ -69,12 +67,7 @@ func TestScenariosThatOnceFailed(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			unexpected := result.Violations
-			if filepath.Base(path) == "all-feeds-at-once.toml" {
-				unexpected = result.Unexpected(result.Excused([]audit.Excuse{{Bug: 240, Percent: 3.2}})...)
-				knownbug.Expect(t, 240, len(unexpected) < len(result.Violations), "%v", result.Violations)
-			}
-			for _, v := range unexpected {
+			for _, v := range result.Violations {
 				t.Error(v)
 			}
 		})
