@@ -290,7 +290,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [546](bugs/bug-546-two-missed-exports.md) | of two missed exports, only one was made up | closed |
 | [560](bugs/bug-560-an-item-waits-for-one-out-of-reach.md) | a delivered item waits for an earlier one that no honest builder has | open |
 | [561](bugs/bug-561-a-busy-relay-returns-late-at-a-long-tick.md) | with a tick of 3 s, a busy relay takes 12 s to return | closed |
-| [562](bugs/bug-562-excess-is-unconfirmed-under-attack.md) | more requests end `unconfirmed` when a gateway restarts under attack (its scenario still fails, as bug 941) | closed |
+| [562](bugs/bug-562-excess-is-unconfirmed-under-attack.md) | more requests end `unconfirmed` when a gateway restarts under attack | closed |
 | [575](bugs/bug-575-a-restarted-relay-needs-a-quorum.md) | a restarted relay needs a quorum for `replicated` | closed |
 | [576](bugs/bug-576-a-second-copy-of-a-lost-item.md) | a second copy of a lost batch's item stays undecided | open |
 | [577](bugs/bug-577-a-copy-of-what-is-just-decided.md) | a copy of an item that is just decided can end `unconfirmed` | closed |
@@ -479,7 +479,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [938](bugs/bug-938-bundles-expire-in-their-turns.md) | bundles expired while their lines took turns | closed |
 | [939](bugs/bug-939-a-programs-own-lock-stops-its-signer.md) | a program's own lock on its key file stopped its signer | closed |
 | [940](bugs/bug-940-an-urgent-item-waits-for-a-held-segment.md) | an urgent item could wait for a segment that was held back for order | closed |
-| [941](bugs/bug-941-a-second-round-before-a-voucher.md) | a gateway's vouchers take a second round while builders are hostile or down | open |
+| [941](bugs/bug-941-a-second-round-before-a-voucher.md) | a gateway's vouchers took a second round while builders were hostile or down | closed |
 | [942](bugs/bug-942-comparing-costs-a-starved-builder.md) | with no chain, starved builders miss a shortage's terms | open |
 | [943](bugs/bug-943-an-appeal-outlasts-the-thin-line.md) | an appeal to a stopped builder keeps a line that has recovered | open |
 | [950](bugs/bug-950-a-full-disk-withholds-an-ending.md) | a relay whose disk is full withholds the stories that end meanwhile | open |

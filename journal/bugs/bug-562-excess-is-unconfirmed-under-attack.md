@@ -1,4 +1,4 @@
-# Bug 562: more requests end `unconfirmed` when a gateway restarts under attack (its scenario still fails, as bug 941)
+# Bug 562: more requests end `unconfirmed` when a gateway restarts under attack (fixed)
 
 **Found by** [the review of allowances and order](../reviews/review-of-allowances-and-order.md). It is a cost of [vouching at once only within an allowance](../allowances.md), which came with a77c3d92.
 
@@ -19,5 +19,4 @@ On seeds 1 to 4, simulated, the first row went from 1.1, 0.3, 1.4 and 0% to 0.06
 
 **Not built.** The relay could count the segments of its checkpoint as load. But builders may never have had those, and would then keep less room than it claims.
 
-**Test.** `a-gateway-returns-among-hostile-builders` failed without the fix, and passed with it. **It fails again,** with the same violation, since a fix for bug 520: over 3% of the requests end `unconfirmed`.
-So no test shows that this bug is closed, and a client sees what it saw before. The failure is counted as [bug 941](bug-941-a-second-round-before-a-voucher.md), whose mark could also hide this cause's return.
+**Test.** `a-gateway-returns-among-hostile-builders` failed without the fix, and passed with it. A fix for bug 520 made it fail again for a time: see [bug 941](bug-941-a-second-round-before-a-voucher.md).

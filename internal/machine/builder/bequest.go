@@ -17,6 +17,7 @@ func (b *Builder) Answer(from bequest.Giver, list []bequest.Listed) (bequest.Ans
 	}
 	answer, ok := b.orphans.Answer(from, list)
 	if ok {
+		b.will.Hear(from, list, b.mesh.Roster())
 		b.will.Tell(&answer, list, b.orphans.Holds)
 	}
 	return answer, ok

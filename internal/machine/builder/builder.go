@@ -162,6 +162,7 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 			b.mesh.Handle(e)
 		}
 	}
+	b.replicas.Overdue(b.will.Freed())
 	b.courier.Flush()
 	b.keepTime()
 	return b.mesh.Effects()

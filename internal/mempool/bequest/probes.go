@@ -18,7 +18,9 @@ func IsQuestion(list []Listed) bool {
 
 // Wake is for a few times in a tick.
 func (w *Will) Wake() {
-	w.awaited = slices.DeleteFunc(w.awaited, func(e *entry) bool { return !e.withheld || w.ticks > e.since+awaitedTicks })
+	w.awaited = slices.DeleteFunc(w.awaited, func(e *entry) bool {
+		return !e.withheld || w.entries[e.Digest()] != e || w.ticks > e.since+awaitedTicks
+	})
 	if len(w.awaited) == 0 {
 		return
 	}
@@ -26,7 +28,7 @@ func (w *Will) Wake() {
 		h, offer := &w.heirs[i], Offer{Heir: len(w.cfg.Genesis.Relays) + i}
 		for _, e := range w.awaited {
 			if !e.told.Has(i) {
-				offer.Assets = append(offer.Assets, Asset{Segment: e.Segment})
+				offer.Assets = append(offer.Assets, Asset{Segment: e.Segment, word: e.ownWord()})
 			}
 		}
 		switch {

@@ -1,6 +1,7 @@
 package bequest
 
 import (
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -43,4 +44,44 @@ func (w *Will) Tell(a *Answer, list []Listed, isOrphan func(*set.Segment) bool) 
 			a.Asking.Add(i)
 		}
 	}
+}
+
+// A Word is what a builder that lists a segment would itself answer about it. So one call informs both ends, and the last builder to get a segment need not be asked.
+type Word uint8
+
+const (
+	noWord      Word = iota // its voucher does not wait
+	stillAsking             // it keeps the segment
+	knowsSecured
+	words
+)
+
+func (e *entry) ownWord() Word {
+	switch {
+	case !e.withheld || e.Inherited:
+		return noWord
+	case e.secured:
+		return knowsSecured
+	}
+	return stillAsking
+}
+
+// Hear takes the words in a giver's list, if that is another builder which has its seat. A word counts as that builder's answer would.
+func (w *Will) Hear(from Giver, list []Listed, seats *roster.Roster) {
+	index := from.Seat - len(w.cfg.Genesis.Relays)
+	if index < 0 || !w.heirs[index].seated || !seats.Latest(from.Seat).Holds(from.Term) {
+		return
+	}
+	for _, l := range list {
+		if e := w.entries[l.Stub.Digest()]; e != nil && e.withheld && l.Word != noWord {
+			w.note(e, index, true, true, l.Word == knowsSecured, l.Word == stillAsking)
+			w.freed = w.release(w.freed, e)
+		}
+	}
+}
+
+// Freed returns, once, the segments that Hear has released.
+func (w *Will) Freed() (segments []*set.Segment) {
+	segments, w.freed = w.freed, nil
+	return segments
 }
