@@ -49,7 +49,7 @@ The [fixed schedule](results/linear-turns.patch) grew for four rounds, and then 
 
 ## The cost, and what is left
 
-- **Proposers that are nearly all starved, on a quick network, look like hostile ones.** Their timeouts grow only as far as the budget allows: by about 10 steps with 40 builders, and fewer after long rounds. If they need more, the block waits for a third of the turns. With four or seven builders the budget is ample. [Bug 1242](bugs/bug-1242-slow-rounds-spend-the-budget.md) has figures for 40.
+- **Proposers that are nearly all starved, on a quick network, look like hostile ones.** With four or seven builders the budget is ample. With 40 it pays for one long round, so [that round comes at once](bugs/bug-1242-slow-rounds-spend-the-budget.md). If that is too short, or [its proposer stalls](bugs/bug-1310-a-stall-takes-the-stretched-round.md), the block waits for a third of the turns.
 - **The bound holds only for so many builders.** Any deterministic consensus can be made to spend a round on each faulty member, and a round can't be shorter than an honest proposal and two votes. So with enough builders no timeouts will do.
   `chain.LongestHalt` gives the bound for any number, which is now linear. [The guarantees](../docs/guarantees.md) list where it passes 110 s. It allows 700 ms for a round's two votes.
 - **Items with shorter lives can still expire,** and the audit still reports such a halt, since it allows 30 s between blocks.

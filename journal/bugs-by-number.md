@@ -540,6 +540,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1221](bugs/bug-1221-final-waits-for-each-old-batch.md) | after the builders lose their disks, `final` waits for each old batch in turn | open |
 | [1240](bugs/bug-1240-a-leave-costs-every-turn.md) | a leave that was voted down cost every proposer its turn | closed |
 | [1241](bugs/bug-1241-a-slow-check-is-thrown-away.md) | a slow check was thrown away, and spent the budget | closed |
-| [1242](bugs/bug-1242-slow-rounds-spend-the-budget.md) | slow honest rounds spend the budget for turns | open |
+| [1242](bugs/bug-1242-slow-rounds-spend-the-budget.md) | slow honest rounds spend the budget for turns | closed |
 | [1290](bugs/bug-1290-a-flushed-fate-takes-back-a-story.md) | a relay told an item as included, and later as accepted | closed |
 | [1291](bugs/bug-1291-a-voucher-older-than-the-relay.md) | vouchers could clear an item by what a builder knew before the relay's start | closed |
+| [1310](bugs/bug-1310-a-stall-takes-the-stretched-round.md) | one stalling proposer takes the round that a slow network needs | open |

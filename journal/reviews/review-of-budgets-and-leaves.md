@@ -6,7 +6,7 @@ An independent test, by a model, of the fixes of bugs 92, 977, 87 and 1131 at 37
 
 - [Bug 1240](../bugs/bug-1240-a-leave-costs-every-turn.md), fixed: one builder that lacks a batch, with a minority down, cost every other proposer its turn while a leave waited. In virtual time.
 - [Bug 1241](../bugs/bug-1241-a-slow-check-is-thrown-away.md), fixed: slow provers at 40 builders made a block take 225 s, for 117 with no budget. In virtual time.
-- [Bug 1242](../bugs/bug-1242-slow-rounds-spend-the-budget.md), open: slow proposals or fetches at 40 builders still do worse than with no budget. In virtual time.
+- [Bug 1242](../bugs/bug-1242-slow-rounds-spend-the-budget.md), fixed later: slow proposals or fetches at 40 builders did worse than with no budget. In virtual time.
 - A leave took the only good copy of a batch whose other copies had [a flipped bit](../bugs/bug-733-syncz-misses-a-flipped-bit.md). The guide now asks for a fresh read.
 - `TestNoMinoritysTurnsOutlastADefaultLife` took 16 GB, and the kernel killed one of its runs when the machine ran out. It now takes 6 GB. Its three finished runs agree to the millisecond; ten were not run.
 - No test failed if the node never told its engine that a quorum is near. One now does.

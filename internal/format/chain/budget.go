@@ -27,12 +27,27 @@ type Budget struct {
 	g        *genesis.Genesis
 	minority int
 	left     time.Duration // beyond the least length of each round
+	tight    bool          // it can't afford every step of growth
 }
 
 // NewBudget is for a height on which so many builders vote.
 func NewBudget(g *genesis.Genesis, builders int) Budget {
 	minority := builders - Quorum(builders)
-	return Budget{g, minority, LongestHalt(g, builders) - besideRounds(g) - time.Duration(minority)*leastRound(g)}
+	b := Budget{g: g, minority: minority, left: LongestHalt(g, builders) - besideRounds(g) - time.Duration(minority)*leastRound(g)}
+	b.tight = runsOut(b)
+	return b
+}
+
+// runsOut reports whether a budget would cut a round short, if each grew by a step and took all of its timeouts.
+func runsOut(b Budget) bool {
+	for round := range b.minority + 1 {
+		limit, limited := b.Limit(round)
+		if limited {
+			return true
+		}
+		b.Spend(round, limit+ProposeTimeout(b.g, round)/2)
+	}
+	return false
 }
 
 // LongestHalt is how long under a third of so many builders can keep an item waiting, if they let no block through.
@@ -61,8 +76,29 @@ func (b *Budget) MayBeHostile(round int) bool { return round < b.minority }
 // Limit is how soon after a round's start a builder stops waiting for segments, for the block's date and for prevotes.
 // It reports false if the round may take all of its timeouts.
 func (b *Budget) Limit(round int) (time.Duration, bool) {
-	limit, whole := leastLimit(b.g)+max(0, b.left), ProposeTimeout(b.g, round)*7/2 // the proposal, twice that to vet it, and the prevotes
+	limit, whole := leastLimit(b.g)+max(0, b.left), b.longestTimeout(round)*7/2 // the proposal, twice that to vet it, and the prevotes
 	return min(limit, whole), round <= b.minority && limit < whole
+}
+
+// stretches reports whether a round may leave out steps of growth.
+func (b *Budget) stretches(round int) bool { return b.tight && 0 < round && round <= b.minority }
+
+func (b *Budget) longestTimeout(round int) time.Duration {
+	if b.stretches(round) {
+		round = b.minority + 1
+	}
+	return ProposeTimeout(b.g, round)
+}
+
+// Stretch is the timeout for a round that follows one which was too short, or 0 if timeouts just grow by steps.
+// A tight budget would be spent on steps that are all too short. So it offers at once as much as it can of the first unlimited round's timeout.
+// That costs nothing if the round is quick, and hostile builders could use up the budget anyway.
+func (b *Budget) Stretch(round int) time.Duration {
+	if !b.stretches(round) {
+		return 0
+	}
+	limit, _ := b.Limit(round)
+	return min(b.longestTimeout(round), limit-ProposeTimeout(b.g, 0)/2)
 }
 
 // Growth is as many of some steps as a round's timeouts can grow by.
@@ -71,6 +107,14 @@ func (b *Budget) Growth(round, steps int) int {
 		return min(steps, int((limit-leastLimit(b.g))/(roundGrowth*3/2)))
 	}
 	return steps
+}
+
+// Lead is as much of some steps' [Lead] as a round can afford. A stretched round has time for it beside the first timeout.
+func (b *Budget) Lead(round, steps int) time.Duration {
+	if b.stretches(round) {
+		return min(Lead(b.g, ProposeTimeout(b.g, steps)), b.Stretch(round)-ProposeTimeout(b.g, 0))
+	}
+	return Lead(b.g, ProposeTimeout(b.g, b.Growth(round, steps)))
 }
 
 // Spend is for a round that has failed. One that took far longer than its limit was held up by some other fault, and costs no more for that.

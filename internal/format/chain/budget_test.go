@@ -22,7 +22,7 @@ func waitBehindRow(g *genesis.Genesis, builders int, share func() float64) time.
 		budget.Spend(round, took)
 		waited += took
 	}
-	return waited + first + chain.Lead(g, chain.ProposeTimeout(g, budget.Growth(round, round)))
+	return waited + first + budget.Lead(round, round)
 }
 
 func whole() float64 { return 1 }
@@ -65,23 +65,66 @@ func TestNoNumberOfBuildersMakesAHaltOutlastADefaultLife(t *testing.T) {
 	knownbug.Expect(t, 92, waited > chain.OutlivesHalts, "33 builders of 100 keep an item waiting for %v", waited)
 }
 
-// A voter can't tell an honest proposal whose segments are slow to come from one whose segments are kept back.
-func TestTheBudgetCostsNoRoundsWhileEveryProposalIsSlowToFetch(t *testing.T) {
-	const fetch = 11 * time.Second
-	g := fixture.NewChain(1, 1, 10*time.Second).Genesis
-	budget, without, with := chain.NewBudget(g, 40), 0, 0
-	for 2*chain.ProposeTimeout(g, without) < fetch {
-		without++
-	}
-	for ; ; with++ {
-		wait := 2 * chain.ProposeTimeout(g, budget.Growth(with, with))
-		if limit, limited := budget.Limit(with); limited {
-			wait = min(wait, limit)
+// behindFetches returns the round that has the block if every proposal's segments take so long to come, and how long the rounds take.
+// With no budget, timeouts grow by a step in each round.
+func behindFetches(g *genesis.Genesis, budget *chain.Budget, fetch time.Duration) (round int, took time.Duration) {
+	for ; ; round++ {
+		steps, wait := round, 2*chain.ProposeTimeout(g, round)
+		if budget != nil {
+			steps = budget.Growth(round, round)
+			wait = 2 * max(chain.ProposeTimeout(g, steps), budget.Stretch(round))
+			if limit, limited := budget.Limit(round); limited {
+				wait = min(wait, limit)
+			}
 		}
 		if wait >= fetch {
-			break
+			return round, took + fetch
 		}
-		budget.Spend(with, wait+chain.ProposeTimeout(g, with)/2)
+		wait += chain.ProposeTimeout(g, steps) / 2
+		if took += wait; budget != nil {
+			budget.Spend(round, wait)
+		}
 	}
-	knownbug.Expect(t, 1242, with > without, "round %d has the block, and with no budget round %d", with, without)
+}
+
+// A voter can't tell an honest proposal whose segments are slow to come from one whose segments are kept back.
+func TestTheBudgetCostsNoRoundsWhileEveryProposalIsSlowToFetch(t *testing.T) {
+	g := fixture.NewChain(1, 1, 10*time.Second).Genesis
+	for builders := 1; builders <= 42; builders++ {
+		for fetch := time.Second; fetch <= time.Minute; fetch += time.Second / 2 {
+			budget := chain.NewBudget(g, builders)
+			with, took := behindFetches(g, &budget, fetch)
+			without, before := behindFetches(g, nil, fetch)
+			if inTime := g.BlockInterval()+before <= chain.OutlivesHalts; inTime && (with > without || took > before) {
+				t.Errorf("with %d builders and fetches of %v, round %d has the block after %v, and with no budget round %d after %v", builders, fetch, with, took, without, before)
+			}
+		}
+	}
+}
+
+func TestAStretchIsOnlyForABudgetThatCouldRunOut(t *testing.T) {
+	g := fixture.NewChain(1, 1, 10*time.Second).Genesis
+	few, many := chain.NewBudget(g, 13), chain.NewBudget(g, 40)
+	for round := range 20 {
+		if stretch := few.Stretch(round); stretch != 0 {
+			t.Errorf("with 13 builders, round %d is stretched to %v", round, stretch)
+		}
+		limit, _ := many.Limit(round)
+		if stretch := many.Stretch(round); (stretch > 0) != (0 < round && round <= 13) || stretch > limit {
+			t.Errorf("with 40 builders, round %d is stretched to %v, and its limit is %v", round, stretch, limit)
+		}
+		many.Spend(round, limit)
+	}
+}
+
+func TestOneStallingProposerCostsASlowNetworkOneRound(t *testing.T) {
+	const fetch = 7 * time.Second
+	g := fixture.NewChain(1, 1, 10*time.Second).Genesis
+	budget := chain.NewBudget(g, 40)
+	for round := range 2 { // the first is too short, and the second's proposer keeps its segments back
+		limit, _ := budget.Limit(round)
+		budget.Spend(round, min(limit, 2*max(chain.ProposeTimeout(g, round), budget.Stretch(round)))+chain.ProposeTimeout(g, round)/2)
+	}
+	limit, _ := budget.Limit(2)
+	knownbug.Expect(t, 1310, limit < fetch, "the next round may last %v, and a fetch takes %v", limit, fetch)
 }

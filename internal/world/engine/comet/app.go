@@ -36,10 +36,9 @@ type application struct {
 // Everybody refuses that, which ends the round sooner than silence would.
 func (a application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	a.awaitDue()
-	timeout := a.config.Propose(a.consensus.Round) - a.patience
-	ctx, cancel := context.WithTimeout(a.ctx, timeout)
+	ctx, cancel := context.WithTimeout(a.ctx, a.config.Propose(a.consensus.Round)-a.patience)
 	defer cancel()
-	block, err := a.App.Propose(ctx, chain.Lead(a.Genesis, timeout))
+	block, err := a.App.Propose(ctx, a.timing.lead)
 	if err != nil {
 		a.Log.Warn("no batch to propose", "height", request.Height, "err", err)
 		return &abci.ResponsePrepareProposal{}, nil
@@ -70,10 +69,8 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 	if sealer != int(block.Head.Builder) {
 		return fmt.Errorf("the header names builder %d, and the head builder %d", sealer, block.Head.Builder)
 	}
-	timeout, endorsed := 2*a.config.Propose(round), a.endorsedIn(request.Hash) >= 0
-	if !endorsed { // or else honest builders have its batch, and may be bound to it
-		timeout = a.withinRound(timeout)
-	}
+	endorsed := a.endorsedIn(request.Hash) >= 0
+	timeout := a.timeVet(endorsed)
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
 	defer a.watchVet(timeout)()
