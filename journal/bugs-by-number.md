@@ -544,3 +544,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1290](bugs/bug-1290-a-flushed-fate-takes-back-a-story.md) | a relay told an item as included, and later as accepted | closed |
 | [1291](bugs/bug-1291-a-voucher-older-than-the-relay.md) | vouchers could clear an item by what a builder knew before the relay's start | closed |
 | [1310](bugs/bug-1310-a-stall-takes-the-stretched-round.md) | one stalling proposer takes the round that a slow network needs | open |
+| [1330](bugs/bug-1330-own-questions-wait-in-a-flood.md) | a relay's own questions wait in a flood of fates | open |

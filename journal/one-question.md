@@ -47,7 +47,7 @@ The simulator charges nothing for a check. On a real core it took 125 ns for eac
 ## Costs
 
 - A voucher is no longer unless its check differs from the one before, and a liar can add 21 bytes. A builder that agrees with the first on every fate now costs one byte, where it cost one for each item.
-- A relay's own questions share the line and the allowance for fates with its clients'. They have their own turn in each inquiry, and builders serve the smallest inquiries first. [A review](reviews/review-of-one-question.md) measured a flood.
+- A relay's own questions share the line and the allowance for fates with its clients'. They have their own turn in each inquiry, and builders serve the smallest inquiries first. [A review](reviews/review-of-one-question.md) measured a flood, which is [bug 1330](bugs/bug-1330-own-questions-wait-in-a-flood.md).
 - A fate looks through all of a builder's index, and a search passed over older batches. So a builder that is making its index again tells a restarted relay nothing until that is done.
 - A wiped relay learns each story when it is asked for it. A search brought back the relay's other items of the same batch.
 
