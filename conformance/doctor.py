@@ -190,10 +190,11 @@ def an_item_at_two_heights(record, facts):
 
 
 @caught_by(chain.lost_batches_are_accounted_for)
-def a_lost_batch_whose_items_no_story_names(record, facts):
+def a_lost_batch_with_an_item_that_no_notice_names(record, facts):
     height = _batch(facts)[1].height
     record.downloads = [d for d in record.downloads if (d.what, d.key) != ("batch", str(height))]
-    record.stories = [story for story in record.stories if story.answer.get("height") != height]
+    dropped = next(tags[0] for flow in record.flows for at, _, _, tags in flow.notices if at == height and tags)
+    record.flows = [flow._replace(notices=[[*start, [tag for tag in tags if tag != dropped]] for *start, tags in flow.notices]) for flow in record.flows]
 
 
 @caught_by(chain.included_in_two_blocks)

@@ -247,6 +247,7 @@ class Flow(NamedTuple):
     shards: list     # of the rows and segments that were named
     backfills: bool  # it had a Have, or a Want that named a cell
     errors: list     # what could not be decoded
+    notices: list    # [height, date, the root of the set, the tags of one shard] for each
 
 
 class Span(NamedTuple):

@@ -23,7 +23,7 @@ def included_once(facts):
             yield f"batch {height} includes {item[:12]} again"
         for item in batch.included:
             if facts.unseen.get(item, height) != height:
-                yield f"batch {height} includes {item[:12]}, which its relay says is in the lost batch {facts.unseen[item]}"
+                yield f"batch {height} includes {item[:12]}, which is in the lost batch {facts.unseen[item]}"
         included.update(batch.included)
         for item in set(batch.entries) - included - facts.unseen.keys():
             if item in facts.sent and facts.sent[item][0].expiry > batch.time:
@@ -31,12 +31,11 @@ def included_once(facts):
 
 
 def lost_batches_are_accounted_for(facts):
-    """relays name every item of a batch that was lost before anybody fetched it, so that included_once can judge those too"""
+    """its notice names every item of a batch that was lost before anybody fetched it, so that included_once can judge those too"""
     named = Counter(facts.unseen.values())
-    for height, decisions in group(facts.record.decisions, lambda decision: decision.height).items():
-        items = max(decisions, key=lambda decision: decision.time).items
-        if height <= facts.loss[0] and height not in facts.chain and named[height] != items:
-            yield f"batch {height} had {items} items, and stories name it for {named[height]}"
+    for height, decision in facts.unfetched.items():
+        if named[height] != decision.items:
+            yield f"batch {height} had {decision.items} items, and its notice names {named[height]}"
 
 
 def included_in_two_blocks(facts):

@@ -9,7 +9,7 @@ from record import NEVER
 from spec.codec import TICK, Invalid
 from spec.commitments import Domain
 from spec.files import verify_batch
-from spec.heads import read_head
+from spec.heads import read_head, tag
 from spec.seats import seat, shards
 
 SIX_TICKS = 6 * TICK
@@ -171,9 +171,17 @@ class Facts:
 
     @cached_property
     def unseen(self):
-        """The height of each item that its relay says is in a batch which was lost before anybody could fetch it."""
-        return {story.id: story.answer["height"] for story in self.record.stories
-                if 0 < story.answer.get("height", 0) <= self.loss[0] and story.answer["height"] not in self.chain}
+        """The height of each item whose tag is in the notice of a batch that was lost before anybody could fetch it."""
+        tags = defaultdict(set)
+        for height, date, root, of_a_shard in (notice for flow in self.links for notice in flow.notices):
+            if height in self.unfetched and self.unfetched[height].time == date:
+                tags[height, bytes.fromhex(root)].update(of_a_shard)
+        return {item: height for (height, root), listed in tags.items() for item in self.sent if tag(root, bytes.fromhex(item)).hex() in listed}
+
+    @cached_property
+    def unfetched(self):
+        """The last decision at each height whose batch was lost before anybody could fetch it."""
+        return {d.height: d for d in sorted(self.record.decisions, key=lambda d: d.time) if d.height <= self.loss[0] and d.height not in self.chain}
 
     @cached_property
     def finalized(self):

@@ -27,7 +27,7 @@ def fates_are_true(facts: Facts) -> Iterator[str]:
             unfetched = item in facts.sent and height not in facts.chain and (height <= facts.loss[0] or height > max(facts.chain, default=0))
             right = (batch.height == height if batch else unfetched) and fate["expiry_ms"] == own
         elif state == "never" and fate["expiry_ms"] == own:
-            right = not batch
+            right = not batch and item not in facts.unseen
         elif state == "never":  # it is true of the stated expiry, but a batch that had the item must have been searched
             right = fate["expiry_ms"] == stated and call.sent < _final_at(facts, item)
         else:

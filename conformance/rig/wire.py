@@ -3,7 +3,8 @@
 from record import now
 from spec.codec import Invalid, Reader
 from spec.commitments import Item, sha256
-from spec.messages import BEAT, PROOF, Speaker
+from spec.heads import read_tags
+from spec.messages import BEAT, NOTICE, PROOF, Speaker
 
 # Verifying every proof in Python would take minutes. Those of exports are fewer.
 SAMPLE_EVERY, SAMPLE_EVERY_EXPORT = 100, 5
@@ -25,12 +26,13 @@ class Decoder:
     def __init__(self, service, overhear):
         self.protocol, self._overhear = "/" + service, overhear
         self.reads, self.beats, self.encoding, self.proofs, self.exports, self.samples, self.errors = [], [], [], [], [], [], []
+        self.notices = []
         self._framer, self._speaker = Framer(), Speaker()
 
     def notes(self):
         """The fields of a Flow that follow its end."""
         said = self._speaker
-        return self.reads, self.beats, self.encoding, self.proofs, self.exports, self.samples, sorted(said.shards), said.backfills, self.errors
+        return self.reads, self.beats, self.encoding, self.proofs, self.exports, self.samples, sorted(said.shards), said.backfills, self.errors, self.notices
 
     def feed(self, data):
         if self.errors or "/link" not in self.protocol:
@@ -47,11 +49,18 @@ class Decoder:
             self.encoding.append([now(), size, cells])
         if message[0] == BEAT:
             self.beats.append(round(now()))
+        elif message[0] == NOTICE:
+            self._notice(Reader(message[1:]))
         elif message[0] == PROOF:
             self._proof(message[1:])
             if self._overhear and self._speaker.latest:
                 tick, items = self._speaker.latest
                 self._overhear(tick, Item.read(Reader(items)).body)
+
+    def _notice(self, reader: Reader) -> None:
+        if notice := reader.raw(reader.uint()):
+            head, tags = read_tags(notice)
+            self.notices.append([head.height, head.time, head.root.hex(), [tag.hex() for tag in tags]])
 
     def _proof(self, proof):
         export = self._speaker.export

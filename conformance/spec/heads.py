@@ -1,6 +1,7 @@
-"""Sections 13 and 14: the head of a finalized batch."""
+"""Sections 13 and 14: the head of a finalized batch, and the tags in its notice."""
 
 import struct
+from functools import cache
 from typing import NamedTuple
 
 from .blake3 import blake3
@@ -14,12 +15,14 @@ OLD_KEY = 2**20  # added to a change's node if it retires a key, and twice if it
 REVOKED = 2  # such a change leaves its seat as it is
 ANNOUNCED = 2  # a flag of a grant: its seat only joins the exit queue
 RAISE = 4  # it changes no seat, and a rating follows
+TAG_BYTES = 8
 IN_FORCE_AFTER = 12  # ticks, for a relay's entry
 
 
 class Head(NamedTuple):
     hash: bytes
     parent: bytes
+    root: bytes  # of the set
     height: int
     time: int
     items: int
@@ -35,8 +38,35 @@ def read_head(final_batch, kinds=(b"TWF1",)):
     file = Reader(final_batch)
     require(file.raw(4) in kinds, "it is not a final batch")
     file.uint()
+    return _head(file)
+
+
+def read_tags(notice: bytes) -> tuple[Head, list[bytes]]:
+    """Takes a notice as it is on a link, with one shard's part."""
+    reader = Reader(notice)
+    head, tags = _head(reader), []
+    _commit = reader.raw(reader.uint())
+    require(reader.uint(), "a notice on a link is whole")
+    part = Reader(reader.raw(reader.uint()))
+    require(part.done() or part.raw(2) == bytes(2), "a part has no checks")
+    while not part.done():
+        _tick, origins = part.int(), part.bitmap()
+        void = sum(not any(part.raw(4)) for _ in origins)
+        _digests, _checks, _repeats = part.raw(16 * void), part.raw(6 * len(origins)), part.raw(6 * part.uint())
+        tags += [part.raw(TAG_BYTES) for _ in range(part.uint())]
+        if head.bar_time:
+            part.bitmap()
+    return head, tags
+
+
+@cache
+def tag(root: bytes, item: bytes) -> bytes:
+    return blake3(root + item)[:TAG_BYTES]
+
+
+def _head(file: Reader) -> Head:
     start = file.at
-    height, time, _, builder, items, _, loss_height, loss_time, _, bar_time, *_, parent = FIXED.unpack(file.raw(FIXED.size))
+    height, time, _, builder, items, _, loss_height, loss_time, _, bar_time, root, *_, parent = FIXED.unpack(file.raw(FIXED.size))
     grants, encoded = {}, b""
     if builder & EXTENDED:
         file.uint()
@@ -50,7 +80,7 @@ def read_head(final_batch, kinds=(b"TWF1",)):
         file.uint()
         for _ in range(2 * file.uint()):
             file.int()
-    return Head(blake3(final_batch[start:file.at]), parent, height, time, items & ~(LEAPT | EXTENDED), loss_height, loss_time, bar_time, grants, bool(encoded))
+    return Head(blake3(file.data[start:file.at]), parent, root, height, time, items & ~(LEAPT | EXTENDED), loss_height, loss_time, bar_time, grants, bool(encoded))
 
 
 def _grants(reader):
