@@ -44,7 +44,7 @@ BY_CHANCE = {
     "only-tags-are-left": {19: {UNTOLD: Grave(200), "32: undecided for over 12 ticks": 10, "23: `not_ready`": 10}, 576: {ONLY_A_TAG: Grave(10)}, 842: {**ALL_EMPTY}},
     "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": 10, "32: undecided for over 12 ticks": 10}, 576: {ONLY_A_TAG: Grave(30)}, 842: {**ALL_EMPTY}},
     "wiped-witness-first": {19: {UNTOLD: Grave(10), "32: undecided for over 12 ticks": 10}, 842: {**ALL_EMPTY}},
-    "stale-relay-first": {842: {**ALL_EMPTY}, 1221: {"32: undecided for over 12 ticks": 300, "23: `not_ready`": 10}},
+    "stale-relay-first": {842: {**ALL_EMPTY}, 1221: {"32: undecided for over 12 ticks": 20, "23: `not_ready`": 10}},
     "delay-as-a-cut-heals": {76: {"23: `not_ready`": 10}},
     "shortest-lives-8s": {41: {"23: `not_ready`": 10}},
     "wiped-builder-needed": {55: {EXPIRES: Grave(900)}},
