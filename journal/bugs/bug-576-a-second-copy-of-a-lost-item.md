@@ -17,6 +17,9 @@ The second relay and every builder hold the same bytes in both. `included` is fa
 Only the first relay's memory differs, and it may be hostile. It could prove its word with the item's path under the head, but it never has that. Fetching one for every item would cost a commit and a leaf for each relay and batch.
 The second relay could also look for its items in others' segments as they are settled. But in this script it is cut off while that happens. Neither was built.
 
+**An item's only relay can be in the same doubt,** since [a notice alone ends no story](bug-905-final-though-never-dealt.md#a-notice-alone-ends-no-story). If every copy is lost in the second or so before relays hear that a batch is final, its stories stay open.
+`builders-disks` plays that, and has no mark for it: see [the review](../reviews/review-of-marks-and-second-fixes.md#builders-disks).
+
 **Seen on real processes.** A relay takes a copy of a lost batch's item just after its start, and says `undecided` to the end. Each such answer after 12 ticks, and before the expiry, is a miss.
 `only-tags-are-left` had 3, 3 and 1 in three runs of eight. `every-copy-of-a-batch-is-lost` had 14 and 7 in two runs of five. The caps, 10 and 30, are from those runs.
 With the clients' habits set to `resends`, each of three runs showed it.
