@@ -17,6 +17,7 @@ const (
 	// These are as in package api.
 	answerTimeout = 1800 * time.Millisecond
 	voucherGrace  = 125 * time.Millisecond
+	mostBefore    = answerTimeout - 250*time.Millisecond
 	codeTimeout   = "timeout"
 	codeOversized = "oversized"
 )
@@ -88,8 +89,9 @@ func (h *host) serveClient(r *request) {
 	}
 	p.requests[requestOf(r.Send)] = r
 	p.api.start(p.charge(cost.Upload, 1), func() {
-		p.do(func() { p.submit(r) })
-		p.after(answerTimeout, func() {
+		waited := min(p.now-r.sent, mostBefore)
+		p.do(func() { p.submit(r, waited) })
+		p.after(answerTimeout-waited, func() {
 			if more := voucherGrace + core.ReplicatedWithin(p.genesis.Tick()) - core.ClientPatience; r.taken != 0 && !r.answered {
 				p.after(more, func() { p.timeOut(r) })
 			} else {
@@ -105,7 +107,7 @@ func (p *process) timeOut(r *request) {
 	}
 }
 
-func (p *process) submit(r *request) {
+func (p *process) submit(r *request, waited time.Duration) {
 	bodies, itemProof, err := p.items.Upload(r.all, wallAt(0), p.standIn)
 	if err != nil {
 		p.recorder.Problem(err.Error())
@@ -127,7 +129,7 @@ func (p *process) submit(r *request) {
 	}
 	// An upload's price includes one item. Each of the others is hashed, and indexed as at a builder.
 	spent := p.charge(cost.BodyByteIn, bytesOf(bodies[1:])) + p.charge(cost.CoveredItem, len(bodies)-1)
-	p.stepAfter(spent, core.Submitted{Request: request, Sent: wallAt(r.sent), Ack: r.Ack, Bodies: bodies, Proof: itemProof})
+	p.stepAfter(spent, core.Submitted{Request: request, Sent: wallAt(r.sent), Waited: waited, Ack: r.Ack, Bodies: bodies, Proof: itemProof})
 }
 
 func bytesOf(bodies []item.Body) (bytes int) {

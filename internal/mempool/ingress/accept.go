@@ -18,6 +18,8 @@ const (
 	AnswerWithin = 1250 * time.Millisecond
 	// syncWithin is the least that the disk is given, after an item has waited for room.
 	syncWithin = 250 * time.Millisecond
+	// checkedWithin is the most that a client has waited by then, however late its submission was read. The sync and a slow reply follow.
+	checkedWithin = core.ClientPatience - syncWithin - slowReplyTime
 	// checksPerCore are under way at once. That keeps the lane busy while their results
 	// come back, and is all that a client may find ahead of it once it has its turn.
 	checksPerCore = 4
@@ -29,7 +31,8 @@ type request struct {
 	bytes      int // of the items
 	deadline   time.Duration
 	waitEnds   time.Duration // for room
-	came       time.Duration // at the relay's socket
+	came       time.Duration // at the relay's socket, from when its wait for room counts
+	began      time.Duration // its client's wait, from when the time for an answer counts
 	repeat     bool          // the relay had each item when it came, or was logging it, so the proof is never checked
 	queued     *fair.Entry[*request]
 	checked    bool
@@ -61,12 +64,14 @@ type itemChecked struct {
 func (e itemChecked) Wasted() bool { return e.repeat || e.err != nil }
 
 func (in *Ingress) submitted(e core.Submitted) {
-	q := &request{Submitted: e, ids: item.IDs(e.Bodies), deadline: in.mesh.Steady() + AnswerWithin}
+	q, now := &request{Submitted: e, ids: item.IDs(e.Bodies)}, in.mesh.Steady()
 	for _, body := range e.Bodies {
 		q.bytes += len(body)
 	}
-	q.waitEnds = q.deadline - in.stalls.unreadFor(q.Sent)
-	q.came = q.waitEnds - AnswerWithin
+	unread := in.stalls.unreadFor(q.Sent)
+	q.came, q.began = now-unread, now-max(q.Waited, unread)
+	q.deadline = min(now+AnswerWithin, max(now+syncWithin, q.began+checkedWithin))
+	q.waitEnds = min(q.came+AnswerWithin, q.deadline)
 	if refusal := in.screen(q); refusal != nil {
 		in.answer(q, refusal)
 		return

@@ -51,7 +51,7 @@ func (in *Ingress) taken(q *request) {
 	case !q.took && in.repeats >= maxRepeats:
 		in.answer(q, core.ErrUnconfirmed)
 	default:
-		q.Bodies, q.Proof, q.vetting, q.deadline = nil, nil, nil, q.came+in.holdTime()
+		q.Bodies, q.Proof, q.vetting, q.deadline = nil, nil, nil, q.began+in.holdTime()
 		if in.confirming = append(in.confirming, q); !q.took {
 			in.repeats++
 		}

@@ -17,13 +17,10 @@ import (
 )
 
 const (
-	// AnswerTimeout is how long the node may work on one submission, apart from
-	// its upload and the wait for vouchers. The promise is an answer within 2 s.
+	// AnswerTimeout is how long a client may have waited when the node gives up on logging its submission. The promise is an answer within 2 s.
 	AnswerTimeout = 1800 * time.Millisecond
 	// voucherGrace is added for an item that is logged, so that the relay's own wait for vouchers ends first.
 	voucherGrace = 125 * time.Millisecond
-	// Up to countedUpload of an upload's time comes off that wait, since it may be a busy relay that read slowly. Any more is the client's line.
-	countedUpload = 500 * time.Millisecond
 	// maxDiscardBytes is how much of an unwanted body is read so that its
 	// sender gets to see the answer.
 	maxDiscardBytes = 8 << 20
@@ -178,17 +175,14 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 	if refusal := core.CheckBundleSize(s.highestRated(), items); refusal != nil && items > min(item.MaxBundle, s.Genesis.MostCeiling()) { // or else the relay may have missed a raise
 		return nil, refusal
 	}
-	c, began, left := callerOf(r), time.Now(), AnswerTimeout
+	c := callerOf(r)
 	q := core.Submitted{Source: c.source(), Ack: ack}
-	screen := func(ask func(context.Context) error) error {
-		defer func(start time.Time) { left -= time.Since(start) }(time.Now())
-		ctx, cancel := context.WithTimeout(r.Context(), left)
-		defer cancel()
-		return ask(ctx)
+	if q.Sent, err = s.sentOf(r); err != nil {
+		return nil, err
 	}
-	if q.Sent, err = s.sentOf(r); err == nil {
-		err = screen(func(ctx context.Context) error { return s.checkAfter(ctx, r) })
-	}
+	p := s.patienceOf(c, q.Sent)
+	screen := func(ask func(context.Context) error) error { return p.spend(r.Context(), ask) }
+	err = screen(func(ctx context.Context) error { return s.checkAfter(ctx, r) })
 	if err == nil && asksFirst(r) {
 		err = screen(func(ctx context.Context) error { return s.Relay.ScreenUnseen(ctx, q.Source, items) })
 	}
@@ -208,12 +202,13 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 	if q.Proof, err = s.readProof(c, upload, q.Bodies); err != nil {
 		return nil, err
 	}
-	uploading := time.Since(began) - (AnswerTimeout - left)
-	return s.check(r, reply, q, left, voucherGrace-min(uploading, countedUpload))
+	q.Waited = p.used()
+	return s.check(r, reply, q)
 }
 
 // check hands a complete submission to the relay, which has some time left to log it, and then as much more as `replicated` is allowed.
-func (s *Server) check(r *http.Request, reply http.Header, submission core.Submitted, left, grace time.Duration) ([]core.Story, error) {
+func (s *Server) check(r *http.Request, reply http.Header, submission core.Submitted) ([]core.Story, error) {
+	left := AnswerTimeout - submission.Waited
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	start, timeout := time.Now(), time.AfterFunc(left, cancel)
@@ -223,7 +218,7 @@ func (s *Server) check(r *http.Request, reply http.Header, submission core.Submi
 	answer, err := s.Relay.Submit(ctx, submission, func() {
 		loggedAt.Store(new(time.Now()))
 		if ack == core.AckReplicated && timeout.Stop() {
-			timeout.Reset(left + grace + core.ReplicatedWithin(s.Genesis.Tick()) - core.ClientPatience - time.Since(start))
+			timeout.Reset(left + voucherGrace + core.ReplicatedWithin(s.Genesis.Tick()) - core.ClientPatience - time.Since(start))
 		}
 	})
 	at := loggedAt.Load()
