@@ -31,3 +31,10 @@ func TestTheWaitForVouchersCountsFromWhenTheClientBeganToWait(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatIsWokenLateWhileAClientWaitsLeavesMoreTimeForTheReply(t *testing.T) {
+	took := unconfirmedAfter(t, 0, func(s *stage.Stage) { s.Ticks(1); pause(s, 1) })
+	if took < 1600*time.Millisecond || took > 1700*time.Millisecond {
+		t.Errorf("the client was answered after %v", took)
+	}
+}

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// The end of a client's wait is left for its upload and the reply. That is little, since on busy machines the last
+	// The end of a client's wait is left for the reply. That is little, since on busy machines the last
 	// vouchers need all the rest. A relay that has lately been woken late leaves more: see journal/two-acknowledgements.md.
-	replyTime, slowReplyTime = 100 * time.Millisecond, 250 * time.Millisecond
+	replyTime = 100 * time.Millisecond
+	// slowReplyTime is the least that it leaves once a wake has been wakeSlack late.
+	slowReplyTime = replyTime + replyWakes*wakeSlack
 	// lookEvery is how soon a waiting client is answered once a fate or a notice has settled its item, however long the tick is.
 	lookEvery = 125 * time.Millisecond
 	// replicateWithin is the most that a logged item needs in a healthy network: up to a tick until its segment closes, and the rest for the builders and their vouchers.
@@ -70,10 +72,7 @@ func (in *Ingress) replicated(q *request, due bool) bool {
 }
 
 func (in *Ingress) holdTime() time.Duration {
-	if in.stalls.slow() {
-		return core.ReplicatedWithin(in.cfg.Genesis.Tick()) - slowReplyTime
-	}
-	return core.ReplicatedWithin(in.cfg.Genesis.Tick()) - replyTime
+	return core.ReplicatedWithin(in.cfg.Genesis.Tick()) - in.stalls.replyTime()
 }
 
 // tooLate reports whether a request for replicated has less time left than vouchers have lately taken.
@@ -87,6 +86,7 @@ func (in *Ingress) tooLate(q *request) bool {
 // undecided says nothing of replicas, so a relay that may have forgotten an inclusion catches up before it answers.
 func (in *Ingress) Confirm() {
 	in.confirming = slices.DeleteFunc(in.confirming, func(q *request) bool {
+		q.deadline = min(q.deadline, q.began+in.holdTime()) // the relay may have become slow since
 		switch {
 		case in.replicated(q, in.mesh.Steady() >= q.deadline):
 			in.answer(q, nil)

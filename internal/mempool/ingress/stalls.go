@@ -16,6 +16,10 @@ const (
 	clientClockError = 100 * time.Millisecond
 	// wakeSlack is how late a relay that has its cores may be woken.
 	wakeSlack = 50 * time.Millisecond
+	// A wake that is later than mostLateness was a stall, which says no more of the next.
+	mostLateness = 2 * wakeSlack
+	// An answer that is due needs replyWakes threads to get a core, each after the last: the loop, the request's handler, and a client on the same machine.
+	replyWakes = 3
 )
 
 // stalls is what a relay knows of its own delays, in which its clients have gone on waiting.
@@ -25,11 +29,16 @@ type stalls struct {
 
 	resumedAt, staleUntil time.Duration
 	slowUntil             time.Duration
+	replyDelay            peak // that its wakes' lateness would cause
 }
 
 // NoteDelay comes before the mesh's clock advances. It notes that the relay is late, and a stall so long that the clients who waited through it have given up.
 func (in *Ingress) NoteDelay(now core.Now) {
-	if now.Steady-in.mesh.AlarmAt() > wakeSlack {
+	late := now.Steady - in.mesh.AlarmAt()
+	if late > 0 {
+		in.stalls.replyDelay.note(replyWakes*min(late, mostLateness), now.Steady)
+	}
+	if late > wakeSlack {
 		in.stalls.slowUntil = now.Steady + core.ClientPatience
 	}
 	if now.Steady-in.mesh.Steady() > core.ClientPatience {
@@ -39,6 +48,15 @@ func (in *Ingress) NoteDelay(now core.Now) {
 
 // slow reports whether submissions may have waited for the relay, which has been late for a Wake.
 func (s *stalls) slow() bool { return s.mesh.Steady() < s.slowUntil }
+
+// replyTime is how long before the end of a client's patience its answer must be due.
+func (s *stalls) replyTime() time.Duration {
+	least := replyTime
+	if s.slow() {
+		least = slowReplyTime
+	}
+	return max(least, replyTime+s.replyDelay.read(s.mesh.Steady()))
+}
 
 // stale reports whether a submission is one of theirs. A client may say when it sent one, and a lie harms nobody else.
 // The others' are known by coming in a bunch, which is read within a tick unless the relay is short of CPU.
