@@ -55,6 +55,7 @@ type Folder struct {
 type Folded struct {
 	aggregate proof.Aggregate
 	input     proof.Input
+	worked    time.Duration // see proof.Fold; 0 if the prover was not asked, or did not say
 }
 
 // New returns a folder that has proven nothing yet, and plans its folds to take no longer than allowed.
@@ -108,6 +109,8 @@ type Plan struct {
 	Usual, Most int
 	// Rewrites says which rows may change, beside Own's; see Ration.
 	Rewrites func(set.RowID) bool
+	// Metered has the price learnt from the prover's CPU time. That suits a node whose folds are all proving, and not a builder, which hashes a large set too.
+	Metered bool
 }
 
 // Start plans the next aggregate: the last one less what has been dropped, and with what the plan reaches. It
@@ -144,8 +147,12 @@ func (f *Folder) Start(now time.Duration, plan Plan) (next func() proof.Aggregat
 	inputs := g.Inputs
 	task := core.Required(core.LaneTick, func(system proof.System) (_ core.Event, err error) {
 		a := next()
-		a.Proof, err = system.Fold(proof.Fold{Inputs: inputs, Own: plan.Own, Output: a.Set, Cutoff: plan.Cutoff})
-		return Folded{a, a.Input()}, err
+		fold, worked := proof.Fold{Inputs: inputs, Own: plan.Own, Output: a.Set, Cutoff: plan.Cutoff}, time.Duration(0)
+		if plan.Metered {
+			fold.Worked = &worked
+		}
+		a.Proof, err = system.Fold(fold)
+		return Folded{a, a.Input(), worked}, err
 	})
 	return next, &task, g.LeftOut()
 }
@@ -153,7 +160,7 @@ func (f *Folder) Start(now time.Duration, plan Plan) (next func() proof.Aggregat
 // Folded makes the fold's outcome the aggregate.
 func (f *Folder) Folded(now time.Duration, e Folded) {
 	f.took = now - f.began
-	f.pace.measure(f.inputs, f.took)
+	f.pace.measure(f.inputs, f.took, e.worked)
 	f.aggregate, f.input, f.folding = e.aggregate, e.input, false
 	f.narrow()
 }

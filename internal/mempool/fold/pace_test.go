@@ -19,7 +19,7 @@ func run(p *pace, folds int, truth proof.Profile, slowdown time.Duration) {
 		if i%5 == 0 {
 			took += time.Duration(random.Int64N(int64(took)))
 		}
-		p.measure(inputs, took)
+		p.measure(inputs, took, 0)
 	}
 }
 
@@ -51,5 +51,19 @@ func TestAShortageIsNotTakenForThePriceUnlessItLasts(t *testing.T) {
 	}
 	if run(&p, 20, truth, 1); !near(p.likely(5), price) {
 		t.Errorf("once it is over: likely %v", p.likely(5))
+	}
+}
+
+func TestAShortageIsNeverTakenForThePriceIfTheProverTellsItsCPUTime(t *testing.T) {
+	truth := proof.Profile{Base: 10 * ms, PerInput: 50 * ms}
+	for name, c := range map[string]struct{ tells, price time.Duration }{"truly": {1, 1}, "more than the fold took": {8, 4}} {
+		p := newPace(proof.Profile{})
+		for i := range 1000 {
+			price := truth.FoldCost(2+i%8, 0)
+			p.measure(2+i%8, 4*price, c.tells*price)
+		}
+		if price := truth.FoldCost(5, 0); !near(p.best(5), c.price*price) || !near(p.likely(5), 4*price) {
+			t.Errorf("it tells %s: %v at best, and likely %v, for a price of %v", name, p.best(5), p.likely(5), price)
+		}
 	}
 }

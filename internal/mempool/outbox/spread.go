@@ -58,7 +58,7 @@ func (o *Outbox) foldAndOffer(own *proof.Own) {
 	if inputs = o.peersToFold(inputs); o.mesh.Folder().Prefolding() {
 		inputs = min(inputs, 1) // the prefold, or one peer's proof if that is late
 	}
-	next, _ := o.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: o.rewrites()})
+	next, _ := o.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: o.rewrites(), Metered: o.mindsCrowding()})
 	o.publisher.Publish(next(), segment, o.offerees(segment))
 	o.exportColumns()
 }

@@ -149,7 +149,18 @@ func (c *Client) Bundle(parts []proof.Part) (bundle proof.Part, err error) {
 // Fold implements proof.System.
 func (c *Client) Fold(f proof.Fold) (proof.Proof, error) {
 	f = f.Trimmed()
-	p, err := prove(c, c.remote.Fold, encodeFold(c.network, f, &c.bases))
+	var worked atomic.Uint32 // a call that is overdue has copies
+	fold := func(ctx context.Context, r *pb.FoldRequest, options ...grpc.CallOption) (*pb.Answer, error) {
+		answer, err := c.remote.Fold(ctx, r, options...)
+		if answer.GetVerdict() == pb.Verdict_VERDICT_VALID {
+			worked.Store(answer.WorkedMicros)
+		}
+		return answer, err
+	}
+	if f.Worked != nil {
+		defer func() { *f.Worked = time.Duration(worked.Load()) * time.Microsecond }()
+	}
+	p, err := prove(c, fold, encodeFold(c.network, f, &c.bases))
 	amended := f.Own != nil && c.roster != nil && (f.Own.Segment.Term() > 0 || f.Own.Segment.Len() > c.roster().Genesis().SegmentCeiling())
 	if !errors.Is(err, errUnknownBase) && (!amended || !proof.Invalid(err)) {
 		return p, err
@@ -161,7 +172,7 @@ func (c *Client) Fold(f proof.Fold) (proof.Proof, error) {
 	if amended {
 		whole.Own.Amendments, unread = roster.Certificates(c.roster().Amendments())
 	}
-	if p, err = prove(c, c.remote.Fold, whole); err != nil && unread != nil { // a verdict on part of the witness is none on the fold
+	if p, err = prove(c, fold, whole); err != nil && unread != nil { // a verdict on part of the witness is none on the fold
 		return nil, fmt.Errorf("%s; it was not sent amendment %d: %w", err.Error(), len(whole.Own.Amendments)+1, unread)
 	}
 	return p, err

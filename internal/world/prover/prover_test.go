@@ -245,3 +245,17 @@ func (d direct) Fold(ctx context.Context, r *pb.FoldRequest, _ ...grpc.CallOptio
 	}
 	return d.server.Fold(ctx, r)
 }
+
+func TestAFoldsCPUTimeCrossesTheSocket(t *testing.T) {
+	standIn := fixture.Must(proof.NewStandIn(network.Genesis))
+	for name, c := range map[string]struct {
+		system proof.System
+		least  time.Duration
+	}{"tells it": {standIn, standIn.Profile().Base}, "does not": {standIn.Unmetered(), 0}} {
+		worked, began := time.Duration(-1), time.Now()
+		fixture.Must(connect(t, network.ID, c.system, network.Genesis).Fold(proof.Fold{Cutoff: fixture.Now, Worked: &worked}))
+		if worked < c.least || worked > time.Since(began) || (worked == 0) != (c.system != standIn) {
+			t.Errorf("a prover that %s worked for %v of %v", name, worked, time.Since(began))
+		}
+	}
+}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net"
 	"os"
+	"time"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 	"google.golang.org/grpc"
@@ -136,5 +138,11 @@ func (s *server) Fold(_ context.Context, r *pb.FoldRequest) (*pb.Answer, error) 
 	if err != nil {
 		return answer(nil, err)
 	}
-	return answer(system.Fold(f))
+	var worked time.Duration
+	f.Worked = &worked
+	a, err := answer(system.Fold(f))
+	if err == nil {
+		a.WorkedMicros = uint32(min(worked.Microseconds(), math.MaxUint32))
+	}
+	return a, err
 }

@@ -84,7 +84,10 @@ type Answer struct {
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=tidewater.prover.v1.Verdict" json:"verdict,omitempty"`
 	Proof   []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	// For people.
-	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Optional, for a Fold: the CPU time that it took, divided among the threads that ran at once.
+	// That is how long it would take on an idle machine, by which a relay sees that it is starved.
+	WorkedMicros  uint32 `protobuf:"varint,4,opt,name=worked_micros,json=workedMicros,proto3" json:"worked_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +141,13 @@ func (x *Answer) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Answer) GetWorkedMicros() uint32 {
+	if x != nil {
+		return x.WorkedMicros
+	}
+	return 0
 }
 
 type VerifyItemRequest struct {
@@ -1077,11 +1087,12 @@ var File_prover_proto protoreflect.FileDescriptor
 
 const file_prover_proto_rawDesc = "" +
 	"\n" +
-	"\fprover.proto\x12\x13tidewater.prover.v1\"n\n" +
+	"\fprover.proto\x12\x13tidewater.prover.v1\"\x93\x01\n" +
 	"\x06Answer\x126\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1c.tidewater.prover.v1.VerdictR\averdict\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"S\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12#\n" +
+	"\rworked_micros\x18\x04 \x01(\rR\fworkedMicros\"S\n" +
 	"\x11VerifyItemRequest\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
