@@ -91,6 +91,9 @@ func (f *Folder) Price(inputs int) time.Duration { return f.pace.best(inputs) }
 // Slowdown is how many times their price recent folds took.
 func (f *Folder) Slowdown() float64 { return f.pace.slowdown }
 
+// Strain is Slowdown without what a single stalled fold has added.
+func (f *Folder) Strain() float64 { return f.pace.strain }
+
 // Budget is how many inputs a fold of the aggregate may have.
 func (f *Folder) Budget() int { return f.Within(f.allowed) }
 

@@ -67,3 +67,14 @@ func TestAShortageIsNeverTakenForThePriceIfTheProverTellsItsCPUTime(t *testing.T
 		}
 	}
 }
+
+func TestOneStalledFoldIsNoStrainButTwoAre(t *testing.T) {
+	truth := proof.Profile{Base: 10 * ms, PerInput: 50 * ms}
+	p, price := newPace(truth), truth.FoldCost(5, 0)
+	if p.measure(5, 20*price, price); p.slowdown < 4 || p.strain > 2.25 {
+		t.Errorf("after one, the slowdown is %.2f and the strain %.2f", p.slowdown, p.strain)
+	}
+	if p.measure(5, 20*price, price); p.strain < 3 {
+		t.Errorf("after two, the strain is %.2f", p.strain)
+	}
+}
