@@ -79,9 +79,7 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
 		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: endorsed,
 	}
-	if p.Proposer == a.Backbone.Self() { // so that the voters check its block while it does, and not afterwards
-		showState(a.board.reactor, &a.consensus.RoundState)
-	}
+	showState(a.board.reactor, &a.consensus.RoundState) // so that those who ask get the block while this builder checks it, and not afterwards
 	a.recorder.hasten()
 	if err = a.App.Vet(ctx, p); err != nil && p.Endorsed {
 		a.bound(fmt.Errorf("it can't check the one that a quorum prevoted for: %w", err))

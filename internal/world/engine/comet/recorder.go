@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -71,6 +72,8 @@ func (r *recorder) Write(logged consensus.WALMessage) error {
 	next := &candidate{logged: logged, message: messageOf(logged)}
 	if !r.screen(next.message, &next.entry) || holds(state, next.message) {
 		next = nil
+	} else {
+		r.spread(logged, next.message)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -114,8 +117,9 @@ func (r *recorder) hasten() {
 }
 
 // keepSyncing saves the other builders' votes, to which this one may have to testify.
+// Its pauses vary, or else it would keep step with the blocks, and always come between two of them.
 func (r *recorder) keepSyncing() {
-	for wait.For(r.ctx, syncPause) {
+	for wait.For(r.ctx, syncPause-rand.N(syncPause/2)) {
 		r.settle(r.consensus.GetRoundState())
 		_ = r.attempt(logComplaint, r.log.sync) // the next signature insists
 	}

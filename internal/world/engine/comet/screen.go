@@ -59,7 +59,12 @@ func (e *Engine) earliestVote() time.Time {
 
 // completes reports whether a part is the only one that is missing.
 func completes(parts *types.PartSet, part *types.Part) bool {
-	if parts.Count()+1 != parts.Total() || part.Index >= parts.Total() || parts.GetPart(int(part.Index)) != nil {
+	return parts.Count()+1 == parts.Total() && adds(parts, part)
+}
+
+// adds reports whether a part is one of those that are missing.
+func adds(parts *types.PartSet, part *types.Part) bool {
+	if part.Index >= parts.Total() || parts.GetPart(int(part.Index)) != nil {
 		return false
 	}
 	belongs, _ := types.NewPartSetFromHeader(parts.Header()).AddPart(part)
