@@ -138,7 +138,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [prompt-refusal](prompt-refusal.md) | How can a starved relay answer in time, and refuse at once what it can't deliver? *Tried, and kept as a patch.* |
-| [a-block-once](a-block-once.md) | How can a block and its votes reach each builder once, and not 40 times? *Built, and kept as a patch.* |
+| [a-block-once](a-block-once.md) | How can a block and its votes reach each builder once, and not 40 times? |
 | [checks-at-3ba6743](checks-at-3ba6743.md) | Did the fixes of the losses cost the main job anything, and was an announced item really lost? |
 | [where-the-time-goes](where-the-time-goes.md) | Which hop loses a tick around each block, and how little time could each phase take? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |

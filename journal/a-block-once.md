@@ -3,8 +3,7 @@
 **The problem.** On 160 real machines, each of 40 builders sent and took in 43 to 52 copies of every decided proposal and its votes, at up to 34 MB/s. Exports share those lines.
 CometBFT sends each part and each vote to every peer that is not known to have it, and word that a peer has it always comes too late. The aim is 4 copies and 4 MB/s at the worst builder, with no later decision.
 
-**This is not in the product yet.** [The patch](results/a-block-once.patch) has the code, its tests, the simulator's model, and the design as a section of docs/protocol/chain.md. The trials' patches apply on top of it.
-It has not run on separate machines, or under the race detector, and nobody but its author has tested it.
+**This is in the product.** [The protocol](../docs/protocol/chain.md#sending-a-block-once) has the design.
 
 ## The floor
 

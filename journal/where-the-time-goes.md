@@ -190,7 +190,7 @@ The deal takes 2.0 s with 10 s blocks and 0.24 s with 1 s blocks, and relays now
 
 ## What a block costs
 
-No change below is in the product. [One patch](results/block-cost-trials.patch) has the switches and the counters of these trials, chosen by the variable `TRIAL`. Each trial ran once.
+Of the changes below, only the last is in the product. [One patch](results/block-cost-trials.patch) has the switches and the counters of these trials, chosen by the variable `TRIAL`. Each trial ran once.
 
 ### Why segments miss their export
 
@@ -291,7 +291,7 @@ So a block holds up the loop by itself, and a collection beside it makes that ab
 | 10 s blocks | 290 | 400, by subtraction | 150 | 840 |
 | 1 s blocks | about 25 of CPU | about 320 | 20 | 400 |
 
-To begin early by the draft's allowance alone would gain 150 of the 840 ms, and 20 of the 400. [A patch](results/blocks-on-time.patch) counts the interval from when the last block was due, and takes off half an interval at most.
+To begin early by the draft's allowance alone would gain 150 of the 840 ms, and 20 of the 400. The product now counts the interval from when the last block was due, and takes off half an interval at most.
 On real processes, with 4 builders, 1 s blocks and 350 ms planted in the making, blocks came 1,350 ms apart without it and 1,000 with it. It has not been run with faults.
 
 ## Wrong guesses
