@@ -114,7 +114,7 @@ func fatesAtAny(ctx context.Context, nodes []*Node, questions []Question, upload
 	fates := make([]Fate, len(questions))
 	var failure error // it wraps a rejection only if every failure is one
 	for _, node := range nodes {
-		switch err := node.improve(ctx, questions, fates, answerWithin+uploadTime); {
+		switch err := node.improve(ctx, questions, fates, max(answerWithin, node.hold)+uploadTime); {
 		case err == nil:
 		case failure == nil:
 			failure = err

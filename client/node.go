@@ -44,6 +44,7 @@ type Node struct {
 	token     string
 	ack       Ack
 	after     item.ID
+	hold      time.Duration // see WithWait
 	asksFirst bool          // before each upload, whether the relay has room
 	uploads   *atomic.Int32 // counts those that have begun, unless it is nil
 
@@ -83,6 +84,15 @@ func (n *Node) WithAck(ack Ack) *Node {
 	asking := *n
 	asking.ack = ack
 	return &asking
+}
+
+// WithWait returns a client of the same node that waits for news, in place of polling. For up to so many whole seconds, the node holds
+// the answer to [Node.Fates] while every item is pending, and a relay holds that to [Node.Story] until the story changes.
+// A node may answer sooner all the same, so don't ask again without a pause after a quick answer.
+func (n *Node) WithWait(most time.Duration) *Node {
+	waiting := *n
+	waiting.hold = most.Truncate(time.Second)
+	return &waiting
 }
 
 // URL returns the node's base URL, without any user or password.
@@ -320,6 +330,9 @@ func (n *Node) do(req *http.Request) (*http.Response, error) {
 	} else if n.user != nil {
 		password, _ := n.user.Password()
 		req.SetBasicAuth(n.user.Username(), password)
+	}
+	if n.hold > 0 {
+		req.Header.Add("Prefer", fmt.Sprintf("wait=%.0f", n.hold.Seconds()))
 	}
 	resp, err := n.http.Do(req)
 	if err != nil {

@@ -53,7 +53,7 @@ func (w *Wallet) poll(ctx context.Context, panels []panel, body item.Body) poll 
 	for _, p := range panels {
 		for _, node := range p.nodes {
 			asking.Go(func() {
-				fates, err := fatesAtAny(ctx, []*Node{node}, About(body), cmp.Or(w.UploadTime, uploadTime))
+				fates, err := fatesAtAny(ctx, []*Node{node.WithWait(mostPollPause)}, About(body), cmp.Or(w.UploadTime, uploadTime))
 				mu.Lock()
 				defer mu.Unlock()
 				if err != nil {

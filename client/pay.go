@@ -17,7 +17,7 @@ import (
 const (
 	// mostResendPause gives an item several more tries within its life, each at another relay.
 	mostResendPause = 16 * time.Second
-	// mostPollPause is how late a wallet may learn that a halt is over.
+	// mostPollPause is how long nodes hold a question while its item is pending. Those that don't are asked at least so often.
 	mostPollPause = 2 * time.Second
 )
 
@@ -173,6 +173,7 @@ func (e *errand) settle(ctx context.Context, panels []panel) error {
 		e.payment.OnItem(open.body)
 	}
 	c := courier{wallet: e.wallet, body: open.body, pause: patience}
+	var due time.Time
 	for pause, polls := pollInterval, 0; ; pause, polls = min(pause+pause/8, mostPollPause), polls+1 {
 		// An earlier call may have got the item in, so that is asked first.
 		if (polls > 0 || open.ID == e.own) && !said.carried() && e.payment.isMadeBy(open.body) {
@@ -180,9 +181,10 @@ func (e *errand) settle(ctx context.Context, panels []panel) error {
 				return err
 			}
 		}
-		if !wait.For(ctx, pause) {
+		if !wait.For(ctx, time.Until(due)) {
 			return ctx.Err()
 		}
+		due = time.Now().Add(pause)
 		said = e.wallet.poll(ctx, panels, open.body)
 		if end, ok := said.ending(panels); ok {
 			open.State, open.Height = end.State, end.Height

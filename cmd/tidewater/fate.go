@@ -80,16 +80,24 @@ func (c *fateCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 	return err
 }
 
+// fateHold is short, so that --timeout seldom ends before the first answer.
+const fateHold = time.Second
+
 // ask returns the last answer that it had, even if it gives up.
 func (c *fateCmd) ask(ctx context.Context, questions []client.Question) (last []client.Fate, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	var nodes []*client.Node
 	for _, url := range c.API {
-		nodes = append(nodes, client.NewNode(url, nil))
+		node := client.NewNode(url, nil)
+		if c.Wait {
+			node = node.WithWait(fateHold)
+		}
+		nodes = append(nodes, node)
 	}
 	open := func(f client.Fate) bool { return !f.Final && f.State != client.StatePruned }
 	for {
+		due := time.Now().Add(askPause)
 		fates, err := client.FatesAtAny(ctx, nodes, questions)
 		if p := client.AsProblem(err); !c.Wait || p != nil && !p.Refused() || err == nil && !slices.ContainsFunc(fates, open) {
 			return fates, err
@@ -97,7 +105,7 @@ func (c *fateCmd) ask(ctx context.Context, questions []client.Question) (last []
 		if err == nil {
 			last = fates
 		}
-		if !wait.For(ctx, askPause) {
+		if !wait.For(ctx, time.Until(due)) {
 			return last, fmt.Errorf("--timeout: gave up after %v: %w", c.Timeout, cmp.Or(err, ctx.Err()))
 		}
 	}

@@ -10,6 +10,16 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
+// endings counts its own stories' endings, and the witnessed batches, which end other relays' items.
+func (r *relayRole) endings() uint64 { return r.relay.SavedEndings() + r.witnessed.Load().Height() }
+
+func (b *builderRole) endings() uint64 {
+	if b.chain == nil {
+		return 0
+	}
+	return b.chain.curtain.witnessed.Load()
+}
+
 // Fates implements api.Relay.
 func (r *relayRole) Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Fate, error) {
 	return r.fates.ask(ctx, r.node, func(request uint64) core.Event {

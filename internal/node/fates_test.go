@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,4 +44,33 @@ func TestEveryNodeTellsFatesWithEvidenceThatVerifies(t *testing.T) {
 			t.Errorf("from %s: %v", node.URL(), err)
 		}
 	}
+}
+
+// One held question is enough: nothing but an ending makes a node look at fates again.
+func TestEveryNodeAnswersAHeldQuestionAsTheItemEnds(t *testing.T) {
+	w := networkOf(t, fixture.NewChain(2, 1, time.Second))
+	var nodes []*client.Node
+	for self := range 3 {
+		node, _ := w.start(self, vfs.NewMem())
+		nodes = append(nodes, node)
+	}
+	w.awaitFile(nodes[theBuilder], 1)
+	paid := w.liveBody(1)
+	w.place(nodes[0], paid)
+	var asking sync.WaitGroup
+	for _, node := range nodes {
+		asking.Go(func() {
+			w.eventually("a fate", func(ctx context.Context) error {
+				fates, err := node.WithWait(30*time.Second).Fates(ctx, client.About(paid))
+				switch {
+				case err != nil || fates[0].State == client.StateUnseen:
+					return fmt.Errorf("it says %+v, %v", fates, err)
+				case fates[0].State != client.StateIncluded:
+					t.Errorf("%s answered with %+v", node.URL(), fates[0])
+				}
+				return nil
+			})
+		})
+	}
+	asking.Wait()
 }

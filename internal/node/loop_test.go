@@ -35,6 +35,7 @@ func TestResultsDoNotWaitBehindAFlood(t *testing.T) {
 	defer n.host.Close()
 
 	var order []core.Event
+	n.role = &builderRole{node: n}
 	n.machine = scribe{heard: func(e core.Event) { order = append(order, e) }}
 	ctx, stop := context.WithCancel(t.Context())
 	go n.loop(ctx)

@@ -99,6 +99,9 @@ func (t *Tracker) Endings() (included, expired uint64) {
 	return t.stories.endings[witnessed], t.stories.endings[ruledOut]
 }
 
+// SavedEndings counts the endings that have reached the disk since the relay's start. Clients hear `final` from then on.
+func (t *Tracker) SavedEndings() uint64 { return t.stories.saves }
+
 // LostItems counts the stories in core.StateLost.
 func (t *Tracker) LostItems() int { return t.stories.lost }
 

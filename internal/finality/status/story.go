@@ -18,6 +18,7 @@ import (
 type stories struct {
 	lost    int                      // in StateLost
 	endings [len(transitions)]uint64 // by event
+	saves   uint64                   // endings that have reached the disk
 	overdue int                      // open for longer than StoryRetention after their expiries
 	sweptAt item.Time                // the time of the last sweep
 	sweptBy item.Time                // what forgetsBy was at the last sweep
@@ -130,7 +131,9 @@ func (ss *stories) endSave(written []core.Story, ok bool) {
 		switch s := ss.byID[w.ID]; {
 		case s == nil:
 		case ok:
-			s.onDisk = w.Final
+			if s.onDisk = w.Final; s.onDisk {
+				ss.saves++
+			}
 		default:
 			ss.touch(s)
 		}

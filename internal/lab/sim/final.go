@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"time"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
@@ -9,26 +9,37 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// walletPoll is as in package client.
-const walletPoll = 250 * time.Millisecond
+// A waiter is a wallet that waits for `final`. It asks only its own relay, which does nothing on that account.
+type waiter struct {
+	number int32
+	id     item.ID
+}
 
-// follow has a wallet wait for `final`, if the plan draws its item. The wallet asks only this relay, which does nothing on that account.
+// follow has a wallet wait, if the plan draws its item.
 func (h *host) follow(s *scenario.Send) {
 	if s.Defect == scenario.Valid && h.plan.Followed(s.Item) {
-		h.awaitFinal(s.Item, h.items.Body(*s, wallAt(0)).ID())
+		h.waiters = append(h.waiters, waiter{s.Item, h.items.Body(*s, wallAt(0)).ID()})
+		h.tellWaiters()
 	}
 }
 
-func (h *host) awaitFinal(number int32, id item.ID) {
-	h.after(walletPoll, func() {
-		var story core.Story
-		if p := h.process; p != nil && p.running() {
-			story, _ = p.relay.Story(id)
+// noteEndings wakes the wallets as a node's API does: when endings have reached the disk. At a start they ask again.
+func (p *process) noteEndings() {
+	if saved := p.relay.SavedEndings() + 1; saved != p.toldEndings {
+		p.toldEndings = saved
+		p.tellWaiters()
+	}
+}
+
+func (h *host) tellWaiters() {
+	if h.process == nil {
+		return
+	}
+	h.waiters = slices.DeleteFunc(h.waiters, func(w waiter) bool {
+		story, _ := h.process.relay.Story(w.id)
+		if story.Final && story.State == core.StateIncluded {
+			h.recorder.Final(record.Final{Item: w.number, Heard: record.At(h.now)})
 		}
-		if !story.Final {
-			h.awaitFinal(number, id)
-		} else if story.State == core.StateIncluded {
-			h.recorder.Final(record.Final{Item: number, Heard: record.At(h.now)})
-		}
+		return story.Final
 	})
 }

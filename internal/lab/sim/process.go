@@ -44,6 +44,8 @@ type process struct {
 	encoded []byte        // the last message that did
 	lead    time.Duration // of the proposal that it was last asked for
 
+	toldEndings uint64 // see noteEndings
+
 	started                 time.Duration
 	launched, paused, ended bool
 	witnessed               uint64 // the height, as last recorded

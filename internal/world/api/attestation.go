@@ -22,7 +22,8 @@ type Attester interface {
 // downloadCertified sends a file that has a batch's commit, with an attestation before it if the client prefers that.
 // In a halt there may be none, and the file is still of use: a verifier then says what it lacks.
 func (s *Server) downloadCertified(w http.ResponseWriter, r *http.Request, height uint64, p payload) {
-	if w.Header().Add("Vary", "Prefer"); s.Attester != nil && prefers(r, preferAttestation) {
+	w.Header().Add("Vary", "Prefer")
+	if _, prefers := preference(r, preferAttestation); prefers && s.Attester != nil {
 		a, err := s.Attester.Get(r.Context(), callerOf(r).address, height)
 		if a, reaches := a.DownTo(height); err == nil && reaches {
 			w.Header().Set("Preference-Applied", preferAttestation)
@@ -34,11 +35,12 @@ func (s *Server) downloadCertified(w http.ResponseWriter, r *http.Request, heigh
 	s.download(w, r, "application/octet-stream", p)
 }
 
-func prefers(r *http.Request, preference string) bool {
-	for named := range strings.SplitSeq(strings.Join(r.Header.Values("Prefer"), ","), ",") {
-		if strings.EqualFold(strings.TrimSpace(named), preference) {
-			return true
+// preference returns the value of one of a request's preferences.
+func preference(r *http.Request, name string) (value string, stated bool) {
+	for one := range strings.SplitSeq(strings.Join(r.Header.Values("Prefer"), ","), ",") {
+		if named, value, _ := strings.Cut(one, "="); strings.EqualFold(strings.TrimSpace(named), name) {
+			return strings.TrimSpace(value), true
 		}
 	}
-	return false
+	return "", false
 }

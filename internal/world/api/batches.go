@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -127,7 +126,11 @@ func (s *Server) awaitWitnesses(r *http.Request, height uint64) {
 	ctx, cancel := context.WithTimeout(r.Context(), s.Genesis.Tick().Of(witnessedWithin))
 	defer cancel()
 	if status, err := s.status(r); err == nil && height <= status.Height {
-		for height > s.Builder.Witnessed() && wait.For(ctx, lookInterval) {
+		for endings := s.Endings.Next(); height > s.Builder.Witnessed() && ctx.Err() == nil; endings = s.Endings.Next() {
+			select {
+			case <-endings:
+			case <-ctx.Done():
+			}
 		}
 	}
 }

@@ -112,7 +112,7 @@ func (s *Server) postFates(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	fates, err := s.fates(r, questions)
+	fates, err := s.heldFates(w, r, questions)
 	if err != nil {
 		return err
 	}
@@ -129,6 +129,31 @@ func (s *Server) postFates(w http.ResponseWriter, r *http.Request) error {
 		s.download(w, r, "application/json", payload{data: data})
 	}
 	return err
+}
+
+// heldFates waits for as long as every item is pending, if the client prefers that.
+func (s *Server) heldFates(w http.ResponseWriter, r *http.Request, questions []chain.Question) ([]chain.Fate, error) {
+	hold, endings := holdOf(r), s.Endings.Next()
+	if hold == 0 {
+		return s.fates(r, questions)
+	}
+	ctx, cancel := holdFor(w, r, hold)
+	defer cancel()
+	news := func(f chain.Fate) bool { return f.Outcome != chain.Pending }
+	fates, err := s.fates(r, questions)
+	if err != nil || slices.ContainsFunc(fates, news) {
+		return fates, err
+	}
+	for ctx := range s.looks(ctx, callerOf(r), endings, maxWait) {
+		later, err := s.fates(r.WithContext(ctx), questions)
+		if err != nil {
+			break // the last answer stands, and the client's next call hears what is wrong
+		}
+		if fates = later; slices.ContainsFunc(fates, news) {
+			break
+		}
+	}
+	return fates, nil
 }
 
 // fates fails if it can answer no question.

@@ -17,11 +17,14 @@ import (
 )
 
 // Fates takes the outcome from the ID's first byte. Every batch has height 12.
-func (*fake) Fates(_ context.Context, _ fair.Source, questions []chain.Question) (fates []chain.Fate, _ error) {
+// A final story makes that Final.
+func (r *fake) Fates(ctx context.Context, _ fair.Source, questions []chain.Question) (fates []chain.Fate, _ error) {
 	for _, q := range questions {
 		f := chain.Fate{Outcome: min(chain.Outcome(q.ID[0]), chain.Final), Expiry: q.Expiry, Height: 12}
 		if q.ID == (item.ID{}) {
 			f = chain.Fate{}
+		} else if story, _ := r.Story(ctx, q.ID); story.Final {
+			f.Outcome = chain.Final
 		} else {
 			f.Outcome = max(f.Outcome, chain.Unseen)
 		}

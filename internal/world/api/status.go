@@ -16,11 +16,7 @@ func (s *Server) getStory(w http.ResponseWriter, r *http.Request) error {
 	if s.Relay == nil {
 		return s.getItem(w, r)
 	}
-	story, err := s.story(r)
-	if err != nil {
-		return err
-	}
-	return writeJSON(w, story)
+	return s.getRelaysStory(w, r)
 }
 
 func (s *Server) story(r *http.Request) (core.Story, error) {

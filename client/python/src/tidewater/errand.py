@@ -25,7 +25,7 @@ from .prover import Prover
 from .record import Issue, Record
 from .turn import in_turns
 
-MOST_POLL_PAUSE = 2.0  # seconds, by which a wallet may learn late that a halt is over
+MOST_POLL_PAUSE = 2  # seconds for which nodes hold a question while its items are pending. Those that don't are asked at least so often
 
 log = logging.getLogger(__name__)
 
@@ -152,16 +152,18 @@ class Errand:
         courier = Courier(ours, min(MAX_BUNDLE, self.genesis.get("segment_items") or MAX_BUNDLE), self.prover, self.senders, len(self.relays))
         awaited = {issue.body for issue in self.record.lines if issue.state == "issued"}
         pause, carried = MIN_PAUSE, set() if awaited <= self._own else awaited  # an earlier call may have got them in, so that is asked first
+        due = 0.0
         while waiting := [issue for issue in self.record.lines if issue.state == "issued" and issue.body in awaited]:
             if time.monotonic() > self.deadline:
                 raise Undecided(f"item {waiting[0].body.id} has not ended in time")
             included = {issue.body for issue in self.record.lines if issue.state == "included"}
             if any(parcel.last not in carried and parcel.last not in included for parcel in courier.parcels):
                 courier.send_if_due(carried | included, self.deadline)
-            time.sleep(pause := min(1.125 * pause, MOST_POLL_PAUSE))
+            time.sleep(max(0, due - time.monotonic()))
+            due = time.monotonic() + (pause := min(1.125 * pause, MOST_POLL_PAUSE))
             # A parcel's items travel together, so the others are worth asking about only once an item has ended.
             heads = list(dict.fromkeys([waiting[0].body, *(parcel.last for parcel in courier.parcels if parcel.last not in included)]))
-            said = dict(zip(heads, poll(panels, heads)))
+            said = dict(zip(heads, poll(panels, heads, int(min(MOST_POLL_PAUSE, max(0, self.deadline - time.monotonic()))))))
             carried = {body for body, told in said.items() if told.carried}
             if any(issue.body in said and (said[issue.body].ending or said[issue.body].forgotten) for issue in waiting):
                 rest = [issue.body for issue in waiting if issue.body not in said]

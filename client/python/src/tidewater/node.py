@@ -95,8 +95,8 @@ class Node:
         item_id = hash_text(item_id)
         return self._json(lambda said: Story.of(*_about([item_id], [said])), "GET", f"/v1/items/{item_id}")
 
-    def fates(self, items: Sequence[Question | Body]) -> list[Fate]:
-        """Asks any node about 1 to 1,000 items."""
+    def fates(self, items: Sequence[Question | Body], *, wait: int = 0) -> list[Fate]:
+        """Asks any node about 1 to 1,000 items. It may hold its answer for `wait` seconds, while every item is pending."""
         ids = [hash_text(item.id) for item in items]
         asked = [{"id": i, "expiry_ms": item.expiry_ms} if item.expiry_ms else {"id": i} for i, item in zip(ids, items)]
         # A node rejects the body of another network's item, where it would say `never` of the ID. One for each network is enough.
@@ -106,7 +106,8 @@ class Node:
         def read(said: Json) -> list[Fate]:
             return [Fate.of(fate) for fate in _about(ids, said["items"])]
 
-        return self._json(read, "POST", "/v1/fates", content=json.dumps({"items": asked}), headers={"Content-Type": "application/json"})
+        headers = {"Content-Type": "application/json"} | ({"Prefer": f"wait={wait}"} if wait else {})
+        return self._json(read, "POST", "/v1/fates", content=json.dumps({"items": asked}), headers=headers, timeout=self.timeout + wait)
 
     def fees(self) -> Fees:
         """Asks a relay what fee to offer."""

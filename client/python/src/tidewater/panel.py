@@ -64,14 +64,14 @@ class Poll:
         return bool(self._fates) and all(fate.state in ("pending", "included") for fate in self._fates)
 
 
-def poll(panels: list[Panel], bodies: Sequence[Body]) -> list[Poll]:
-    """Asks all the nodes at once."""
+def poll(panels: list[Panel], bodies: Sequence[Body], wait: int = 0) -> list[Poll]:
+    """Asks all the nodes at once. They may hold their answers for `wait` seconds, while every item is pending."""
 
     def ask(node: Node) -> dict[str, Fate]:
         told: dict[str, Fate] = {}
         try:
             for at in range(0, len(bodies), MAX_BUNDLE):
-                told |= {fate.id: fate for fate in node.fates(bodies[at : at + MAX_BUNDLE]) if fate.state != "unknown"}
+                told |= {fate.id: fate for fate in node.fates(bodies[at : at + MAX_BUNDLE], wait=0 if at else wait) if fate.state != "unknown"}
         except (Problem, NoAnswer) as error:
             log.info("%s failed: %s", node.name, error)
         return told

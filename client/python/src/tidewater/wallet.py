@@ -37,6 +37,7 @@ NEVER_VALID = ("truncated", "malformed", "oversized", "bad_proof")
 # All in seconds.
 SLOW_UPLOAD = 10.0  # that a relay allows by default: a proof at 13 KB/s
 OVERDUE = 10.0  # for a logged item to reach the builders, even in a shortage
+HOLD = 1  # seconds for which a relay holds a question while its item is pending
 UNSEEN_PATIENCE = 2.0  # before an item that nobody has is sent again
 FATE_RETENTION = 600.0  # after an item's end
 
@@ -179,8 +180,8 @@ class Wallet:
             fates += self._fates(items[at : at + MAX_QUESTIONS], time.monotonic() + timeout)
         return fates
 
-    def _fates(self, items: Sequence[Question | Body], deadline: float) -> list[Fate]:
-        teller, fates = self._failover.first_success(lambda relay: (relay, relay.fates(items)), deadline)
+    def _fates(self, items: Sequence[Question | Body], deadline: float, wait: int = 0) -> list[Fate]:
+        teller, fates = self._failover.first_success(lambda relay: (relay, relay.fates(items, wait=wait)), deadline)
         for relay in self.relays:
             unsettled = [i for i, fate in enumerate(fates) if fate.state in ("pruned", "unknown") or fate.state == "never" and not isinstance(items[i], Body)]
             if relay is teller or not unsettled:
@@ -252,8 +253,9 @@ class Wallet:
         overdue = seen + min(OVERDUE, (bundle.life_left - MIN_LIFE) / 2)
         ended: dict[Body, Fate] = {}
         while True:
+            due = time.monotonic() + MIN_PAUSE  # in case the relay does not hold its answer
             try:
-                fates = self.fates(waiting[:1], timeout=deadline - time.monotonic())
+                fates = self._fates(waiting[:1], deadline, HOLD if time.monotonic() + HOLD < deadline else 0)
                 if fates[0].final:  # they travel together, so only now are the others worth asking about
                     fates += self.fates(waiting[1:], timeout=deadline - time.monotonic())
             except (Problem, NoAnswer) as error:
@@ -274,7 +276,7 @@ class Wallet:
             elif time.monotonic() - seen > UNSEEN_PATIENCE and bundle.life_left > MIN_LIFE:
                 resubmit()
                 seen = time.monotonic()
-            time.sleep(MIN_PAUSE)
+            time.sleep(max(0, due - time.monotonic()))
 
     def _resubmit(self, bundle: Bundle, after: str | None) -> None:
         if failure := self._try(bundle, after, 0):
