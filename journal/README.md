@@ -137,7 +137,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [collapse](collapse.md), [real-machines-again](real-machines-again.md), [the-gap-to-ca3703d](the-gap-to-ca3703d.md), [closing-the-gap](closing-the-gap.md) | Why did `sharded` fail at full size after the corrections, and how far is it mended? |
 | [gossipsub](gossipsub.md), [the-race-with-bundles](the-race-with-bundles.md) | What would the usual alternative carry? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
-| [prompt-refusal](prompt-refusal.md) | How can a starved relay answer in time, and refuse at once what it can't deliver? *Tried, and kept as a patch.* |
+| [prompt-refusal](prompt-refusal.md) | How can a starved relay answer in time, and refuse at once what it can't deliver? |
 | [a-block-once](a-block-once.md) | How can a block and its votes reach each builder once, and not 40 times? |
 | [checks-at-3ba6743](checks-at-3ba6743.md) | Did the fixes of the losses cost the main job anything, and was an announced item really lost? |
 | [where-the-time-goes](where-the-time-goes.md) | Which hop loses a tick around each block, and how little time could each phase take? |
