@@ -12,13 +12,16 @@ import (
 func CPUTime(f func()) time.Duration {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	before := threadTime()
+	before := ThreadTime()
 	f()
-	return threadTime() - before
+	return ThreadTime() - before
 }
 
-func threadTime() time.Duration {
+// ThreadTime is the CPU time that the calling thread has used.
+func ThreadTime() time.Duration {
 	var ts unix.Timespec
-	_ = ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts) // a prover panics without this clock
+	if err := ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts); err != nil {
+		panic("this system has no per-thread CPU clock: " + err.Error())
+	}
 	return time.Duration(ts.Nano())
 }

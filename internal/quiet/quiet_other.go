@@ -4,6 +4,7 @@ package quiet
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,3 +14,6 @@ func Conn(c net.Conn) net.Conn { return c }
 
 // ClockGettime is unix.ClockGettime.
 func ClockGettime(clock int32, ts *unix.Timespec) error { return unix.ClockGettime(clock, ts) }
+
+// stirAside leaves it all to its caller.
+func (*scratch) stirAside(time.Duration) {}
