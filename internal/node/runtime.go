@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/parallel"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // spareThreads run the loop, the links and the API while every core is proving.
@@ -54,7 +55,17 @@ func (o *Options) TuneRuntime() {
 	if yieldsToBuilder(o.Genesis, o.Key.Relay("").MemberKey) {
 		lowerPriority(yieldingNiceness)
 	}
-	o.Cores = tune(o.Cores, budget)
+	if o.Cores = tune(o.Cores, budget); o.needsOneThread() {
+		runtime.GOMAXPROCS(1)
+	}
+}
+
+// needsOneThread reports whether the node's work in Go is a small part of a core, in short pieces. With a second thread
+// to spare, Go wakes it to look for work whenever one goroutine hands another a message. See journal/what-a-wake-costs.md.
+func (o *Options) needsOneThread() bool {
+	_, standIn := o.Prover.(*proof.StandIn)
+	provesAside := o.ProverSocket != "" || (standIn || o.Prover == nil) && o.Genesis.Prover != "free" // whose only work is in Go
+	return o.Role == "relay" && o.Genesis.ShardCount() > 1 && o.Cores <= 2 && provesAside
 }
 
 // builderHeap is a builder's budget, of which half is for items.

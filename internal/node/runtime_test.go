@@ -1,6 +1,34 @@
 package node
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+func TestOnlyASmallRelayWhoseProverWorksAsideHasOneThread(t *testing.T) {
+	type embedded struct{ proof.System }
+	for _, c := range []struct {
+		why    string
+		change func(*Options)
+		want   bool
+	}{
+		{"the built-in prover", func(*Options) {}, true},
+		{"the same, handed in", func(o *Options) { o.Prover = new(proof.StandIn) }, true},
+		{"a prover in another process", func(o *Options) { o.ProverSocket, o.Genesis.Prover = "socket", "free" }, true},
+		{"a prover in Go", func(o *Options) { o.Prover = embedded{} }, false},
+		{"a prover that has only its work in Go", func(o *Options) { o.Genesis.Prover = "free" }, false},
+		{"a gateway", func(o *Options) { o.Cores = 3 }, false},
+		{"a relay that carries everything", func(o *Options) { o.Genesis.Shards = 0 }, false},
+		{"a builder", func(o *Options) { o.Role = "builder" }, false},
+	} {
+		o := Options{Role: "relay", Cores: 2, Genesis: &genesis.Genesis{Prover: "rated", Shards: 16}}
+		if c.change(&o); o.needsOneThread() != c.want {
+			t.Errorf("%s: one thread is %v", c.why, !c.want)
+		}
+	}
+}
 
 func TestHeapGrowsWithinItsBudget(t *testing.T) {
 	for _, c := range []struct {
