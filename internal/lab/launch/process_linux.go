@@ -3,14 +3,9 @@ package launch
 import (
 	"os/exec"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// timerSlack is TimerSlackNSec in deploy/tidewater@.service. After any system call, Go's monitor thread
-// polls fifty times at 20 µs, or as seldom as this lets it: that was an eighth of a relay's own CPU.
-const timerSlack = time.Millisecond
 
 // startChild passes the slack on. A process can't set its own in time: the monitor starts before main.
 // The caller has locked its thread.

@@ -14,3 +14,6 @@ func startChild(cmd *exec.Cmd) error { return cmd.Start() }
 func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true}
 }
+
+// SlackenTimers does nothing here.
+func SlackenTimers() {}

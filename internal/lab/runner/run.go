@@ -52,6 +52,7 @@ func Run(ctx context.Context, c Config, save func(*record.Record) error) error {
 		len(m.here.Nodes), m.Plan.Network.Nodes(), m.here.Need, m.here.Cores)
 
 	m.probe = usage.Probe()
+	launch.SlackenTimers()
 	launchNodes := m.launchAtStartTime
 	if m.alone() {
 		launchNodes = m.launchAlone
