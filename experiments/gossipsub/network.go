@@ -106,7 +106,6 @@ func play(ctx context.Context, s spec, plan *scenario.Plan, children []*child) (
 	clock := record.NewClock(item.TimeOf(time.Now().Add(grafting)))
 	generator := load.Generator{
 		Plan: plan, Items: items, Prover: prover.Unmetered(), Clock: clock, Relays: map[genesis.Node]*client.Node{},
-		Quick:    plan.HasBundles(),
 		Recorder: record.NewRecorder(record.Run{}, record.Machine{Cores: runtime.GOMAXPROCS(0)}),
 	}
 	for n, c := range children {

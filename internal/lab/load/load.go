@@ -44,7 +44,6 @@ type Generator struct {
 	Relays   map[genesis.Node]*client.Node
 	Client   func(genesis.Node) *client.Node // of a relay on another machine
 	Makes    func(scenario.Upload) bool      // nil for all
-	Quick    bool                            // see Items.QuickUpload
 	Clock    record.Clock
 	Recorder *record.Recorder
 	// Wallet returns a wallet, with its client of a relay that took its item. If Wallet is nil, nobody waits for `final`.
@@ -96,12 +95,8 @@ func (g *Generator) insist(ctx context.Context, u scenario.Upload, provers chan 
 		space = new(make(proof.Proof, most))
 	}
 	send := u.Lead()
-	bodies, itemProof, err := g.prove(u, g.Prover.Into(*space))
+	bodies, itemProof := g.Items.QuickUpload(u, g.Clock.Start(), g.Prover.Into(*space)) // to sign would take the relays' cores
 	<-provers
-	if err != nil {
-		g.Recorder.Problem(err.Error())
-		return
-	}
 	inUse := false
 	for again := true; again && g.Clock.SleepUntil(ctx, send.At); send, again = g.Plan.Retry(send, g.Clock.Elapsed()) {
 		a, written := g.submit(ctx, u.As(send), bodies, itemProof)
@@ -115,17 +110,6 @@ func (g *Generator) insist(ctx context.Context, u scenario.Upload, provers chan 
 	if !inUse {
 		spaces.Put(space)
 	}
-}
-
-func (g *Generator) prove(u scenario.Upload, prover *proof.StandIn) ([]item.Body, proof.Proof, error) {
-	if g.Quick {
-		bodies, p := g.Items.QuickUpload(u, g.Clock.Start(), prover)
-		return bodies, p, nil
-	}
-	if len(u) > 1 { // its parts can't share one space
-		prover = g.Prover
-	}
-	return g.Items.Upload(u, g.Clock.Start(), prover)
 }
 
 // awaitReplicas asks by ID about an item that was unconfirmed, until it is replicated or overdue.

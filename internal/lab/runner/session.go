@@ -57,7 +57,6 @@ func (m *machine) newSession(start item.Time) *session {
 	}
 	s.clients = &load.Generator{
 		Plan: m.Plan, Items: m.items, Prover: m.prover, Relays: m.clientsHere(), Client: m.client, Wallet: m.wallet, Clock: s.clock, Recorder: s.recorder,
-		Quick: m.Plan.HasBundles() || len(m.Plan.Gateways()) > 0, // or the clients would take the relays' cores
 		Makes: func(u scenario.Upload) bool { return m.layout.ClientOf(u) == m.Index },
 	}
 	if slices.ContainsFunc(m.here.Nodes, m.Plan.IsBuilder) {
