@@ -146,6 +146,8 @@ type Fold struct {
 	// Worked is nil, or is where a prover may put the CPU time that the fold took, divided among the threads that ran at once.
 	// That is how long it would take on an idle machine, by which a relay sees that it is starved. It is no part of the witness.
 	Worked *time.Duration
+	// Leisure is how long nothing waits for the fold. Until then a prover may give way to all other work on its machine. It is no part of the witness.
+	Leisure time.Duration
 }
 
 // Statement is what the fold's proof is about.
@@ -178,7 +180,7 @@ func (f Fold) whole() map[set.Head]bool {
 func (f Fold) Trimmed() Fold {
 	whole := f.whole()
 	built := f.Output.Filter(func(r *set.Row) bool { return !whole[r.Head()] })
-	trimmed := Fold{Inputs: slices.Clone(f.Inputs), Own: f.Own, Output: built, Cutoff: f.Cutoff, Worked: f.Worked}
+	trimmed := Fold{Inputs: slices.Clone(f.Inputs), Own: f.Own, Output: built, Cutoff: f.Cutoff, Worked: f.Worked, Leisure: f.Leisure}
 	trimmed.Copied = slices.DeleteFunc(f.heads(), func(h set.Head) bool { r := built.Row(h.RowID); return r != nil && r.Head() == h })
 	for i, in := range f.Inputs {
 		trimmed.Inputs[i].Open = in.Open.Filter(func(r *set.Row) bool { return built.Row(r.ID()) != nil })

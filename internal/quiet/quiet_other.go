@@ -15,5 +15,5 @@ func Conn(c net.Conn) net.Conn { return c }
 // ClockGettime is unix.ClockGettime.
 func ClockGettime(clock int32, ts *unix.Timespec) error { return unix.ClockGettime(clock, ts) }
 
-// stirAside leaves it all to its caller.
-func (*scratch) stirAside(time.Duration) {}
+// spendAside leaves it all to its caller.
+func (*scratch) spendAside(until, leisure time.Duration) {}

@@ -9,10 +9,11 @@ const longSpend = 2 * time.Millisecond
 //
 // A long computation runs as a call into a native library does: it holds none of Go's processors, and no collection
 // waits for it. Go would stop it every 10 ms, and each time two threads would have to find a core before it went on.
-func SpendUntil(until time.Duration) {
+// For its leisure, by the wall clock, it takes only cores that nothing else on the machine wants.
+func SpendUntil(until, leisure time.Duration) {
 	var s scratch
 	if until-ThreadTime() > longSpend {
-		s.stirAside(until)
+		s.spendAside(until, leisure)
 	}
 	for ThreadTime() < until {
 		s.stir()
