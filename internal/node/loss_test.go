@@ -209,8 +209,11 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 			if restart { // it has the item's tag, which proves nothing
 				_, err := peer.Submit(t.Context(), included, w.Part(included).Proof)
 				wantNotReady(t, "a second copy", err)
-			} else {
-				w.place(peer, included)
+			} else if _, err := peer.Submit(t.Context(), included, w.Part(included).Proof); err != nil {
+				// The answer waits for a fate that nobody can tell, and a block may pass the copy over meanwhile.
+				if p := client.AsProblem(err); p == nil || p.Code != "unconfirmed" {
+					t.Fatalf("a second copy: %v", err)
+				}
 			}
 			if a, b := w.heightOf(relay, waiting), w.heightOf(relay, later); min(a, b) <= lost.LostHeight {
 				t.Errorf("items that came after batch %d are in %d and %d", lost.LostHeight, a, b)

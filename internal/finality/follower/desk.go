@@ -22,6 +22,7 @@ type desk struct {
 	records chain.Records
 	queue   []*consultation
 	busy    bool
+	owes    bool // see Owes
 
 	batches *chain.BatchCache // the task's, while the desk is busy
 	foundAt uint64            // in ticks: when it last gave evidence

@@ -132,7 +132,7 @@ func (h *Follower) withholds(p *peer, height uint64) bool {
 
 func (h *Follower) release(p *peer) {
 	for _, height := range p.withheld {
-		h.serve(p, height)
+		h.send(p, &wire.Notice{Encoded: h.serve(p, height)})
 	}
 	p.withheld = nil
 }

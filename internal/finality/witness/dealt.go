@@ -6,7 +6,10 @@ package witness
 // dealt the batch, or so many others take it as witnessed that an honest one has.
 
 // NoteDealt takes the height up to which a builder's relays can rebuild its batches. One that never says does not wait for that.
-func (t *Tally) NoteDealt(height uint64) { t.dealt = height }
+func (t *Tally) NoteDealt(height uint64) {
+	t.stir(height != t.dealt)
+	t.dealt = height
+}
 
 // Dealt is the height that some honest builder has dealt. Former builders could overstate that to a builder which is cut off, but the batch is then pledged all the same.
 func (t *Tally) Dealt() uint64 {

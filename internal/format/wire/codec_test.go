@@ -162,7 +162,11 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.Byte(), func(b byte) wire.Message {
 		return &wire.Secret{Builder: shards * relays, Relay: int(b), Masked: item.Hash{b}, Envelope: slices.Repeat([]byte{b}, wire.EnvelopeSize)}
 	}),
-	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
+	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height, Standing: height%2 == 0} }),
+	rapid.Map(rapid.Uint64Range(1, 1<<40), func(height uint64) wire.Message {
+		mark := wire.Mark{Height: height, Time: 9, Hash: [wire.MarkBytes]byte{3}}
+		return &wire.News{Witnessed: mark, Pledges: []wire.Pledge{{From: shards * relays, To: 1, Mark: mark, Life: 7, Lacks: height / 2, Tag: wire.Tag{5}}}}
+	}),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message {
 		return &wire.Inquiry{Extra: len(ids)%3 == 0, Anchor: 9, Expiry: 7, IDs: ids}

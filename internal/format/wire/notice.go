@@ -12,10 +12,20 @@ import (
 )
 
 // NoticePull asks for the notice of one height, and gets exactly one Notice.
-type NoticePull struct{ Height uint64 }
+type NoticePull struct {
+	Height uint64
+	// Standing is a relay's, for a builder: the answer is to wait until the builder may show the notice, or until the next pull.
+	Standing bool
+}
 
 // Notice holds a chain.Notice, or nothing if the sender does not have it.
 type Notice struct{ Encoded []byte }
+
+// News is the part of a Beat by which batches become witnessed. It goes between a relay and a builder, or two builders, as soon as it could hasten that.
+type News struct {
+	Witnessed Mark
+	Pledges   []Pledge
+}
 
 // Inquiry is a question for the builders, and gets exactly one Verdict.
 type Inquiry struct {
@@ -92,10 +102,21 @@ func (*NoticePull) Kind() Kind { return KindNoticePull }
 func (*Notice) Kind() Kind { return KindNotice }
 
 // Kind implements Message.
+func (*News) Kind() Kind { return KindNews }
+
+// Kind implements Message.
 func (*Inquiry) Kind() Kind { return KindInquiry }
 
 // Kind implements Message.
 func (*Verdict) Kind() Kind { return KindVerdict }
+
+func (m *News) encode(w *codec.Writer) {
+	m.Witnessed.encode(w)
+	w.Count(len(m.Pledges))
+	for i := range m.Pledges {
+		m.Pledges[i].encode(w)
+	}
+}
 
 func (m *Inquiry) encode(w *codec.Writer) {
 	switch w.Count(int(m.About)); m.About {

@@ -49,7 +49,7 @@ func (d dice) unprovable() []wire.Message {
 
 var blanks = []wire.Message{
 	new(wire.Beat), new(wire.Offer), new(wire.Proof), new(wire.Pull), new(wire.Segments),
-	new(wire.NoticePull), new(wire.Notice), new(wire.Inquiry), new(wire.Verdict), new(wire.Have), new(wire.Want), new(wire.Export),
+	new(wire.NoticePull), new(wire.Notice), new(wire.Inquiry), new(wire.Verdict), new(wire.Have), new(wire.Want), new(wire.Export), new(wire.News),
 }
 
 const (

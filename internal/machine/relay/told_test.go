@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -109,11 +108,7 @@ func TestARelayCallsNoItemPendingWhoseBatchBuildersServedJustBeforeAHalt(t *test
 		body := lasting(s.Stage, time.Minute)
 		confirm(t, s.Stage, 0, body)
 		gone := sagaBuilder + 4 - away
-		rewrite(s.Stage, func(_, to int, m *wire.Beat) wire.Message { // they stop before their last pledges are out
-			cut := *m
-			cut.Pledges = slices.DeleteFunc(slices.Clone(m.Pledges), func(p wire.Pledge) bool { return to == 0 && p.From >= gone })
-			return &cut
-		})
+		cutPledges(s.Stage, func(_, to int, p wire.Pledge) bool { return to == 0 && p.From >= gone }) // they stop before their last pledges are out
 		s.blocks(5)
 		for builder := gone; builder < sagaBuilder+4; builder++ {
 			s.Kill(builder)
