@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/parallel"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -37,7 +38,8 @@ func (w *workers) start(task core.Task) {
 			defer func() { <-slots }()
 		}
 		began := time.Now()
-		result := task.Run(w.prover)
+		var result core.Event
+		parallel.Urgently(func() { result = task.Run(w.prover) })
 		took := time.Since(began)
 		w.observe(task.Lane, time.Since(asked))
 		w.post(result)

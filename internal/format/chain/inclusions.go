@@ -65,8 +65,8 @@ var keySeed = maphash.MakeSeed()
 
 func keyOf(id item.ID) uint32 { return uint32(maphash.Comparable(keySeed, id)) }
 
-// filedAtOnce items take about a millisecond.
-const filedAtOnce = 1 << 15
+// filedAtOnce items take about a millisecond of one core, which may be all that the mempool leaves.
+const filedAtOnce = 1 << 13
 
 // add takes those of a batch's items whose expiries the tip has not closed. It holds a lock against readers for only a few at a time, since a builder's loop is one.
 func (x *inclusions) add(head Head, b *batch.Batch, tip Head, changing sync.Locker) {
