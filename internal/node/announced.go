@@ -45,21 +45,30 @@ func (a *announced) note(at item.Time, segments []*set.Segment) {
 }
 
 // settle counts the segments of a batch that may have an item which the stream has not had.
+// The loop calls note, so the lock is not held while a block's worth is hashed. Only one call of settle runs at a time.
 func (a *announced) settle(n *chain.Notice) (missed int) {
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	whole := map[set.Name]bool{}
-	a.segments = slices.DeleteFunc(a.segments, func(s announcement) bool {
+	earlier := a.segments
+	a.segments = nil
+	a.mu.Unlock()
+
+	whole, missed := map[set.RowID]set.Bitmap{}, n.Settlement.Len()
+	earlier = slices.DeleteFunc(earlier, func(s announcement) bool {
 		if !n.Settlement.HasDigest(s.name, s.digest) {
 			return false
 		}
-		if s.leftOut <= n.Head.Date() {
-			whole[s.name] = true
+		if origins := whole[s.name.Row()]; s.leftOut <= n.Head.Date() && !origins.Has(s.name.Origin) {
+			origins.Add(s.name.Origin)
+			whole[s.name.Row()], missed = origins, missed-1
 		}
 		return !n.Settlement.Defers(s.name)
 	})
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.segments = append(earlier, a.segments...)
 	if n.Head.Items == 0 {
 		return 0
 	}
-	return n.Settlement.Len() - len(whole)
+	return missed
 }
