@@ -85,6 +85,9 @@ func (v *Validator) review(ctx context.Context) {
 // reader succeeds for a file that is damaged, since that is then no longer stored.
 func (v *Validator) reader(files *store.Batches) func(height uint64) error {
 	return func(height uint64) error {
+		if sound, err := files.Open(height); err == nil { // which holds little of it at a time
+			return sound.Close()
+		}
 		if _, err := v.read(files, height); !errors.Is(err, store.ErrNoBatch) {
 			return err
 		}
