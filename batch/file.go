@@ -153,33 +153,18 @@ func Decode(file []byte) (*Batch, error) { return decode(file, nil) }
 
 // decode keeps the file. For hashed, which may be nil, see Open.
 func decode(file []byte, hashed *Batch) (*Batch, error) {
-	const minPartBytes, minEntryBytes = 4 + 33, 33
+	const minPartBytes = 4 + minEntryBytes
 	_, data, err := CutCertificate(file)
 	if err != nil {
 		return nil, err
 	}
 	r := codec.NewReader(data)
-	expect(&r, batchMagic)
-	read := new(Batch)
-	r.Fill(read.Network[:])
-	read.Height = r.Uint()
-	read.Builder = r.Index("builder", 2*set.MaxOrigins)
-	read.Time = item.Time(r.Int())
-	read.Proof = r.Proof()
+	read := decodeStart(&r)
 	read.Parts = make([]Part, r.Count("parts", MaxFileBytes, minPartBytes))
 	var last set.Tick
 	for i := 0; i < len(read.Parts) && r.OK(); i++ {
-		p := &read.Parts[i]
-		p.Name = r.Name(&last, anyNetwork.Origins)
-		p.Title, p.Demand, p.Links = r.Label()
-		p.Entries = make([]Entry, r.Count("entries", anyNetwork.Items, minEntryBytes))
-		for j := range p.Entries {
-			if r.Bool() {
-				p.Entries[j].Body = r.SharedBody()
-			} else {
-				p.Entries[j].ID = r.Hash()
-			}
-		}
+		read.Parts[i].decode(&r, last)
+		last = read.Parts[i].Name.Tick
 	}
 	order := r.Rest()
 	if err := r.Finish(); err != nil {
@@ -194,6 +179,38 @@ func decode(file []byte, hashed *Batch) (*Batch, error) {
 		}
 		return nil
 	})
+}
+
+// decodeStart reads all that comes before the count of parts.
+func decodeStart(r *codec.Reader) *Batch {
+	expect(r, batchMagic)
+	read := new(Batch)
+	r.Fill(read.Network[:])
+	read.Height = r.Uint()
+	read.Builder = r.Index("builder", 2*set.MaxOrigins)
+	read.Time = item.Time(r.Int())
+	read.Proof = r.Proof()
+	return read
+}
+
+const minEntryBytes = 1 + len(item.ID{})
+
+// decode is given the tick of the part before. It uses the room of any entries that p has, and gives no ID to an included item.
+func (p *Part) decode(r *codec.Reader, last set.Tick) {
+	p.Name = r.Name(&last, anyNetwork.Origins)
+	p.Title, p.Demand, p.Links = r.Label()
+	count := r.Count("entries", anyNetwork.Items, minEntryBytes)
+	if cap(p.Entries) < count {
+		p.Entries = make([]Entry, count)
+	}
+	p.Entries = p.Entries[:count]
+	for j := range p.Entries {
+		if r.Bool() {
+			p.Entries[j] = Entry{Body: r.SharedBody()}
+		} else {
+			p.Entries[j] = Entry{ID: r.Hash()}
+		}
+	}
 }
 
 // entry returns the zero value if there is no such entry, or no batch.

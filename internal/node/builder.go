@@ -134,6 +134,7 @@ func (b *builderRole) apply(effect core.Effect) bool {
 		now := b.builder.Time(b.now())
 		if b.feed.Covered(now, e.Segments); b.chain != nil {
 			b.chain.announced.note(now, e.Segments)
+			b.chain.app.Covered(e.Segments)
 		}
 		b.waits.observe(now, e.Segments, b.builder.Closes)
 	case core.Replica:

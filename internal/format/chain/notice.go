@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
@@ -156,6 +157,7 @@ type Notice struct {
 	Settlement *Settlement
 
 	encoded []byte
+	block   atomic.Pointer[Block] // see TakeBlock
 
 	mu    sync.Mutex
 	parts map[int][]byte // those that have been asked for, each encoded once
@@ -165,6 +167,15 @@ type Notice struct {
 func NewNotice(b *Block, commit []byte) *Notice {
 	return &Notice{Head: b.Head, Commit: commit, Settlement: b.Settlement, encoded: encodeNotice(b.Head, commit, b.Settlement.encoded)}
 }
+
+// With has the notice bring its block to the App, which can then make the batch from its pool though it never vetted it.
+func (n *Notice) With(b *Block) *Notice {
+	n.block.Store(b)
+	return n
+}
+
+// TakeBlock returns that block once, and otherwise nil. A notice is kept for minutes, and must not keep the proof with it.
+func (n *Notice) TakeBlock() *Block { return n.block.Swap(nil) }
 
 func encodeNotice(head Head, commit, settlement []byte) []byte {
 	w := writeCertified(head, commit)

@@ -68,9 +68,13 @@ func (f framer) appendHeader(buf []byte, parts [][]byte) []byte {
 	for _, part := range parts {
 		sum = crc32.Update(sum, castagnoli, part)
 	}
+	return f.appendHeaderOf(buf, lengthOf(parts), sum)
+}
+
+func (f framer) appendHeaderOf(buf []byte, length int, sum uint32) []byte {
 	start := len(buf)
 	buf = append(buf, magic...)
-	buf = binary.BigEndian.AppendUint32(buf, uint32(lengthOf(parts)))
+	buf = binary.BigEndian.AppendUint32(buf, uint32(length))
 	buf = binary.BigEndian.AppendUint64(buf, uint64(f.synced))
 	buf = binary.BigEndian.AppendUint32(buf, sum)
 	return binary.BigEndian.AppendUint32(buf, f.headerSum(f.written+int64(start), buf[start:]))

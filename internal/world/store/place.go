@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,13 +68,44 @@ func (d folder) finish(fresh, name, framedAs string) error {
 
 // place makes name hold one record, durably. After a crash at any point it has its old contents or the new.
 func (p *placer) place(name, framedAs string, record []byte) error {
-	return p.placeIf(passed, name, framedAs, record)
+	return p.placeFilled(name, func(file vfs.File) error {
+		return writeInStrides(file, newFramer(framedAs).appendHeader(nil, [][]byte{record}), record)
+	})
 }
 
-func passed() error { return nil }
+// placeFrom is place for a record that is made as it is written. The header goes in last, so no crash leaves a whole file unless write has succeeded.
+func (p *placer) placeFrom(name, framedAs string, write func(io.Writer) error) error {
+	return p.placeFilled(name, func(file vfs.File) error {
+		if err := writeAll(file, make([]byte, headerBytes)); err != nil {
+			return err
+		}
+		record := &streamed{file: file}
+		if err := write(record); err != nil {
+			return err
+		}
+		_, err := file.WriteAt(newFramer(framedAs).appendHeaderOf(nil, record.length, record.sum), 0)
+		return err
+	})
+}
 
-// placeIf keeps back the last bytes until it has a verdict, so that no crash leaves a whole file that has not passed.
-func (p *placer) placeIf(verdict func() error, name, framedAs string, record []byte) error {
+// streamed is a record that is being written after its header's place. Like its file, it may scribble on what it is given.
+type streamed struct {
+	file         vfs.File
+	length, sent int
+	sum          uint32
+}
+
+func (s *streamed) Write(p []byte) (int, error) {
+	s.sum = crc32.Update(s.sum, castagnoli, p)
+	n, err := s.file.Write(p)
+	if s.length += n; err == nil && s.length-s.sent >= strideBytes {
+		s.sent = s.length
+		_, err = s.file.SyncTo(int64(headerBytes + s.length))
+	}
+	return n, err
+}
+
+func (p *placer) placeFilled(name string, fill func(vfs.File) error) error {
 	if err := p.tidy(); err != nil {
 		return err
 	}
@@ -80,7 +113,7 @@ func (p *placer) placeIf(verdict func() error, name, framedAs string, record []b
 	d, fresh := p.dir, fmt.Sprintf("%020d~%s%s", p.count, name, freshSuffix)
 	file, err := d.create(fresh)
 	if err == nil {
-		err = errors.Join(d.fill(file, newFramer(framedAs).appendHeader(nil, [][]byte{record}), record, verdict), file.Close())
+		err = d.fill(file, fill)
 	}
 	if err == nil {
 		err = d.fs.Rename(d.join(fresh), d.join(name))
@@ -92,7 +125,7 @@ func (p *placer) placeIf(verdict func() error, name, framedAs string, record []b
 	return nil
 }
 
-func (d folder) fill(file vfs.File, header, record []byte, verdict func() error) error {
+func writeInStrides(file vfs.File, header, record []byte) error {
 	for written := int64(0); len(record) > strideBytes; header, record = nil, record[strideBytes:] {
 		if err := writeAll(file, header, record[:strideBytes]); err != nil {
 			return err
@@ -102,15 +135,18 @@ func (d folder) fill(file vfs.File, header, record []byte, verdict func() error)
 			return err
 		}
 	}
-	if err := verdict(); err != nil {
-		return err
-	}
-	if err := writeAll(file, header, record); err != nil {
+	return writeAll(file, header, record)
+}
+
+// fill makes a new file and its name durable, and closes it.
+func (d folder) fill(file vfs.File, write func(vfs.File) error) (err error) {
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if err := write(file); err != nil {
 		return err
 	}
 	named := make(chan error)
 	go func() { named <- d.sync() }()
-	err := file.SyncData()
+	err = file.SyncData()
 	return errors.Join(err, <-named)
 }
 

@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"errors"
+	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,7 +66,15 @@ func TestNoCrashStagesABatchThatFailsItsCheck(t *testing.T) {
 			}
 			return nil
 		}), dir))
-		if err := b.StageIf(func() error { return verdict }, nil, 1, item.Hash{}, file); !errors.Is(err, verdict) {
+		write := func(w io.Writer) error {
+			for stretch := range slices.Chunk(bytes.Clone(file), strideBytes/2) {
+				if _, err := w.Write(stretch); err != nil {
+					return err
+				}
+			}
+			return verdict
+		}
+		if err := b.StageFrom(write, nil, 1, item.Hash{}); !errors.Is(err, verdict) {
 			t.Errorf("got %v, want %v", err, verdict)
 		}
 		want(verdict == nil)

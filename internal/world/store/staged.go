@@ -1,12 +1,11 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
-	"sync"
 
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -41,26 +40,15 @@ func (b *Batches) Stage(height uint64, tag item.Hash, encoded []byte) error {
 
 // StageOver is Stage, but takes only the place of a batch that is abandoned, or else returns ErrCrowded. Nil means that all are.
 func (b *Batches) StageOver(abandoned func(tag item.Hash) bool, height uint64, tag item.Hash, encoded []byte) error {
-	return b.stage(passed, abandoned, height, tag, encoded)
+	return b.stage(abandoned, height, tag, func(name string) error { return b.placer.place(name, batchName(height), encoded) })
 }
 
-// StageIf is StageOver, but changes nothing unless a check passes. The check runs while the disk takes the batch.
-func (b *Batches) StageIf(check func() error, abandoned func(tag item.Hash) bool, height uint64, tag item.Hash, encoded []byte) error {
-	checked := make(chan error, 1)
-	verdict := sync.OnceValue(func() error { return <-checked })
-	go func() {
-		defer func() {
-			if cause := recover(); cause != nil { // a proposal must not end the process
-				checked <- fmt.Errorf("the check of batch %d panicked: %v", height, cause)
-			}
-		}()
-		checked <- check()
-	}()
-	err := b.stage(verdict, abandoned, height, tag, encoded)
-	return cmp.Or(verdict(), err)
+// StageFrom is StageOver for a batch that is encoded as it is written, and changes nothing if that fails. The writer may scribble on what it is given.
+func (b *Batches) StageFrom(write func(io.Writer) error, abandoned func(tag item.Hash) bool, height uint64, tag item.Hash) error {
+	return b.stage(abandoned, height, tag, func(name string) error { return b.placer.placeFrom(name, batchName(height), write) })
 }
 
-func (b *Batches) stage(verdict func() error, abandoned func(tag item.Hash) bool, height uint64, tag item.Hash, encoded []byte) error {
+func (b *Batches) stage(abandoned func(tag item.Hash) bool, height uint64, tag item.Hash, place func(name string) error) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	s := staged{height, tag}
@@ -77,7 +65,7 @@ func (b *Batches) stage(verdict func() error, abandoned func(tag item.Hash) bool
 			return fmt.Errorf("stage batch %d: %w: there are %d", height, ErrCrowded, len(rivals))
 		}
 	}
-	if err := b.placer.placeIf(verdict, s.name(), batchName(height), encoded); err != nil {
+	if err := place(s.name()); err != nil {
 		return fmt.Errorf("stage batch %d: %w", height, err)
 	}
 	b.staged = append(b.staged, s)

@@ -155,5 +155,5 @@ func (b blockStore) SaveBlock(block *types.Block, parts *types.PartSet, seen *ty
 		panic(fmt.Errorf("two thirds of the builders finalized a malformed block: %w", err))
 	}
 	b.session.recorder.settle(nil)
-	b.session.recorder.beside(func() { b.session.finalize(chain.NewNotice(decided, commit)) })
+	b.session.recorder.beside(func() { b.session.finalize(chain.NewNotice(decided, commit).With(decided)) })
 }

@@ -21,8 +21,7 @@ func FuzzSegmentsService(f *testing.F) {
 	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, limits, 0, proposed))
 	proposer := &Validator{Config: Config{Limits: limits}, proposals: proposals{candidates: []candidate{{draft, proposed.Set}}}}
 
-	honest := gathering{block: draft.Block, limits: limits}
-	_ = honest.add(nil) // fails, and lists what is missing
+	honest := newGathering(draft.Block, limits, nil)
 	request := honest.request()
 	file := fixture.Must(proposer.answerSegments(0, request))
 	reply := fixture.Must(io.ReadAll(file))
@@ -35,8 +34,8 @@ func FuzzSegmentsService(f *testing.F) {
 		if answer, err := proposer.answerSegments(0, data); err == nil && answer.Size() > file.Size() {
 			t.Fatalf("a request drew %d bytes from a proposal of %d", answer.Size(), len(reply))
 		}
-		g := gathering{block: draft.Block, limits: limits}
-		if g.accept(data) == nil && !slices.Equal(g.found.Heads(), proposed.Set.Heads()) {
+		g := newGathering(draft.Block, limits, nil)
+		if g.accept(data) == nil && !slices.Equal(fixture.Must(set.Of(g.found...)).Heads(), proposed.Set.Heads()) {
 			t.Fatal("a reply passed for the proposal, with other segments")
 		}
 	})
@@ -46,8 +45,7 @@ func FuzzSegmentsService(f *testing.F) {
 func TestAReplyWithMoreSegmentsThanAreMissingIsNotDecoded(t *testing.T) {
 	n := fixture.NewChain(2, 1, time.Second)
 	limits, wanted := chain.LimitsOf(n.Genesis), n.Segment(fixture.Tick, 0, 1)
-	g := gathering{block: fixture.Must(new(chain.Ledger).Draft(n.ID, limits, 0, n.Aggregate(wanted))).Block, limits: limits}
-	_ = g.add(nil) // fails, and lists what is missing
+	g := newGathering(fixture.Must(new(chain.Ledger).Draft(n.ID, limits, 0, n.Aggregate(wanted))).Block, limits, nil)
 	var reply codec.Writer
 	reply.Segments(slices.Repeat([]*set.Segment{set.Stub(wanted.Name(), item.Hash{1})}, 10_000))
 	if allocations := testing.AllocsPerRun(1, func() { _ = g.accept(reply.Buffer()) }); allocations > 100 {

@@ -145,6 +145,11 @@ func (v *Validator) startAbove(height uint64) {
 
 func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*chain.Notice) error {
 	for group := range slices.Chunk(notices, spread) {
+		for _, n := range group {
+			if block := n.TakeBlock(); block != nil {
+				v.rebuild(ctx, block)
+			}
+		}
 		batches, errs := v.keepAll(ctx, group)
 		above := len(group) // the highest that is lost, since only the tags of those below it matter
 		for above > 0 && !errors.Is(errs[above-1], ErrLost) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,35 +22,49 @@ import (
 // BenchmarkABlocksPath times what stands between one block and the next at a builder, on a real disk and with a full ledger: the proposer's
 // draft, a voter's whole check with its sync, and the keeper's turn. The network and the prover are left out. Run it with -benchtime 3x.
 func BenchmarkABlocksPath(b *testing.B) {
-	for _, c := range []struct{ perS, seconds int }{{20_000, 10}, {100_000, 2}, {100_000, 10}} {
+	for _, c := range []struct{ perS, seconds int }{{20_000, 1}, {20_000, 10}, {100_000, 2}, {100_000, 10}} {
 		b.Run(fmt.Sprintf("%d a second/%d s", c.perS, c.seconds), func(b *testing.B) {
 			p := newPath(b, c.perS, time.Duration(c.seconds)*time.Second)
 			for range 60 / c.seconds {
 				p.apply(p.draft(p.next()))
 			}
-			took := map[string]time.Duration{}
+			spent := map[string]float64{}
 			for b.Loop() {
-				a, last := p.next(), time.Now()
-				lap := func(unit string) {
-					took["path-ms"] += time.Since(last)
-					took[unit], last = took[unit]+time.Since(last), time.Now()
+				a := p.next()
+				runtime.GC() // of the benchmark's own garbage
+				last := readMeters()
+				lap := func(step string) {
+					now := readMeters()
+					for unit := range now {
+						spent[step+unit] += now[unit] - last[unit]
+					}
+					last = readMeters()
 				}
 				d := p.draft(a)
-				lap("draft-ms")
+				lap("draft")
 				if err := p.v.Vet(b.Context(), chain.Proposal{Block: d.Block, Arrived: p.now}); err != nil {
 					b.Fatal(err)
 				}
-				lap("vet-ms")
+				lap("vet")
 				fixture.Must(p.v.keep(b.Context(), d.Head))
 				p.apply(d)
-				lap("apply-ms")
+				lap("apply")
 			}
-			for unit, total := range took {
-				b.ReportMetric(float64(total.Milliseconds())/float64(b.N), unit)
+			for unit, total := range spent {
+				b.ReportMetric(total/float64(b.N), unit)
 			}
 			b.ReportMetric(0, "ns/op")
 		})
 	}
+}
+
+// readMeters has the time, the process's CPU time and its allocation so far, by their units.
+func readMeters() map[string]float64 {
+	var usage syscall.Rusage
+	var memory runtime.MemStats
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on a bad argument
+	runtime.ReadMemStats(&memory)
+	return map[string]float64{"-ms": float64(time.Now().UnixMicro()) / 1e3, "-cpu-ms": float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e6, "-MB": float64(memory.TotalAlloc) / 1e6}
 }
 
 // A path is a builder whose pool always has the next block's segments.

@@ -20,6 +20,8 @@ type proposals struct {
 	unavailable atomic.Int32 // proposals since the tip whose segments it could not gather
 	lateDrafts  atomic.Int32 // its own since the tip, which were done too long after their time
 
+	coverings atomic.Pointer[chan []*set.Segment] // nil unless a gathering is under way
+
 	mu         sync.Mutex
 	candidates []candidate // newest last
 }

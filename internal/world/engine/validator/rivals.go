@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -19,13 +17,15 @@ import (
 // stubBytes is ample for a name and a digest.
 const stubBytes = 64
 
-// rivalsIn returns the held segments of which a proposal claims to have other versions.
-func rivalsIn(s *chain.Settlement, held []*set.Segment) []*set.Segment {
-	return slices.DeleteFunc(slices.Clone(held), func(own *set.Segment) bool { return !s.HasRival(own) })
+// rivalsIn returns the held segments of which the proposal claims to have other versions.
+func (g *gathering) rivalsIn(held []*set.Segment) []*set.Segment {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(held), func(own *set.Segment) bool { return !g.lacks(own.Name()) || !g.block.Settlement.HasRival(own) })
 }
 
 // expose asks the proposer for the digests of what is missing, until it is stopped. The block's proof has been checked.
-func (v *Validator) expose(ctx context.Context, g gathering, rivals []*set.Segment) (stop func()) {
+func (v *Validator) expose(ctx context.Context, g *gathering, rivals []*set.Segment) (stop func()) {
 	proposer := int(g.block.Head.Builder)
 	if len(rivals) == 0 || v.ShowUp == nil || !slices.Contains(v.Backbone.Others(), proposer) {
 		return func() {}
@@ -33,7 +33,7 @@ func (v *Validator) expose(ctx context.Context, g gathering, rivals []*set.Segme
 	ctx, cancel := context.WithTimeout(ctx, backbone.Patience)
 	var asking sync.WaitGroup
 	asking.Go(func() {
-		if reply, err := v.Backbone.Call(ctx, proposer, stubsService, g.request(), stubBytes*len(g.missing)); err == nil {
+		if reply, err := v.Backbone.Call(ctx, proposer, stubsService, g.request(), stubBytes*g.asked); err == nil {
 			v.ShowUp(ctx, g.proven(reply, rivals))
 		}
 	})
@@ -45,12 +45,11 @@ func (v *Validator) expose(ctx context.Context, g gathering, rivals []*set.Segme
 
 // proven returns those of some segments that differ from the block's, if a reply completes what its head is for.
 func (g *gathering) proven(reply []byte, rivals []*set.Segment) []*set.Segment {
-	r, all := codec.NewReader(reply), slices.Collect(g.found.Segments())
-	for r.OK() && r.More() {
-		all = append(all, r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: 1, Bytes: len(reply), Count: len(g.missing)})...)
-	}
-	whole, err := set.Of(all...)
-	if r.Finish() != nil || err != nil || whole.Statement(g.block.Head.Date()) != g.block.Head.Statement() {
+	stubs, unread := g.read(reply, 1)
+	g.mu.Lock()
+	whole, err := set.Of(slices.Concat(g.found, stubs)...)
+	g.mu.Unlock()
+	if unread != nil || err != nil || whole.Statement(g.block.Head.Date()) != g.block.Head.Statement() {
 		return nil
 	}
 	return slices.DeleteFunc(rivals, func(own *set.Segment) bool {
