@@ -3,28 +3,37 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 var (
-	url    = flag.String("relay", "127.0.0.1:7400", "the relay's API")
-	rate   = flag.Int("rate", 2000, "items a second")
-	size   = flag.Int("bundle", 1, "items in each submission")
-	warmUp = flag.Duration("warm-up", 5*time.Second, "load that is not counted")
-	length = flag.Duration("for", 10*time.Second, "load that is")
+	url     = flag.String("relay", "127.0.0.1:7400", "the relay's API")
+	rate    = flag.Int("rate", 2000, "items a second")
+	size    = flag.Int("bundle", 1, "items in each submission")
+	warmUp  = flag.Duration("warm-up", 5*time.Second, "load that is not counted")
+	length  = flag.Duration("for", 10*time.Second, "load that is")
+	ack     = flag.String("ack", "both", "logged, replicated, or both in turn")
+	life    = flag.Duration("life", time.Minute, "the longest that an item lives; the shortest is -least-life")
+	least   = flag.Duration("least-life", time.Minute, "")
+	every   = flag.Duration("every", 0, "also report the answers of each such span")
+	record  = flag.String("record", "", "a file for an item of each submission that an answer called accepted or unconfirmed")
+	checked = flag.String("check", "", "send nothing, and fail unless the items of such a file end as included")
 	// On a full line, asking first cut the late or missing answers from 48% to 12%. It is off since it costs each upload a round trip.
 	// Give it to measure a relay that can't read all uploads. See journal/bugs/bug-432-a-starved-gateway-does-not-answer.md.
 	polite = flag.Bool("ask-first", false, "hold each upload back until the relay wants it")
@@ -51,6 +60,9 @@ type tally struct {
 func (t *tally) note(err error, took time.Duration) {
 	t.Lock()
 	defer t.Unlock()
+	if t.codes == nil {
+		t.codes = map[string]int{}
+	}
 	if took > core.ClientPatience {
 		t.codes["of all, over 2 s"] += *size
 	}
@@ -64,14 +76,17 @@ func (t *tally) note(err error, took time.Duration) {
 	}
 }
 
-func (t *tally) String() string {
-	if slices.Sort(t.times); len(t.times) == 0 {
-		return fmt.Sprint("none accepted; ", t.codes)
+// take reports the answers of a span, and begins the next.
+func (t *tally) take(span time.Duration) string {
+	t.Lock()
+	defer t.Unlock()
+	times, codes := t.times, t.codes
+	t.times, t.codes = nil, nil
+	if slices.Sort(times); len(times) == 0 {
+		return fmt.Sprint("none accepted; ", codes)
 	}
-	at := func(percent int) time.Duration {
-		return t.times[len(t.times)*percent/100].Round(100 * time.Microsecond)
-	}
-	return fmt.Sprintf("%.0f items/s, p50 %v, p99 %v; others %v", float64(len(t.times)**size)/length.Seconds(), at(50), at(99), t.codes)
+	at := func(percent int) time.Duration { return times[len(times)*percent/100].Round(100 * time.Microsecond) }
+	return fmt.Sprintf("%.0f items/s, p50 %v, p99 %v; others %v", float64(len(times)**size)/span.Seconds(), at(50), at(99), codes)
 }
 
 func main() {
@@ -79,13 +94,35 @@ func main() {
 	ctx := context.Background()
 	relay := client.NewNode(*url, &http.Client{Timeout: 5 * time.Second, Transport: asking{&http.Transport{MaxIdleConnsPerHost: 1 << 14, ExpectContinueTimeout: time.Minute}}})
 	g, err := relay.Genesis(ctx)
+	switch {
+	case err != nil:
+	case *checked != "":
+		err = check(ctx, relay, *checked)
+	default:
+		err = offer(ctx, relay, g)
+	}
 	if err != nil {
 		log.Fatal(err)
 	}
-	network, acks := g.Network(), []client.Ack{client.AckLogged, client.AckReplicated}
-	tallies := []*tally{{codes: map[string]int{}}, {codes: map[string]int{}}}
+}
+
+func offer(ctx context.Context, relay *client.Node, g *genesis.Genesis) error {
+	acks := map[string][]client.Ack{"logged": {client.AckLogged}, "replicated": {client.AckReplicated}, "both": {client.AckLogged, client.AckReplicated}}[*ack]
+	if acks == nil || *least > *life {
+		return fmt.Errorf("-ack is %q, and lives are from %v to %v", *ack, *least, *life)
+	}
+	told, err := newLedger(cmp.Or(*record, os.DevNull))
+	if err != nil {
+		return err
+	}
+	network, tallies, lately := g.Network(), make([]tally, len(acks)), new(tally)
 	var sending sync.WaitGroup
 	start, gap := time.Now(), time.Duration(*size)*time.Second/time.Duration(*rate)
+	go func() {
+		for now := range time.Tick(*every) {
+			fmt.Printf("%5.0f s    %s\n", now.Sub(start).Seconds(), lately.take(*every))
+		}
+	}()
 	for i := range int((*warmUp + *length) / gap) {
 		due := start.Add(time.Duration(i) * gap)
 		time.Sleep(time.Until(due))
@@ -93,18 +130,22 @@ func main() {
 			bodies := make([]item.Body, *size)
 			for j := range bodies {
 				bodies[j] = fixture.Must(item.Item{
-					Kind: item.Transaction, Network: network, Expiry: item.TimeOf(due.Add(time.Minute)),
+					Kind: item.Transaction, Network: network, Expiry: item.TimeOf(due.Add(*least + rand.N(*life-*least+1))),
 					Nonce: rand.Uint64(), Payload: make([]byte, item.TypicalSize-item.HeaderSize),
 				}.Encode())
 			}
-			_, err := relay.WithAck(acks[i%2]).SubmitBundle(ctx, bodies, fixture.ForgeItems(g.SetupSecret, network, item.IDs(bodies)))
-			if due.Sub(start) >= *warmUp {
-				tallies[i%2].note(err, time.Since(due))
+			_, err := relay.WithAck(acks[i%len(acks)]).SubmitBundle(ctx, bodies, fixture.ForgeItems(g.SetupSecret, network, item.IDs(bodies)))
+			if problem := client.AsProblem(err); err == nil || problem != nil && problem.Code == string(core.CodeUnconfirmed) {
+				told.add(bodies[rand.N(len(bodies))])
+			}
+			if lately.note(err, time.Since(due)); due.Sub(start) >= *warmUp {
+				tallies[i%len(acks)].note(err, time.Since(due))
 			}
 		})
 	}
 	sending.Wait()
 	for i, ack := range acks {
-		fmt.Printf("%-10s %v\n", ack, tallies[i])
+		fmt.Printf("%-10s %v\n", ack, tallies[i].take(*length))
 	}
+	return told.close()
 }
