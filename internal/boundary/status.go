@@ -8,6 +8,8 @@ import (
 
 // Standings is what a relay asks of its items' status before it admits one.
 type Standings interface {
+	// Recall comes before the rest, for each submission. It has the stories of its items at hand for a while, or refuses.
+	Recall(ids []item.ID, bodies []item.Body) *core.Refusal
 	// Standing says whether an item is new, held, included or unknown.
 	Standing(item.ID) Standing
 	// RulesOut returns the answer for items with an expiry that the chain would not include now, or nil.

@@ -86,12 +86,11 @@ func (n *node) hasEstate(r *roster.Roster) bool {
 	if disk.Unread() {
 		return true
 	}
-	ended := map[item.ID]bool{} // an item can end before a checkpoint takes it out of the log
-	for _, story := range recovered.Stories {
-		ended[story.ID] = story.Final
-	}
 	alive := func(logged core.Log) bool {
-		return slices.ContainsFunc(logged.Bodies, func(body item.Body) bool { return body.Expiry() > now && !ended[body.ID()] })
+		return slices.ContainsFunc(logged.Bodies, func(body item.Body) bool {
+			_, ended, _ := disk.Ending(body.ID(), body.Expiry()) // an item can end before a checkpoint takes it out of the log
+			return body.Expiry() > now && !ended
+		})
 	}
 	if slices.ContainsFunc(recovered.Items, alive) { // the log doesn't say which key accepted them, and either key can hand them on
 		return true

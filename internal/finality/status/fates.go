@@ -79,7 +79,7 @@ func (t *Tracker) AskFates(e core.AskFates) {
 
 // knownFate returns a final fate that needs no inquiry, or the zero value.
 func (t *Tracker) knownFate(id item.ID) chain.Fate {
-	switch s := t.stories.byID[id]; {
+	switch s, _ := t.stories.find(id, 0); { // builders tell what the disk can't
 	case s == nil || !s.final():
 	case s.State == core.StateIncluded:
 		return chain.Fate{Outcome: chain.Final, Expiry: s.Expiry, Height: s.Height}

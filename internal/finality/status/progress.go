@@ -10,11 +10,12 @@ import (
 
 // Accepted notes that an item is on disk with a proof that was checked. It may be a copy of one whose fate the relay has told.
 func (t *Tracker) Accepted(id item.ID, expiry item.Time) {
-	if _, told := t.finalFate(id); told && t.stories.byID[id] == nil { // the disk has no story to go back to, so the ending needn't wait for it
-		t.stories.begin(id, expiry).onDisk = true
+	had := t.stories.byID[id] != nil
+	s := t.stories.begin(id, expiry)
+	if _, told := t.finalFate(id); told && !had { // the disk has no open story to go back to, so the ending needn't wait for it
+		s.onDisk = true
 	}
 	t.endByFate(id)
-	s := t.stories.begin(id, expiry)
 	s.carried = true
 	t.stories.apply(s, synced)
 }
@@ -84,6 +85,12 @@ func (t *Tracker) GiveUp(ids []item.ID) {
 func (t *Tracker) Decided(ids []item.ID) bool {
 	return !slices.ContainsFunc(ids, func(id item.ID) bool {
 		s := t.stories.byID[id]
+		if s == nil && t.interval == 0 { // only with no chain does a story end undecided
+			var unread error
+			if s, unread = t.stories.find(id, 0); unread != nil {
+				return true
+			}
+		}
 		return s != nil && (!s.Final || s.State == core.StateUndecided)
 	})
 }
@@ -122,7 +129,7 @@ func (t *Tracker) Returned(s *set.Segment) (forgotten bool) {
 	}
 	for _, body := range s.Items() {
 		id := body.ID()
-		if t.stories.byID[id] == nil {
+		if known, _ := t.stories.recall(id, body.Expiry()); known == nil {
 			t.stories.begin(id, body.Expiry()).doubt, forgotten = inherited, true
 		}
 		t.stories.cover(id, s.Name())

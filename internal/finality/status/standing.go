@@ -7,7 +7,7 @@ import (
 )
 
 func (t *Tracker) Standing(id item.ID) boundary.Standing {
-	story, known := t.stories.tell(id)
+	story, known := t.stories.byID[id].tell()
 	if !known {
 		_, included := t.finalFate(id)
 		return boundary.Standing{Saved: included, Known: included}
@@ -36,10 +36,12 @@ func (t *Tracker) RulesOut(expiry item.Time) *core.Refusal {
 
 // Receipt implements boundary.Standings. A submission is owed success, so where Tell would refuse to call the item pending, it is undecided.
 func (t *Tracker) Receipt(id item.ID) (r boundary.Receipt) {
-	s := t.stories.byID[id]
+	s, unread := t.stories.recall(id, 0)
 	if s == nil {
 		if ending, told := t.finalFate(id); told {
 			r.Story, r.Withheld = ending, t.pin(ending)
+		} else if unread != nil {
+			r.Withheld = errUnreadable
 		}
 		return r
 	}

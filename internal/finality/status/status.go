@@ -5,6 +5,7 @@
 // what a client hears, and whether that is final. An earlier life or another relay may have got an item included already, so the relay
 // looks for each submission among the notices' tags (vetting.go), and builders settle what that leaves in doubt (recall.go). They tell it
 // the fate of any item (fates.go), which it asks for wherever a client waits, or a story is overdue (pursuit.go).
+// A story that has ended is kept only on the disk (ended.go).
 package status
 
 import (
@@ -50,7 +51,7 @@ type Tracker struct {
 func New(cfg core.Config, client *finality.Client, written []core.Story) *Tracker {
 	t := &Tracker{
 		cadence: cfg.Genesis.Tick(), interval: cfg.Genesis.BlockInterval(), seat: cfg.Genesis.Seat(cfg.Self), mempool: client.Mempool, follower: client.Follower, tally: client.Tally,
-		stories: newStories(), recovering: true,
+		stories: newStories(cfg.Endings), recovering: true,
 		fates: fates{waiting: fair.NewQueue[*call](maxWaiting), pinned: make(map[item.ID]chain.Fate)},
 	}
 	t.heard, t.earlier = make(map[item.ID]word), make(map[set.Name]bool)
@@ -73,8 +74,12 @@ func (t *Tracker) Recovered() { t.recovering = false }
 // CaughtUp reports that peers have brought back all that they have of the relay's own segments.
 func (t *Tracker) CaughtUp() { t.remembers = true }
 
-// Tick ends the stories that it can, and forgets old ones.
-func (t *Tracker) Tick() { t.judge.tick() }
+// Tick ends the stories that it can, and leaves ended ones to the disk.
+func (t *Tracker) Tick() {
+	if t.judge.tick(); !t.recovering {
+		t.stories.release(t.mempool.Steady())
+	}
+}
 
 // Ask comes once in each tick, after the submissions that wait have been vetted. It asks the builders what the relay can't find out by itself.
 func (t *Tracker) Ask() { t.judge.ask() }

@@ -2,6 +2,7 @@ package status
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -24,11 +25,11 @@ type stories struct {
 	sweptBy item.Time                // what forgetsBy was at the last sweep
 	byID    map[item.ID]*story
 	open    []*story // not ended, and not on the shelf
-	ended   []*story // in the order that they ended
 	dirty   []*story // changed since the last checkpoint began
 
 	newEnding bool // some story has ended since the last save began
 	shelf
+	archive
 }
 
 type story struct {
@@ -38,18 +39,22 @@ type story struct {
 	suspect    bool // a tag, or some builder's voucher, says that a batch has it already
 	vouched    bool // for, in this life, by over a third of the builders
 	dirty      bool
-	onDisk     bool // the ending is
+	onDisk     bool // the ending is, or needn't wait for that
+	filed      bool // the disk finds the ending, as it is now
 
-	through   uint64        // no batch up to this height has it, as far as the relay has been told
-	endedAt   item.Time     // by the first sweep since
-	rumoured  int           // ticks for which builders have taken its batch as witnessed, and too few have, or too few have the batch
-	tiedIn    set.Name      // its last replicated segment that later ones wait for. It may have come again, in another
-	decidedBy *chain.Notice // says that it is included, and is not witnessed yet
+	restsUntil time.Duration // see release
+	through    uint64        // no batch up to this height has it, as far as the relay has been told
+	endedAt    item.Time     // by the first sweep since
+	rumoured   int           // ticks for which builders have taken its batch as witnessed, and too few have, or too few have the batch
+	tiedIn     set.Name      // its last replicated segment that later ones wait for. It may have come again, in another
+	decidedBy  *chain.Notice // says that it is included, and is not witnessed yet
 }
 
 func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
 
-func newStories() stories { return stories{byID: make(map[item.ID]*story)} }
+func newStories(disk core.Endings) stories {
+	return stories{byID: make(map[item.ID]*story), archive: archive{disk: disk}}
+}
 
 // saved reports whether success is the right answer to a submission of the item.
 func (ss *stories) saved(id item.ID) bool {
@@ -58,9 +63,11 @@ func (ss *stories) saved(id item.ID) bool {
 }
 
 func (ss *stories) begin(id item.ID, expiry item.Time) *story {
-	s, ok := ss.byID[id]
-	if !ok {
-		s = &story{Story: core.Story{ID: id, State: core.StateAccepted, Expiry: expiry}}
+	s, err := ss.recall(id, expiry)
+	if s == nil {
+		if s = (&story{Story: core.Story{ID: id, State: core.StateAccepted, Expiry: expiry}}); err != nil {
+			s.doubt = inherited // it may have ended
+		}
 		ss.byID[id], ss.open = s, append(ss.open, s)
 		ss.touch(s)
 	}
@@ -68,12 +75,12 @@ func (ss *stories) begin(id item.ID, expiry item.Time) *story {
 }
 
 func (ss *stories) touch(s *story) {
-	if !s.dirty {
+	if s.filed = false; !s.dirty {
 		s.dirty, ss.dirty = true, append(ss.dirty, s)
 	}
 }
 
-// sweep applies an event to the items that have passed their expiry, and forgets old stories.
+// sweep applies an event to the items that have passed their expiry, and takes those that have ended off the open list.
 func (ss *stories) sweep(now, forgetBy item.Time, atExpiry event) {
 	ss.overdue, ss.sweptAt, ss.sweptBy = 0, now, forgetBy
 	ss.sweepShelf(now)
@@ -82,7 +89,7 @@ func (ss *stories) sweep(now, forgetBy item.Time, atExpiry event) {
 			s.Height = 0
 		}
 		if s.Final && ss.due(s) { // it has only now been found
-			s.Renewed = now
+			ss.renew(s, now)
 		}
 		switch {
 		case s.Final:
@@ -96,13 +103,6 @@ func (ss *stories) sweep(now, forgetBy item.Time, atExpiry event) {
 		}
 		return false
 	})
-	for len(ss.ended) > 0 && ss.due(ss.ended[0]) {
-		if ss.ended[0].State == core.StateLost {
-			ss.lost--
-		}
-		delete(ss.byID, ss.ended[0].ID)
-		ss.ended[0], ss.ended = nil, ss.ended[1:]
-	}
 }
 
 // due reports whether a story's retention is over.
@@ -131,7 +131,7 @@ func (ss *stories) endSave(written []core.Story, ok bool) {
 		switch s := ss.byID[w.ID]; {
 		case s == nil:
 		case ok:
-			if s.onDisk = w.Final; s.onDisk {
+			if s.onDisk, s.filed = w.Final, w.Final && !s.dirty; s.onDisk {
 				ss.saves++
 			}
 		default:
@@ -149,15 +149,15 @@ func (s *story) replicated() bool {
 	return s.vouched && s.pending()
 }
 
-// restore takes in the stories from disk, of which the last for each item counts.
+// restore takes in the open stories from disk, of which the last for each item counts.
 func (ss *stories) restore(written []core.Story) {
 	for _, w := range written {
-		s, ok := ss.byID[w.ID]
-		if !ok {
-			s = new(story)
+		if s := ss.byID[w.ID]; s != nil {
+			s.Story = w
+		} else if !w.Final {
+			s = &story{Story: w}
 			ss.byID[w.ID], ss.open = s, append(ss.open, s)
 		}
-		s.Story, s.onDisk = w, w.Final
 	}
 	for _, s := range ss.open {
 		if s.State == core.StateLost {
@@ -165,10 +165,12 @@ func (ss *stories) restore(written []core.Story) {
 		}
 	}
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
-		if s.onShelf() {
+		if s.Final {
+			delete(ss.byID, s.ID)
+		} else if s.onShelf() {
 			s.doubt = inherited
 			ss.putOnShelf(s)
 		}
-		return s.onShelf()
+		return s.Final || s.onShelf()
 	})
 }

@@ -24,6 +24,7 @@ func (s *story) seemsPending() bool {
 
 // Tell is a story as a client hears it. It returns core.ErrCatchingUp until it can vouch for the answer, and sets about that.
 func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refusal) {
+	_, unread := t.stories.recall(id, 0)
 	t.stories.want(id)
 	t.endByFate(id)
 	ending, told := t.finalFate(id)
@@ -37,7 +38,9 @@ func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refu
 	case s == nil && elsewhere.Finding == follower.Absent && elsewhere.Fate.Outcome == chain.Pending: // it has no segment, since this relay doesn't carry it
 		return core.Story{ID: id, State: core.StateCovered, Expiry: elsewhere.Fate.Expiry}, true, nil
 	case s == nil:
-		refusal = t.judge.confirm(id)
+		if refusal = t.judge.confirm(id); refusal == nil && unread != nil {
+			refusal = errUnreadable
+		}
 	case t.cannotEnd(id):
 		refusal = errRemoved
 	case s.pending() && s.Expiry <= t.mempool.Time() && !t.mempool.TellsExpiry(): // it has expired, or the clock is wrong
@@ -69,14 +72,17 @@ func (t *Tracker) IsTied(id item.ID) bool {
 }
 
 // Story is what the relay has on an item, for its own use. Final there means that the ending is on the disk.
-func (t *Tracker) Story(id item.ID) (core.Story, bool) { return t.stories.tell(id) }
+func (t *Tracker) Story(id item.ID) (core.Story, bool) {
+	s, _ := t.stories.find(id, 0)
+	return s.tell()
+}
 
 // Public is a Story as a client may hear it.
 func (t *Tracker) Public(story core.Story) core.Story { return t.stories.public(story) }
 
-func (ss *stories) tell(id item.ID) (core.Story, bool) {
-	s, ok := ss.byID[id]
-	if !ok {
+// tell takes nil for no story.
+func (s *story) tell() (core.Story, bool) {
+	if s == nil {
 		return core.Story{}, false
 	}
 	told := s.Story
@@ -90,8 +96,8 @@ func (ss *stories) tell(id item.ID) (core.Story, bool) {
 
 // retell is tell for clients.
 func (ss *stories) retell(id item.ID) (core.Story, bool) {
-	story, known := ss.tell(id)
 	s := ss.byID[id]
+	story, known := s.tell()
 	if known && s.doubt == untraced && s.seemsPending() {
 		return s.undecided(), true
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/memlog"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -26,7 +27,7 @@ func TestWhatAClientHearsAsFinalNeverChanges(t *testing.T) {
 }
 
 func replay(t *testing.T, history []event) {
-	ss := newStories()
+	ss := newStories(memlog.Endings{})
 	s := ss.begin(item.ID{1}, 1000)
 	var last core.Story
 	var disk []core.Story
@@ -39,8 +40,9 @@ func replay(t *testing.T, history []event) {
 			ss.apply(s, e)
 		}
 		told, _ := ss.retell(s.ID)
-		next := newStories()
+		next := newStories(memlog.EndingsOf(disk))
 		next.restore(disk)
+		_, _ = next.recall(s.ID, 0) // as Tell does
 		switch restarted, _ := next.retell(s.ID); {
 		case last.Final && told != last:
 			t.Fatalf("by events %v, %+v became %+v", history, last, told)

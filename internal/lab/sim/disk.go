@@ -20,7 +20,8 @@ var errDiskFull = errors.New("no space left on device")
 type disk struct {
 	clock   *actor
 	durable contents
-	dirty   []write // in order; the first syncing of them are being synced
+	endings memlog.Endings // of the life that runs
+	dirty   []write        // in order; the first syncing of them are being synced
 	syncing int
 	crashes int // voids the sync that a crash interrupted
 	full    bool
@@ -73,6 +74,7 @@ func (d *disk) checkpoint(point core.Checkpoint, done func(error)) {
 	d.write(write{func(c *contents) {
 		c.Column, c.Through, c.Names, c.Lapsed, c.Spent = point.Column, point.Through, point.Names, point.Lapsed, point.Spent
 		c.Stories = append(c.Stories, point.Stories...)
+		d.endings.Note(point.Stories)
 		c.Items = slices.DeleteFunc(slices.Clone(c.Items), func(l core.Log) bool { return l.Seq <= point.Through })
 	}, done, 0})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/memlog"
 	"github.com/tidewater-chain/tidewater/internal/lab/hostile"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
@@ -136,6 +137,8 @@ func (p *process) boot() {
 			p.machine = p.watch
 		}
 	} else {
+		p.disk.endings = memlog.EndingsOf(p.disk.durable.Stories)
+		config.Endings = p.disk.endings
 		p.relay = relay.New(config, p.disk.durable.recover())
 		p.machine = p.relay
 	}

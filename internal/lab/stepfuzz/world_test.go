@@ -53,6 +53,7 @@ type node struct {
 	born     time.Duration
 	disk     core.Recovered
 	replicas memlog.Replicas
+	endings  memlog.Endings
 	copied   time.Duration     // when its last replica is on the disk
 	records  chaintest.Records // a builder's
 	links    map[genesis.Node]*link
@@ -157,6 +158,8 @@ func (w *world) start(n *node) {
 	if w.g.IsRelay(n.id) {
 		disk := n.disk
 		disk.Items, disk.Stories = slices.Clone(disk.Items), slices.Clone(disk.Stories)
+		n.endings = memlog.EndingsOf(disk.Stories)
+		cfg.Endings = n.endings
 		n.machine = relay.New(cfg, disk)
 	} else {
 		cfg.Replicas = &n.replicas
@@ -285,6 +288,7 @@ func (w *world) step(n *node, e core.Event) {
 			n.disk.Items = append(n.disk.Items, e)
 			w.post(n, w.within(10*time.Millisecond), just(core.Logged{Seq: e.Seq}))
 		case core.Checkpoint:
+			n.endings.Note(e.Stories)
 			e.Stories = slices.Concat(n.disk.Stories, e.Stories)
 			n.disk = core.Recovered{Checkpoint: e, Items: slices.DeleteFunc(n.disk.Items, func(l core.Log) bool { return l.Seq <= e.Through })}
 			w.post(n, w.delay(10*time.Millisecond), just(core.Checkpointed{}))

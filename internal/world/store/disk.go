@@ -262,7 +262,12 @@ func (d folder) replace(name string, parts ...[]byte) error {
 
 // replaceVia is replace with a temporary name of its own, so that it may run beside a replace.
 func (d folder) replaceVia(temporary, name string, parts ...[]byte) error {
-	if err := d.write(temporary, newFramer(name).frame(parts)...); err != nil {
+	return d.install(temporary, name, newFramer(name).frame(parts)...)
+}
+
+// install gives a name to a file of the parts joined, once that is synced.
+func (d folder) install(temporary, name string, parts ...[]byte) error {
+	if err := d.write(temporary, parts...); err != nil {
 		return errors.Join(err, d.remove(temporary))
 	}
 	if err := d.fs.Rename(d.join(temporary), d.join(name)); err != nil {

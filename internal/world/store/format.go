@@ -15,7 +15,7 @@ import (
 
 // Format is the version of all that a node keeps in its folder. It rises with any change that an older program would misread.
 // docs/operations.md names a commit for each.
-const Format = 7
+const Format = 8
 
 // oldestFormat is the oldest that this program opens. Its files are read as they are.
 const oldestFormat = 1
@@ -58,14 +58,7 @@ func (d folder) mark(name string) (string, error) {
 
 // setMark leaves the old mark if it fails.
 func (d folder) setMark(name, text string) error {
-	temporary := name + "." + partial
-	if err := d.write(temporary, []byte(markLine(text))); err != nil {
-		return errors.Join(err, d.remove(temporary))
-	}
-	if err := d.fs.Rename(d.join(temporary), d.join(name)); err != nil {
-		return err
-	}
-	return d.sync()
+	return d.install(name+"."+partial, name, []byte(markLine(text)))
 }
 
 const formatText = "tidewater data format %d"

@@ -92,7 +92,15 @@ type header struct {
 }
 
 func (f framer) headerAt(data []byte, offset int64) (header, bool) {
-	h := data[offset:]
+	return f.parseHeader(data[offset:], offset)
+}
+
+func (h header) matches(payload []byte) bool {
+	return int64(len(payload)) == h.length && crc32.Checksum(payload, castagnoli) == h.payloadSum
+}
+
+// parseHeader takes a file's bytes from an offset on.
+func (f framer) parseHeader(h []byte, offset int64) (header, bool) {
 	if len(h) < headerBytes || !bytes.HasPrefix(h, magic) ||
 		binary.BigEndian.Uint32(h[20:]) != f.headerSum(offset, h[:20]) {
 		return header{}, false
@@ -138,7 +146,7 @@ func (f framer) scan(data []byte) (records []frame, corrupt []span) {
 		end := min(offset+headerBytes+h.length, size)
 		payload := data[offset+headerBytes : end : end]
 		switch {
-		case int64(len(payload)) != h.length || crc32.Checksum(payload, castagnoli) != h.payloadSum:
+		case !h.matches(payload):
 			unreadable = append(unreadable, span{offset, end})
 		case h.length > 0:
 			records = append(records, frame{offset, payload})

@@ -229,6 +229,34 @@ func (j *journal) closeFile() {
 	}
 }
 
+// setApart ends the open file, and returns a journal for one more file, which comes before all that is appended from now on.
+func (j *journal) setApart() *journal {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.closeFile()
+	j.number++
+	return &journal{dir: j.dir, manifest: j.manifest, index: j.index, suffix: j.suffix, number: j.number - 1}
+}
+
+// adopt takes over that file.
+func (j *journal) adopt(apart *journal) {
+	apart.close()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.closed = append(j.closed, apart.closed...)
+}
+
+// supersede makes the files up to a number spent, whatever their ranks.
+func (j *journal) supersede(through uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for i, f := range j.closed {
+		if f.id.number <= through {
+			j.closed[i].rank = 0
+		}
+	}
+}
+
 // spent returns the files that hold no rank above through. Nothing more is written to them.
 func (j *journal) spent(through uint64) []journalFile {
 	j.mu.Lock()

@@ -11,6 +11,7 @@
 //	checkpoint    the relay's own segments with one proof, which replaces older items
 //	X.segments    those segments' items, if they are many
 //	N-X.stories   a journal of what became of items
+//	N-ended.stories  at a busy relay, a table of the endings that have left that journal
 //	manifest      how long each of those should be
 //	N.era         after damage, an empty file that says where the items' numbers go on
 //	X.checkpoint  for a while, a checkpoint that a start could not read
@@ -26,6 +27,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,8 +44,8 @@ const (
 	itemFileBytes = 8 << 20
 	// itemFileGroups keeps those syncs rare when the groups are large.
 	itemFileGroups = 8
-	// storyFileBytes is about a minute of the busiest relay's stories.
-	storyFileBytes = 1 << 20
+	// storyFileBytes is about a minute of stories at 160 items a second. A gateway's files are longer, so that the manifest lists few.
+	storyFileBytes, storyFileGroups = 1 << 20, 8
 
 	// maxGroup keeps one write to 4 MB, so that a burst's first items don't wait for its last.
 	maxGroup = 32
@@ -84,7 +86,9 @@ type Log struct {
 
 	manifest       *manifest
 	items, stories *journal
-	era            era // the item goroutine's own
+	endings        *endings
+	damage         atomic.Int64 // found since the start
+	era            era          // the item goroutine's own
 
 	mu          sync.RWMutex // held to send, so that Close can close the channels
 	closed      bool
@@ -95,10 +99,11 @@ type Log struct {
 	trouble     trouble
 
 	// These are the checkpoint goroutine's own.
-	column    column
-	reprieve  reprieve
-	stuck     stall
-	forfeited []journalFile
+	column         column
+	reprieve       reprieve
+	stuck          stall
+	forfeited      []journalFile
+	forfeitedTable uint64 // the last
 	// storyRank is the latest expiry of any story so far, and each new record's rank.
 	// So files go oldest first, and no ending is deleted before its beginning.
 	storyRank uint64
@@ -122,8 +127,9 @@ func OpenLog(disk vfs.FS, path string, network item.Network, logger *slog.Logger
 	l := &Log{
 		dir: dir, manifest: m, lock: lock, network: network, logger: logger,
 		items:       &journal{dir: dir, manifest: m, index: itemJournal, suffix: ".items", fileBytes: itemFileBytes, fileGroups: itemFileGroups},
-		stories:     &journal{dir: dir, manifest: m, index: storyJournal, suffix: ".stories", fileBytes: storyFileBytes},
+		stories:     &journal{dir: dir, manifest: m, index: storyJournal, suffix: ".stories", fileBytes: storyFileBytes, fileGroups: storyFileGroups},
 		column:      column{dir, inlineBytes, make(map[item.Hash]string)},
+		endings:     newEndings(),
 		era:         era{dir: dir},
 		appends:     make(chan appendRequest, maxWaiting),
 		checkpoints: make(chan func(), 1),
@@ -220,6 +226,7 @@ func (l *Log) checkpoint(c core.Checkpoint, steady time.Duration) error {
 	}
 	if err == nil {
 		l.stuck = stall{}
+		l.tableIfDue()
 	} else if through, due := l.stuck.expiredThrough(c.Through, steady); due {
 		l.forfeit(through, c.Now)
 	}
@@ -228,15 +235,16 @@ func (l *Log) checkpoint(c core.Checkpoint, steady time.Duration) error {
 
 // prune strikes the files that are no longer needed off the manifest, and deletes them.
 func (l *Log) prune(through uint64, now item.Time) error {
-	items, stories := l.spent(through, now)
+	s := l.spent(through, now)
 	err := l.manifest.commit(func() {
-		for _, file := range slices.Concat(items, stories, l.forfeited) {
+		for _, file := range slices.Concat(s.items, s.stories, l.forfeited) {
 			delete(l.manifest.lengths, file.id)
 		}
+		l.manifest.tables.struck = max(l.manifest.tables.struck, s.lastTable(), l.forfeitedTable)
 	})
 	if err == nil {
 		l.forfeited = nil
-		l.remove(items, stories)
+		l.remove(s)
 	}
 	return err
 }
@@ -244,21 +252,41 @@ func (l *Log) prune(through uint64, now item.Time) error {
 // forfeit deletes expired items whose stories could not be saved. The manifest lists
 // them until a checkpoint has succeeded, so a start before that knows that it has forgotten something.
 func (l *Log) forfeit(through uint64, now item.Time) {
-	items, stories := l.spent(through, now)
-	l.forfeited = slices.Concat(l.forfeited, items, stories)
-	l.remove(items, stories)
+	s := l.spent(through, now)
+	l.forfeited, l.forfeitedTable = slices.Concat(l.forfeited, s.items, s.stories), max(l.forfeitedTable, s.lastTable())
+	l.remove(s)
 }
 
-func (l *Log) spent(through uint64, now item.Time) (items, stories []journalFile) {
-	items = slices.DeleteFunc(l.items.spent(through), func(f journalFile) bool { return l.reprieve.keeps(f.name) })
-	if len(l.reprieve.names) > 0 { // whatever comes back must find its ending
-		return items, nil
+// spentFiles are no longer needed.
+type spentFiles struct {
+	items, stories []journalFile
+	tables         []*table
+}
+
+func (s spentFiles) lastTable() uint64 {
+	if len(s.tables) == 0 {
+		return 0
 	}
-	return items, l.stories.spent(uint64(max(now.Add(-storyLife), 0)))
+	return s.tables[len(s.tables)-1].number
 }
 
-func (l *Log) remove(items, stories []journalFile) {
-	if err := errors.Join(l.items.remove(items), l.stories.remove(stories)); err != nil {
+// spent also forgets the stories that are over.
+func (l *Log) spent(through uint64, now item.Time) (s spentFiles) {
+	over := max(now.Add(-storyLife), 0)
+	if len(l.reprieve.names) > 0 { // whatever comes back must find its ending
+		over = 0
+	}
+	kept := func(f journalFile) bool { return l.reprieve.keeps(f.name) }
+	s.items, s.stories = slices.DeleteFunc(l.items.spent(through), kept), slices.DeleteFunc(l.stories.spent(uint64(over)), kept)
+	if over > 0 {
+		l.endings.age(over)
+		s.tables = l.endings.spent(uint64(over))
+	}
+	return s
+}
+
+func (l *Log) remove(s spentFiles) {
+	if err := errors.Join(l.items.remove(s.items), l.stories.remove(s.stories), l.endings.remove(l.dir, s.tables)); err != nil {
 		l.logger.Warn("old log files will be deleted at a later checkpoint", "error", err)
 	}
 }
@@ -320,6 +348,7 @@ func (l *Log) writeStories(stories []core.Story) error {
 		if err := l.stories.append([]record{r}); err != nil {
 			return fmt.Errorf("log stories: %w", err)
 		}
+		l.endings.note(stories, nil)
 	}
 	return nil
 }

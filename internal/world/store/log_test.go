@@ -59,7 +59,7 @@ func open(t testing.TB, disk vfs.FS) (*Log, core.Recovered) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l.items.fileBytes, l.items.fileGroups, l.stories.fileBytes = 2*proof.Size, 1, 1
+	l.items.fileBytes, l.items.fileGroups, l.stories.fileBytes, l.stories.fileGroups = 2*proof.Size, 1, 1, 1
 	t.Cleanup(func() { l.Close() })
 	return l, recovered
 }

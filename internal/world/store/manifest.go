@@ -39,6 +39,8 @@ type manifest struct {
 	checkpointed, damaged bool
 	// last is the highest Seq that a replica has been given, unless the power was cut. It is 0 in a relay's, and if the padding stands for it.
 	last uint64
+	// tables are numbered in a row, so that a gateway's hundreds fit the sector. Those above struck, and up to last, should be there.
+	tables struct{ struck, last uint64 }
 }
 
 // fileID is a journal's index, and a file's number in it.
@@ -63,6 +65,12 @@ func (m *manifest) load() error {
 	if r.More() {
 		m.last = r.Uint()
 	}
+	if r.More() {
+		m.tables.struck = r.Uint()
+	}
+	if r.More() {
+		m.tables.last = r.Uint()
+	}
 	r.Rest() // padding
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("its manifest is in a format that this version can't read: %w", err)
@@ -81,6 +89,8 @@ func (m *manifest) encode() []byte {
 		w.Uint(uint64(length))
 	}
 	w.Uint(m.last)
+	w.Uint(m.tables.struck)
+	w.Uint(m.tables.last)
 	m.bytes = max(m.bytes, sectorBytes-headerBytes, len(w.Buffer()))
 	return append(w.Buffer(), make([]byte, m.bytes-len(w.Buffer()))...)
 }

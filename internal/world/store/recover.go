@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
@@ -19,13 +20,14 @@ type recovery struct {
 	*Log
 	found  core.Recovered
 	filed  filed
+	begun  []item.ID // the journal's stories, oldest first
 	damage []error
 }
 
 // recover reads all that is intact, and reports the rest. It needs no room, so a relay can start on a full disk.
 func (l *Log) recover() (core.Recovered, error) {
 	r := recovery{Log: l}
-	for _, read := range []func() error{l.era.load, r.readManifest, r.readSegments, r.readCheckpoint, r.readAsides, r.readItems, r.readStories} {
+	for _, read := range []func() error{l.era.load, r.readManifest, r.readSegments, r.readCheckpoint, r.readAsides, r.readItems, r.readStories, r.readTables, r.listStories} {
 		if err := read(); err != nil {
 			return core.Recovered{}, err
 		}
@@ -64,7 +66,7 @@ func (r *recovery) readManifest() error {
 	}
 	names, listErr := r.dir.list("")
 	used := slices.ContainsFunc(names, func(name string) bool {
-		return name == manifestFile || name == checkpointFile || r.items.owns(name) || r.stories.owns(name)
+		return name == manifestFile || name == checkpointFile || r.items.owns(name) || r.stories.owns(name) || strings.HasSuffix(name, tableSuffix)
 	})
 	if used {
 		r.damage = append(r.damage, err)
@@ -181,22 +183,31 @@ func (r *recovery) readItems() error {
 }
 
 func (r *recovery) readStories() error {
-	at := make(map[item.ID]int)
 	damage, err := r.stories.replay(func(payload []byte) (uint64, error) {
 		stories, err := decodeStories(payload)
 		if err != nil {
 			return 0, err
 		}
-		for _, s := range stories {
-			if i, known := at[s.ID]; known {
-				r.found.Stories[i] = s
-			} else {
-				at[s.ID], r.found.Stories = len(r.found.Stories), append(r.found.Stories, s)
-			}
-		}
+		r.endings.note(stories, func(id item.ID) { r.begun = append(r.begun, id) })
 		r.storyRank = max(r.storyRank, lastExpiry(stories))
 		return r.storyRank, nil
 	})
 	r.damage = append(r.damage, damage...)
 	return err
+}
+
+// listStories gives a story its ending from a table, in case a crash has left a file with only its beginning.
+func (r *recovery) listStories() error {
+	r.found.Stories = slices.Grow(r.found.Stories, len(r.begun))
+	for _, id := range r.begun {
+		story := r.endings.journal[id].story(id)
+		if !story.Final {
+			if ending, found, _ := r.Ending(id, story.Expiry); found { // or else builders will tell it again
+				story = ending
+				r.endings.note([]core.Story{ending}, nil)
+			}
+		}
+		r.found.Stories = append(r.found.Stories, story)
+	}
+	return nil
 }
