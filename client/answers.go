@@ -177,7 +177,7 @@ type SealRequest struct {
 type Status struct {
 	Version   string       `json:"version"`         // its commit
 	Protocol  int          `json:"protocol"`        // the newest version that it speaks with peers
-	Role      string       `json:"role"`            // "relay" or "builder"
+	Role      string       `json:"role"`            // "relay", "builder" or "follower"
 	Index     int          `json:"index"`           // among the nodes of that role
 	Shard     *int         `json:"shard,omitempty"` // nil for a builder
 	Network   item.Network `json:"network"`
@@ -204,6 +204,8 @@ type Status struct {
 	Bans      []Ban        `json:"bans,omitempty"`      // of peers, by this node
 	BannedBy  []Ban        `json:"banned_by,omitempty"` // of this node, as peers have told it
 	Links     []Link       `json:"links"`
+
+	Upstream string `json:"upstream,omitempty"` // the node whose stream a follower takes
 
 	Chain *Chain `json:"chain,omitempty"` // nil if the network has none
 	Disk  *Disk  `json:"disk,omitempty"`

@@ -213,11 +213,14 @@ func (n *Node) Included(ctx context.Context, a Account, cursor string, limit int
 
 // BatchContents lists up to limit of a batch's items, from a position on. Height 0 asks for the latest batch.
 func (n *Node) BatchContents(ctx context.Context, height, from uint64, limit int) (BatchContents, error) {
-	name := "latest"
-	if height > 0 {
-		name = fmt.Sprint(height)
+	return decode[BatchContents](n.get(ctx, fmt.Sprintf("/v1/batches/%s/items?from=%d&limit=%d", heightName(height), from, limit)))
+}
+
+func heightName(height uint64) string {
+	if height == 0 {
+		return "latest"
 	}
-	return decode[BatchContents](n.get(ctx, fmt.Sprintf("/v1/batches/%s/items?from=%d&limit=%d", name, from, limit)))
+	return fmt.Sprint(height)
 }
 
 // Batches lists up to limit of a builder's retained batches, from a height upwards.

@@ -31,8 +31,7 @@ const (
 
 var errSilence = fmt.Errorf("the builder was silent for %v", maxSilence)
 
-// An Event is one message of a builder's stream. Exactly one of Covered, Bodies,
-// Decided, Batch, Gap and Alive is set.
+// An Event is one message of a builder's stream. Exactly one field is set beside its Cursor.
 type Event struct {
 	// Cursor resumes the stream just after this event.
 	Cursor  string
@@ -43,8 +42,11 @@ type Event struct {
 	Decided *Batch
 	Batch   *Batch
 	Gap     *Gap
-	// Alive comes only with [Filter.Heartbeats].
+	// Alive comes only with [Filter.Heartbeats], or from [Node.StreamSegments].
 	Alive bool
+	// Segments and Listed come only from [Node.StreamSegments].
+	Segments *Segments
+	Listed   *Listed
 }
 
 // A Stream reads a builder's events in order. It is for one goroutine.
@@ -191,6 +193,9 @@ func (e *Event) allocate(name string) any {
 	case "gap":
 		e.Gap = new(Gap)
 		return e.Gap
+	case "listed":
+		e.Listed = new(Listed)
+		return e.Listed
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -97,6 +98,11 @@ func (n *Node) StreamBodies(ctx context.Context, filter Filter, cursor string) (
 	if err != nil {
 		return nil, err
 	}
+	return n.framed(resp, filter.Heartbeats)
+}
+
+// framed reads an answer as a stream of frames.
+func (n *Node) framed(resp *http.Response, heartbeats bool) (*Stream, error) {
 	if got := resp.Header.Get("Content-Type"); got != FramesType {
 		return nil, errors.Join(fmt.Errorf("%s answers with %q, so it is not a builder", n.base, got), resp.Body.Close())
 	}
@@ -104,7 +110,7 @@ func (n *Node) StreamBodies(ctx context.Context, filter Filter, cursor string) (
 	s.next = func() (event Event, err error) {
 		for err == nil && event == (Event{Cursor: event.Cursor}) { // a heartbeat, or a kind that is newer than this package
 			if event, err = readFrame(frames); err == nil {
-				s.place, event.Alive = event.Cursor, event.Alive && filter.Heartbeats
+				s.place, event.Alive = event.Cursor, event.Alive && heartbeats
 			}
 		}
 		return event, err
@@ -136,6 +142,8 @@ func readFrame(r io.Reader) (Event, error) {
 	var err error
 	if event.Alive = name == "alive"; name == "bodies" {
 		event.Bodies, err = bodiesOf(data)
+	} else if name == "segments" {
+		event.Segments, err = segmentsOf(data)
 	} else if payload := event.allocate(name); payload != nil {
 		err = json.Unmarshal(data, payload)
 	}
@@ -145,12 +153,21 @@ func readFrame(r io.Reader) (Event, error) {
 	return event, nil
 }
 
-func bodiesOf(data []byte) (*Bodies, error) {
+// cutNumber takes the number with which a frame's data begins.
+func cutNumber(data []byte) (_ uint64, rest []byte, ok bool) {
 	if len(data) < 8 {
+		return 0, nil, false
+	}
+	return binary.BigEndian.Uint64(data), data[8:], true
+}
+
+func bodiesOf(data []byte) (*Bodies, error) {
+	at, data, ok := cutNumber(data)
+	if !ok {
 		return nil, io.ErrUnexpectedEOF
 	}
-	b := &Bodies{At: item.Time(binary.BigEndian.Uint64(data)), Items: make([]item.Body, 0, len(data)/item.TypicalSize+1)}
-	for data = data[8:]; len(data) > 0; {
+	b := &Bodies{At: item.Time(at), Items: make([]item.Body, 0, len(data)/item.TypicalSize+1)}
+	for len(data) > 0 {
 		body, rest, err := item.Cut(data)
 		if err != nil {
 			return nil, err

@@ -37,7 +37,7 @@ token_file = "token"
 			g := fixture.Must(c.gateway())
 			err := c.addTo(&g)
 			got := fmt.Sprintln(g, fixture.Must(c.limits()), fixture.Must(c.token()), err)
-			if want := "{[10.0.0.0/8 ::1/128] X-Customer 20 map[alice:100 bob:0.5]} {99 0 1m0s 0s} sesame <nil>\n"; got != want {
+			if want := "{[10.0.0.0/8 ::1/128] X-Customer 20 map[alice:100 bob:0.5]} {99 0 0 1m0s 0s} sesame <nil>\n"; got != want {
 				t.Errorf("got %q, want %q", got, want)
 			}
 		})

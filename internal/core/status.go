@@ -11,7 +11,7 @@ import (
 
 // Status is what a node says about itself.
 type Status struct {
-	Role      string         `json:"role"`            // "relay" or "builder"
+	Role      string         `json:"role"`            // "relay", "builder" or "follower"
 	Index     int            `json:"index"`           // among the nodes of that role
 	Shard     *int           `json:"shard,omitempty"` // a relay's
 	Network   item.Network   `json:"network"`
@@ -39,6 +39,8 @@ type Status struct {
 	Bans      []Ban          `json:"bans,omitempty"`      // of peers, by this node
 	BannedBy  []Ban          `json:"banned_by,omitempty"` // of this node, as peers have told it
 	Links     []LinkStatus   `json:"links"`
+
+	Upstream string `json:"upstream,omitempty"` // the node whose stream a follower takes
 
 	Chain *ChainStatus `json:"chain,omitempty"` // filled in by the node, if there is a chain
 	Disk  *DiskStatus  `json:"disk,omitempty"`

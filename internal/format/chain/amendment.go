@@ -108,7 +108,7 @@ func Replay(r *roster.Roster, number uint32, v Verifier, source Source) (*roster
 			return r, err
 		}
 		for _, certificate := range certificates[:min(len(certificates), int(number-r.Number()))] {
-			if n, err := parseCertificate(certificate); err == nil && n.Head.Roster == r.Number() { // it is the source's newest head
+			if n, err := ParseCertificate(certificate); err == nil && n.Head.Roster == r.Number() { // it is the source's newest head
 				return r, tooFew()
 			}
 			next, err := OpenAmendment(r, certificate, v)

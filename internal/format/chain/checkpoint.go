@@ -152,7 +152,7 @@ func (t Trust) CatchUp(c Checkpoint, commits Verifier, now item.Time, source Sou
 
 // follow goes on to a certificate's head. A source that is behind is not at fault.
 func (t Trust) follow(certificate []byte, commits Verifier, now item.Time) (Trust, error) {
-	n, err := parseCertificate(certificate)
+	n, err := ParseCertificate(certificate)
 	if err != nil || n.Height() <= t.Height && n.Head.Roster <= t.Amendments {
 		return t, err
 	}

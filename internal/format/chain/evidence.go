@@ -22,15 +22,15 @@ func (n *Notice) Certificate() []byte {
 
 // OpenCertificate returns a certificate's head, if that was finalized.
 func OpenCertificate(encoded []byte, v Verifier) (Head, error) {
-	n, err := parseCertificate(encoded)
+	n, err := ParseCertificate(encoded)
 	if err != nil {
 		return Head{}, err
 	}
 	return n.Head, v.Verify(n.Head, n.Commit)
 }
 
-// parseCertificate returns a notice with no settlement.
-func parseCertificate(encoded []byte) (*Notice, error) {
+// ParseCertificate returns a notice with no settlement, and checks no signature.
+func ParseCertificate(encoded []byte) (*Notice, error) {
 	r := codec.NewReader(encoded)
 	head, commit := readCertified(&r)
 	if err := r.Finish(); err != nil {

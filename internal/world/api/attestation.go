@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
@@ -17,6 +18,26 @@ const preferAttestation = "attestation"
 type Attester interface {
 	// Get returns an attestation that reaches a height. It may wait for a few seconds.
 	Get(ctx context.Context, from fair.Source, height uint64) (chain.Attestation, error)
+}
+
+func (s *Server) getAttestation(w http.ResponseWriter, r *http.Request) error {
+	height, err := s.heightOf(r)
+	if err != nil {
+		return err
+	}
+	if s.Attester == nil {
+		return errNoChain
+	}
+	if _, err := s.Builder.FinalHead(height); err != nil {
+		return noBatch(err, height)
+	}
+	a, err := s.Attester.Get(r.Context(), callerOf(r).address, height)
+	a, reaches := a.DownTo(height)
+	if err != nil || !reaches {
+		return core.Refuse(core.CodeNotReady, "too few builders have attested batch %d to this node; try again, or try another", height)
+	}
+	s.download(w, r, "application/octet-stream", payload{data: a.Bytes()})
+	return nil
 }
 
 // downloadCertified sends a file that has a batch's commit, with an attestation before it if the client prefers that.

@@ -7,58 +7,37 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-const (
-	// Anybody may subscribe, and replay the whole feed again and again. So each readBytes that a subscriber gets take one of
-	// subscriberTurns for subscriberTime, shared by source. That is 16 times the rated load, and a tick of it for six without a wait.
-	subscriberTurns = 96
-	subscriberTime  = 250 * time.Millisecond
-	// scanDiscount is how many bytes a filter passes over for the price of one that is sent.
-	scanDiscount = 8
-)
+// scanDiscount is how many bytes a filter passes over for the price of one that is sent.
+const scanDiscount = 8
 
 func (s *Server) getBodies(w http.ResponseWriter, r *http.Request) error {
 	filter, err := bodyFilterOf(r.URL.Query())
 	if err != nil {
 		return err
 	}
-	pay := func() error { return s.Feed.turns.Load().TakeFor(r.Context(), callerOf(r).address, subscriberTime) }
-	return s.serveFeed(w, r, client.FramesType, func(write func([]byte) error) framing {
-		return &subscriber{filter: filter, write: write, pay: pay}
-	})
+	return s.serveFeed(w, r, reading{cursor: cursorOf(r), contentType: client.FramesType, heartbeat: heartbeat, frame: func(write func([]byte) error) framing {
+		return &subscriber{s.frames(r, write), filter}
+	}})
 }
 
 // A subscriber gets the feed as binary frames, with the bodies that pass its filter. It copies them from
 // the pool's own segments a piece at a time, so that nothing is encoded or kept for it, however far it lags.
 type subscriber struct {
+	*frames
 	filter bodyFilter
-	write  func([]byte) error
-	pay    func() error // for readBytes
-	owed   int          // bytes' worth of work that it has not paid for
-	piece  []byte
 }
 
 func (s *subscriber) open(cursor string) error { return s.alive(cursor) }
 
-func (s *subscriber) alive(cursor string) error { return s.write(s.header("alive", cursor, 0)) }
-
-// header begins a frame whose data has so many bytes.
-func (s *subscriber) header(name, cursor string, data int) []byte {
-	b := binary.BigEndian.AppendUint32(s.piece[:0], uint32(2+len(name)+len(cursor)+data))
-	b = append(append(b, byte(len(name))), name...)
-	return append(append(b, byte(len(cursor))), cursor...)
-}
-
 func (s *subscriber) event(e *event) error {
 	if e.covered == nil {
-		data := e.json(nil)
-		return s.write(append(s.header(e.name, e.cursor(), len(data)), data...))
+		return s.plain(e)
 	}
 	wanted := func(yield func(item.Body) bool) {
 		for _, segment := range e.covered {
@@ -73,13 +52,8 @@ func (s *subscriber) event(e *event) error {
 	for body := range wanted {
 		size += len(body)
 	}
-	for s.owed += size + e.bytes/scanDiscount; s.owed >= readBytes; s.owed -= readBytes {
-		if err := s.pay(); err != nil {
-			return err
-		}
-	}
-	if size == 0 {
-		return nil
+	if err := s.charge(size + e.bytes/scanDiscount); err != nil || size == 0 {
+		return err
 	}
 	s.piece = binary.BigEndian.AppendUint64(s.header("bodies", e.cursor(), 8+size), uint64(e.at))
 	for body := range wanted {

@@ -8,6 +8,9 @@ import (
 
 func (s *Server) getFees(w http.ResponseWriter, r *http.Request) error {
 	status, err := s.status(r)
+	if s.Passer != nil {
+		status.Fees, err = s.Passer.Fees(r.Context(), callerOf(r).address)
+	}
 	if err != nil {
 		return err
 	}

@@ -18,15 +18,16 @@ const (
 	restOwed = 200 * time.Millisecond
 )
 
-// A pace does one read at a time, for its clients in turn.
+// A pace does reads for its clients in turn: at a builder one at a time, with rests.
 type pace struct {
 	turns    *edge.Turns
+	rests    bool
 	mayOwe   time.Duration // of rest
 	restedAt time.Time     // belongs to whoever has the turn
 }
 
-func newPace(mayOwe time.Duration) *pace {
-	return &pace{turns: edge.NewTurns(1, maxWaitingLookups), mayOwe: mayOwe}
+func newPace(l Limits, mayOwe time.Duration) *pace {
+	return &pace{turns: edge.NewTurns(l.reads(1)), rests: l.ReadingCores == 0, mayOwe: mayOwe}
 }
 
 // search is lookup for the answers whose cost grows with the pool or a batch. Nothing else waits for those.
@@ -51,6 +52,10 @@ func (s *Server) paced(p *pace, r *http.Request, read func(context.Context) erro
 	defer cancel()
 	if err := p.turns.Take(ctx, callerOf(r).address); err != nil {
 		return core.Refuse(codeTimeout, "this request got no turn among the searches that are waiting (%v); try again, or try another builder", err)
+	}
+	if !p.rests {
+		defer p.turns.Release()
+		return read(ctx)
 	}
 	began := time.Now()
 	defer func() {

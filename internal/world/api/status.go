@@ -13,7 +13,7 @@ import (
 )
 
 func (s *Server) getStory(w http.ResponseWriter, r *http.Request) error {
-	if s.Relay == nil {
+	if id, _ := idOf(r); s.Relay == nil && s.passedOn(id) == nil { // either way says what is wrong with an ID
 		return s.getItem(w, r)
 	}
 	return s.getRelaysStory(w, r)
@@ -24,7 +24,7 @@ func (s *Server) story(r *http.Request) (core.Story, error) {
 	if err != nil {
 		return core.Story{}, err
 	}
-	story, err := s.Node.Story(r.Context(), id)
+	story, err := s.tell(r.Context(), id)
 	if s.Genesis.BlockInterval() == 0 {
 		return story, notIn(searchedIn(inStories), err, "this relay has no story of item %v, which another may have accepted; sending the same bytes again is safe", id)
 	}

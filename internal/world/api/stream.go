@@ -33,7 +33,19 @@ type framing interface {
 }
 
 func (s *Server) getStream(w http.ResponseWriter, r *http.Request) error {
-	return s.serveFeed(w, r, eventStream, func(write func([]byte) error) framing { return serverSent(write) })
+	return s.serveFeed(w, r, reading{cursor: cursorOf(r), contentType: eventStream, heartbeat: heartbeat, frame: func(write func([]byte) error) framing { return serverSent(write) }})
+}
+
+// cursorOf goes by the header first. A browser reconnects to the URL that it began with, so its header is the newer of the two.
+func cursorOf(r *http.Request) string {
+	return cmp.Or(r.Header.Get("Last-Event-ID"), r.URL.Query().Get("cursor"))
+}
+
+// A reading is how one client wants the feed.
+type reading struct {
+	cursor, contentType string
+	heartbeat           time.Duration
+	frame               func(write func([]byte) error) framing
 }
 
 // serverSent frames the feed as server-sent events.
@@ -45,9 +57,8 @@ func (write serverSent) open(cursor string) error {
 func (write serverSent) event(e *event) error { return write(e.serverSent()) }
 func (write serverSent) alive(string) error   { return write([]byte(": alive\n\n")) }
 
-func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, contentType string, frame func(write func([]byte) error) framing) error {
-	// A browser reconnects to the URL that it began with, so its header is the newer of the two.
-	at, err := s.Feed.seek(cmp.Or(r.Header.Get("Last-Event-ID"), r.URL.Query().Get("cursor")))
+func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, how reading) error {
+	at, err := s.Feed.seek(how.cursor)
 	if err != nil {
 		return core.Reject(codeBadRequest, "%v", err)
 	}
@@ -56,19 +67,19 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, contentType s
 			return err
 		}
 	}
-	if !openStream(w, r, contentType) {
+	if !openStream(w, r, how.contentType) {
 		return nil
 	}
 	c := callerOf(r)
 	slot := s.streams.Enter(c.address, 1, s.hangUp(c, "stream"))
 	defer slot.Leave()
 	var sending helping
-	out := frame(func(piece []byte) error {
+	out := how.frame(func(piece []byte) error {
 		sending.charge(s, c)
 		return c.write(w, slot, piece)
 	})
 
-	quiet, serving := time.NewTicker(heartbeat), s.untilStalled(r)
+	quiet, serving := time.NewTicker(how.heartbeat), s.untilStalled(r)
 	defer quiet.Stop()
 	controller := http.NewResponseController(w)
 	var gone error

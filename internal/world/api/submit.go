@@ -175,6 +175,9 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 	if refusal := core.CheckBundleSize(s.highestRated(), items); refusal != nil && items > min(item.MaxBundle, s.Genesis.MostCeiling()) { // or else the relay may have missed a raise
 		return nil, refusal
 	}
+	if s.Passer != nil {
+		return s.pass(r, ack, items, upload)
+	}
 	c := callerOf(r)
 	q := core.Submitted{Source: c.source(), Ack: ack}
 	if q.Sent, err = s.sentOf(r); err != nil {

@@ -32,16 +32,16 @@ const (
 	maxWaiting = 1024
 )
 
-// errUnreached means that the builders which it takes are down or cut off. No client can cause that by its choice of a height.
-var errUnreached = errors.New("too few builders answer")
+// ErrUnreached means that the builders which it takes are down or cut off. No client can cause that by its choice of a height.
+var ErrUnreached = errors.New("too few builders answer")
 
-// A fetch returns an attestation by the builders that a trust has, which reaches a height.
-type fetch func(ctx context.Context, t chain.Trust, height uint64) (chain.Attestation, error)
+// A Fetch returns an attestation by the builders that a trust has, which reaches a height.
+type Fetch func(ctx context.Context, t chain.Trust, height uint64) (chain.Attestation, error)
 
 // A Cache has the attestations that a node has lately fetched. It fetches one at a time, for its clients in turn.
 type Cache struct {
 	trust func() chain.Trust
-	fetch fetch
+	fetch Fetch
 	turn  *edge.Turns
 	pace  *rate.Limiter
 
@@ -55,7 +55,8 @@ type kept struct {
 	asOf uint64 // the trusted height, after which its signers were the builders
 }
 
-func newCache(trust func() chain.Trust, f fetch, every time.Duration, burst int) *Cache {
+// NewCache returns one that fetches once in a time, and may save up a burst.
+func NewCache(trust func() chain.Trust, f Fetch, every time.Duration, burst int) *Cache {
 	return &Cache{trust: trust, fetch: f, turn: edge.NewTurns(1, maxWaiting), pace: rate.NewLimiter(rate.Every(every), burst)}
 }
 
@@ -97,7 +98,7 @@ func (c *Cache) find(height uint64) (_ chain.Attestation, settled bool, _ error)
 			return k.Attestation, true, nil
 		}
 	}
-	return chain.Attestation{}, time.Now().Before(c.haltedUntil), errUnreached
+	return chain.Attestation{}, time.Now().Before(c.haltedUntil), ErrUnreached
 }
 
 // fill is for whoever has the turn.
@@ -110,7 +111,7 @@ func (c *Cache) fill(ctx context.Context, height uint64) (chain.Attestation, err
 	a, err := c.fetch(ctx, t, height)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if errors.Is(err, errUnreached) {
+	if errors.Is(err, ErrUnreached) {
 		c.haltedUntil = time.Now().Add(haltedFor)
 	}
 	if err != nil {

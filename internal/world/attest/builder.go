@@ -51,7 +51,7 @@ type Builder struct {
 // NewBuilder begins to answer the other builders.
 func NewBuilder(cfg Config) *Builder {
 	b := &Builder{Config: cfg}
-	b.Cache = newCache(cfg.Trust, b.gather, cfg.Genesis.Tick().Length(), gatherBurst)
+	b.Cache = NewCache(cfg.Trust, b.gather, cfg.Genesis.Tick().Length(), gatherBurst)
 	cfg.Backbone.Handle(signService, b.sign)
 	return b
 }
@@ -145,7 +145,7 @@ func (b *Builder) gather(ctx context.Context, t chain.Trust, height uint64) (cha
 			}
 		case got.err != nil && !errors.Is(got.err, backbone.ErrRefused):
 			if answering--; answering < quorum {
-				return chain.Attestation{}, fmt.Errorf("%w: %w", errUnreached, got.err)
+				return chain.Attestation{}, fmt.Errorf("%w: %w", ErrUnreached, got.err)
 			}
 		}
 	}

@@ -39,7 +39,7 @@ func NewRelay(g *genesis.Genesis, network item.Network, builders *backbone.Backb
 		return a, t.CheckAttestation(a, network)
 	}
 	failed := -1 // the builder that last did is asked last. One fetch runs at a time
-	return newCache(trust, func(ctx context.Context, t chain.Trust, height uint64) (chain.Attestation, error) {
+	return NewCache(trust, func(ctx context.Context, t chain.Trust, height uint64) (chain.Attestation, error) {
 		failures, order := chain.ErrUnattested, linked(ctx)
 		if i := slices.Index(order, failed); i >= 0 {
 			order = append(slices.Delete(order, i, i+1), failed)

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"net/http"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// getSegments serves a follower, which keeps a pool of its own. Its place in the feed is taken before the pool is listed, so no segment falls between the two.
+func (s *Server) getSegments(w http.ResponseWriter, r *http.Request) error {
+	if !s.Final {
+		return errNoChain
+	}
+	if _, _, err := s.Builder.Pool(r.Context(), set.Name{}, 0); err != nil {
+		return err
+	}
+	return s.serveFeed(w, r, reading{contentType: client.FramesType, heartbeat: s.Genesis.Tick().Length(), frame: func(write func([]byte) error) framing {
+		return &copier{s.frames(r, write), s, r}
+	}})
+}
+
+// A copier gets the pool, and then the feed, with whole segments.
+type copier struct {
+	*frames
+	server  *Server
+	request *http.Request
+}
+
+func (c *copier) open(cursor string) error {
+	s := c.server
+	status, err := s.status(c.request)
+	for after := (set.Name{}); err == nil; {
+		var page []*set.Segment
+		err = s.inTurn(c.request, func(ctx context.Context) (err error) {
+			page, _, err = s.Builder.Pool(ctx, after, maxPage)
+			return err
+		})
+		if len(page) == 0 || err != nil {
+			break
+		}
+		after, err = page[len(page)-1].Name(), c.segments(cursor, status.Time, page)
+	}
+	if err == nil {
+		status, err = s.status(c.request) // after the pool, since a batch takes segments out of that
+	}
+	if err != nil {
+		return err
+	}
+	data, _ := json.Marshal(client.Listed{Decided: status.Height, Final: s.Builder.Witnessed()}) // plain data, which always encodes
+	return c.write(append(c.header("listed", cursor, len(data)), data...))
+}
+
+func (c *copier) event(e *event) error {
+	if e.covered == nil {
+		return c.plain(e)
+	}
+	return c.segments(e.cursor(), e.at, e.covered)
+}
+
+// segments sends frames of about a piece each, so that a reader holds no more than that, or than one segment.
+func (c *copier) segments(cursor string, at item.Time, rest []*set.Segment) error {
+	for len(rest) > 0 {
+		n := 0
+		for bytes := 0; n < len(rest) && bytes < pieceBytes; n++ {
+			bytes += len(rest[n].Bodies())
+		}
+		size := codec.Measure()
+		size.Segments(rest[:n])
+		w := codec.AppendTo(binary.BigEndian.AppendUint64(c.header("segments", cursor, 8+size.Len()), uint64(at)))
+		w.Segments(rest[:n])
+		if err := c.charge(size.Len()); err != nil {
+			return err
+		}
+		if err := c.write(w.Buffer()); err != nil {
+			return err
+		}
+		if rest = rest[n:]; cap(w.Buffer()) <= 4*pieceBytes {
+			c.piece = w.Buffer()
+		}
+	}
+	return nil
+}
