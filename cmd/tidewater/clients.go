@@ -20,7 +20,7 @@ type clientFlags struct {
 	// a proxy that knows its customers. Set it if yours does. See journal/proxies-and-customers.md.
 	CustomerHeader string `env:"TIDEWATER_CUSTOMER_HEADER" placeholder:"NAME" help:"A header in which a trusted proxy names the customer. The proxy must overwrite any that the client sent."`
 
-	MaxConnections uint32        `env:"TIDEWATER_MAX_CONNECTIONS" placeholder:"N" help:"Clients' connections: 2048, or at a relay 512 for each core if those are more. The limit on open files may lower it."`
+	MaxConnections uint32        `env:"TIDEWATER_MAX_CONNECTIONS" placeholder:"N" help:"Clients' connections: 2048, or at a relay 512 for each core if those are more, or 24576 at a follower. The limit on open files may lower it."`
 	UploadTimeout  time.Duration `env:"TIDEWATER_UPLOAD_TIMEOUT" placeholder:"DURATION" help:"How long a request may take to arrive (10s). Raise it for clients on slow lines."`
 	IdleTimeout    time.Duration `env:"TIDEWATER_IDLE_TIMEOUT" placeholder:"DURATION" help:"How long a client's idle connection is kept (2m). Keep it above a balancer's own."`
 }

@@ -25,6 +25,7 @@ type cli struct {
 	// Nodes.
 	Relay   relayCmd   `cmd:"" group:"Running a node" help:"Run a relay, which accepts items and spreads them."`
 	Builder builderCmd `cmd:"" group:"Running a node" help:"Run a builder, which gathers covered items and seals batches."`
+	Follow  followCmd  `cmd:"" group:"Running a node" help:"Run a follower, which has no seat: it verifies the chain, and serves readers in place of a builder."`
 	Prover  proverCmd  `cmd:"" group:"Running a node" help:"Run the stand-in prover in a process of its own, or check another prover."`
 
 	// Operators.
@@ -79,7 +80,7 @@ func main() {
 	}
 	parser.FatalIfErrorf(withoutPasswords(err, os.Args[1:]))
 	err = command.Run()
-	if name := command.Command(); err != nil && (name == "relay" || name == "builder") { // its last words must not wait for a log that nobody reads
+	if name := command.Command(); err != nil && (name == "relay" || name == "builder" || name == "follow") { // its last words must not wait for a log that nobody reads
 		failure, _ := errors.AsType[exitError](err)
 		time.AfterFunc(time.Second, func() { os.Exit(max(1, failure.status)) })
 	}

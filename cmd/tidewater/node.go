@@ -23,15 +23,12 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/spool"
 )
 
-// nodeFlags are the settings that relays and builders share.
-type nodeFlags struct {
+// servingFlags are the settings of every node, with a seat or without.
+type servingFlags struct {
 	Config  configFile `env:"TIDEWATER_CONFIG" placeholder:"FILE" help:"A TOML file of these settings, with _ for -. Flags and the environment override it."`
 	Genesis string     `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
-	Key     string     `env:"TIDEWATER_KEY" default:"node.key" placeholder:"FILE" help:"The secret key, which finds this node in the roster (${default})."`
 	Dir     string     `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The node's own folder (${default})."`
 	API     string     `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to listen for clients (${default})."`
-	Listen  string     `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
-	Join    addresses  `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
 	checkpointFlag
 	// Token lets the owner work from another machine, and is off since a secret can have no default. Set it behind a
 	// proxy, or if the API is not on loopback. There is no gain to measure. See journal/bugs/bug-71-web-page-takes-profiles.md.
@@ -47,6 +44,19 @@ type nodeFlags struct {
 	// ProverSocket brings a real prover; none has been measured. It is off since none ships, and it takes a node from
 	// 0.081 core to 0.101 with the stand-in. Set it wherever proofs must be secure. See journal/real-provers.md.
 	ProverSocket string `env:"TIDEWATER_PROVER_SOCKET" placeholder:"FILE" help:"The Unix socket of a prover in another process. Without one, the stand-in runs in this one."`
+	// Pprof shows where CPU and memory go; its own cost was not measured. It is off since profiles show a node's insides, and
+	// take its time. Turn it on while you look for a fault, as in journal/soak.md. See journal/bugs/bug-71-web-page-takes-profiles.md.
+	Pprof     bool       `env:"TIDEWATER_PPROF" help:"Serve Go's profiles to the owner, under /debug/pprof/."`
+	LogLevel  slog.Level `env:"TIDEWATER_LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
+	LogFormat string     `env:"TIDEWATER_LOG_FORMAT" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text or json (${default})."`
+}
+
+// nodeFlags are the settings that relays and builders share.
+type nodeFlags struct {
+	servingFlags
+	Key    string    `env:"TIDEWATER_KEY" default:"node.key" placeholder:"FILE" help:"The secret key, which finds this node in the roster (${default})."`
+	Listen string    `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
+	Join   addresses `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
 	// ProverFollowsRaises is off by default. node.Options says why, and when to set it.
 	ProverFollowsRaises bool `help:"The prover at --prover-socket reads raises of the rating, so a relay may give it segments above the ceiling of genesis."`
 	// AppSocket lets an application refuse items and order blocks; that gain was not measured. It is off since it needs
@@ -56,18 +66,35 @@ type nodeFlags struct {
 	// UplinkMbit took the wait's p99 from 5.18 ticks to 4.32 at 25 Mbit/s (simulated). It is off since a node can't measure its
 	// line, and too low a figure delays proofs. Set it if a tick's proofs crowd the line. See journal/thin-lines.md.
 	UplinkMbit float64 `env:"TIDEWATER_UPLINK_MBIT" placeholder:"N" help:"What the line can send, in Mbit/s. Set it on a home line, so that proofs take turns on it."`
-	// Pprof shows where CPU and memory go; its own cost was not measured. It is off since profiles show a node's insides, and
-	// take its time. Turn it on while you look for a fault, as in journal/soak.md. See journal/bugs/bug-71-web-page-takes-profiles.md.
-	Pprof     bool       `env:"TIDEWATER_PPROF" help:"Serve Go's profiles to the owner, under /debug/pprof/."`
-	LogLevel  slog.Level `env:"TIDEWATER_LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
-	LogFormat string     `env:"TIDEWATER_LOG_FORMAT" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text or json (${default})."`
 }
 
 // options checks the settings and reads the files that they name. It also sets
 // the Go runtime up for a node, so the process should run one node and no more.
 func (f *nodeFlags) options(role string, log *slog.Logger) (node.Options, error) {
-	opts := node.Options{Role: role, KeyFile: f.Key, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, ProverFollowsRaises: f.ProverFollowsRaises, AppSocket: f.AppSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: log}
-	err := f.check()
+	if err := f.check(); err != nil {
+		return node.Options{}, err
+	}
+	opts, err := f.servingOptions(log)
+	if err != nil {
+		return opts, err
+	}
+	opts.Role, opts.KeyFile, opts.Join, opts.Address, opts.AppSocket = role, f.Key, f.Join, f.Listen, f.AppSocket
+	opts.ProverFollowsRaises, opts.Cores, opts.Uplink = f.ProverFollowsRaises, f.Cores, f.UplinkMbit*1e6/8
+	if opts.Key, err = genesis.LoadKey(f.Key); err != nil {
+		return opts, fmt.Errorf("--key: %w", err)
+	}
+	opts.TuneRuntime()
+	return opts, nil
+}
+
+func (f *servingFlags) servingOptions(log *slog.Logger) (node.Options, error) {
+	opts := node.Options{Checkpoint: f.Checkpoint, Dir: f.Dir, API: f.API, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, Pprof: f.Pprof, Log: log}
+	for _, origin := range f.AllowOrigin {
+		if u, err := url.Parse(origin); origin != "*" && (err != nil || u.Host == "" || origin != u.Scheme+"://"+u.Host) {
+			return opts, fmt.Errorf("--allow-origin: %q is not an origin, such as https://wallet.example.org", origin)
+		}
+	}
+	err := checkAddress("--api", f.API)
 	if err != nil {
 		return opts, err
 	}
@@ -83,20 +110,16 @@ func (f *nodeFlags) options(role string, log *slog.Logger) (node.Options, error)
 	if opts.Genesis, err = genesis.Load(f.Genesis); err != nil {
 		return opts, fmt.Errorf("--genesis: %w", err)
 	}
-	if opts.Key, err = genesis.LoadKey(f.Key); err != nil {
-		return opts, fmt.Errorf("--key: %w", err)
-	}
 	if f.TLSCert != "" || f.TLSKey != "" {
 		if opts.Certificate, err = api.CertificateFiles(f.TLSCert, f.TLSKey, log); err != nil {
 			return opts, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 	}
-	opts.TuneRuntime()
 	return opts, nil
 }
 
 // token leaves out the end of line with which a secret is usually saved, and which no header can carry.
-func (f *nodeFlags) token() (string, error) {
+func (f *servingFlags) token() (string, error) {
 	if f.TokenFile == "" {
 		return cmp.Or(strings.TrimSpace(f.Token), f.Token), nil
 	}
@@ -115,20 +138,13 @@ func (f *nodeFlags) check() error {
 	if f.Cores < 0 {
 		return fmt.Errorf("--cores: %d, want 1 or more, or 0 for all", f.Cores)
 	}
-	for _, origin := range f.AllowOrigin {
-		if u, err := url.Parse(origin); origin != "*" && (err != nil || u.Host == "" || origin != u.Scheme+"://"+u.Host) {
-			return fmt.Errorf("--allow-origin: %q is not an origin, such as https://wallet.example.org", origin)
-		}
-	}
 	if f.Listen != "" {
-		if err := checkAddress("--listen", f.Listen); err != nil {
-			return err
-		}
+		return checkAddress("--listen", f.Listen)
 	}
-	return checkAddress("--api", f.API)
+	return nil
 }
 
-func (f *nodeFlags) logger() *slog.Logger {
+func (f *servingFlags) logger() *slog.Logger {
 	level := &slog.HandlerOptions{Level: f.LogLevel}
 	if f.LogFormat == "json" {
 		return slog.New(slog.NewJSONHandler(os.Stderr, level))
@@ -147,21 +163,30 @@ func checkAddress(setting, address string) error {
 	return nil
 }
 
-// run outlives its terminal, whatever reads its log, and the log rotators that send SIGHUP to every daemon. The role adds its own settings.
+// run runs a member, whose role adds its own settings.
 func (f *nodeFlags) run(ctx context.Context, role string, add func(*node.Options) error) error {
+	options := func(log *slog.Logger) (node.Options, error) {
+		opts, err := f.options(role, log)
+		if err == nil {
+			err = add(&opts)
+		}
+		return opts, err
+	}
+	return f.serve(ctx, options, func(opts node.Options) error { return node.Run(ctx, opts) })
+}
+
+// serve outlives its terminal, whatever reads its log, and the log rotators that send SIGHUP to every daemon.
+func (f *servingFlags) serve(ctx context.Context, options func(*slog.Logger) (node.Options, error), run func(node.Options) error) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	log := spool.Start(f.logger())
 	defer log.Close()
-	opts, err := f.options(role, log.Logger())
-	if err == nil {
-		err = add(&opts)
-	}
+	opts, err := options(log.Logger())
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
-	err = stopWithin(ctx, opts.StopTime(), func() error { return node.Run(ctx, opts) })
+	err = stopWithin(ctx, opts.StopTime(), func() error { return run(opts) })
 	switch {
-	case errors.Is(err, node.ErrCheckpoint), errors.Is(err, node.ErrFewDescriptors):
+	case errors.Is(err, node.ErrCheckpoint), errors.Is(err, node.ErrFewDescriptors), errors.Is(err, node.ErrNothingToFollow):
 		return exitError{err, usageStatus}
 	case errors.Is(err, node.ErrNoSeat), errors.Is(err, node.ErrRetired):
 		return exitError{fmt.Errorf("--key: %w", err), usageStatus}

@@ -104,6 +104,9 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if c := s.Chain; c != nil && c.Unsure != "" {
 		state += "; " + c.Unsure
 	}
+	if s.Upstream != "" && s.Ready {
+		state += "; it follows " + s.Upstream
+	}
 	if s.Shedding != "" {
 		state += "; " + s.Shedding
 	}
@@ -125,7 +128,7 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 // describeDamage gives no total, since a relay can count only the lost items whose stories it still has.
 func describeDamage(s client.Status) string {
 	switch {
-	case s.Role == "builder":
+	case s.Role != "relay":
 		return "its disk was damaged"
 	case s.Lost == 0:
 		return "its disk was damaged, old or empty, and it can't tell which items are lost"

@@ -151,7 +151,12 @@ func (m *metrics) watchTraffic(t *p2p.Traffic) {
 }
 
 // statusCollector reports one consistent core.Status for each scrape.
-type statusCollector struct{ *node }
+type statusCollector struct {
+	status  func(context.Context) (core.Status, error)
+	measure func(*core.Status)
+	genesis *genesis.Genesis
+	self    genesis.Node
+}
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
@@ -160,7 +165,7 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
-	s, err := c.Status(ctx)
+	s, err := c.status(ctx)
 	if err != nil {
 		return
 	}
@@ -207,7 +212,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	peers := map[string]int{"healthy": 0} // alerts need this series most when it is 0
 	uses := map[string]int{"input": 0, "standby": 0, "builder": 0}
 	for _, link := range s.Links {
-		peer := prometheus.Labels{"peer": c.opts.Genesis.Describe(link.Peer)}
+		peer := prometheus.Labels{"peer": c.genesis.Describe(link.Peer)}
 		emit(gauge, "link_round_trip_seconds", "The link's recent round trip, by the kernel.", peer, link.RoundTripMs/1000)
 		emit(gauge, "link_queue_bytes", "What waits to be sent on the link.", peer, float64(link.QueueBytes))
 		emit(gauge, "link_slow", "1 if the link's round trip is 100 ms above its least, or its queue is over 1 MiB.", peer, oneIf(link.Slow))

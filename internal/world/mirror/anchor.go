@@ -1,0 +1,186 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/attest"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// An anchor is the highest head that is known to be final, and the roster after it. Every other head is believed by its hash.
+//
+// Invariant: it has no amendment above that head, since the block of such an amendment may yet be replaced.
+type anchor struct {
+	m      *Mirror
+	roster *store.Roster
+
+	raising sync.Mutex
+	newest  atomic.Pointer[chain.Attestation] // of that head, unless a checkpoint or the disk gave it
+	older   *attest.Cache
+}
+
+func newAnchor(m *Mirror, trusted *store.Roster) *anchor {
+	a := &anchor{m: m, roster: trusted}
+	a.older = attest.NewCache(trusted.Trust, a.fetchOlder, m.Genesis.Tick().Length()/10, 1)
+	if tip, t := m.archive.tip.Load(), trusted.Trust(); tip != nil {
+		if resumed, err := t.Resume(checkpointAt(tip.Head, m.now()), t.Roster); err == nil { // or else amendments were damaged, and come again
+			trusted.Believe(resumed)
+		}
+	}
+	return a
+}
+
+// checkpointAt lets no date that has yet to come prolong the trust in a head.
+func checkpointAt(head chain.Head, now item.Time) chain.Checkpoint {
+	c := head.Checkpoint()
+	if c.AsOf >= now.Add(chain.MaxDrift) {
+		c.AsOf = head.Cleared()
+	}
+	return c
+}
+
+// history is a node's amendments up to a number, and nothing after them.
+func history(ctx context.Context, node *client.Node, upTo uint32) chain.Source {
+	return func(after uint32) ([][]byte, error) {
+		if after >= upTo {
+			return nil, nil
+		}
+		certificates, err := node.History(ctx, after)
+		return certificates[:min(len(certificates), int(upTo-after))], err
+	}
+}
+
+// resume takes the operator's word, for which it may need a node's amendments.
+func (a *anchor) resume(ctx context.Context, node *client.Node) error {
+	c, own := a.m.Checkpoint, a.roster.Trust()
+	r, err := chain.Replay(own.Roster, c.Amendments, a.m.Commits, history(ctx, node, c.Amendments))
+	if err == nil {
+		own, err = own.Resume(c, r)
+	}
+	if err == nil {
+		a.roster.Believe(own)
+	}
+	return err
+}
+
+// climb asks a node for its newest final head, and goes up to that. It returns by how many heights.
+func (a *anchor) climb(ctx context.Context, node *client.Node) (gained uint64, _ error) {
+	attestation, err := fetchAttestation(ctx, node, 0)
+	if err != nil {
+		return 0, err
+	}
+	own, top := a.roster.Trust(), attestation.Heads[0]
+	if known, ok := a.m.archive.heads.Get(top.Height); top.Height <= own.Height && (!ok || known == top) {
+		return 0, nil
+	}
+	next, err := own.CatchUp(chain.Checkpoint{}, a.m.Commits, a.m.now(), history(ctx, node, top.Roster))
+	if err != nil {
+		return 0, err
+	}
+	if next, err = a.judge(own, next, attestation); err != nil {
+		return 0, err
+	}
+	a.raising.Lock()
+	defer a.raising.Unlock()
+	before := a.roster.Trust()
+	if _, err := before.Merge(next); err != nil {
+		return 0, a.m.archive.halt(err)
+	}
+	if next.Height <= before.Height {
+		return 0, nil
+	}
+	for _, head := range attestation.Heads {
+		a.m.archive.learn(head)
+	}
+	a.roster.Believe(next)
+	a.newest.Store(&attestation)
+	return next.Height - before.Height, nil
+}
+
+// judge returns the trust at an attested head, given the trust at the last amendment up to that head.
+func (a *anchor) judge(own, amended chain.Trust, attestation chain.Attestation) (chain.Trust, error) {
+	top, now := attestation.Heads[0], a.m.now()
+	err := amended.Check(top, now)
+	if err == nil && top.Height <= own.Height {
+		err = fmt.Errorf("%w: there are two batches at height %d", chain.ErrForked, top.Height)
+	}
+	switch contradicts := errors.Is(err, chain.ErrForked) || errors.Is(err, chain.ErrForged); {
+	case contradicts && own.Expired(now) == nil && own.CheckAttestation(attestation, a.m.network) == nil:
+		return own, a.m.archive.halt(err)
+	case contradicts:
+		return own, falsely(err)
+	case err != nil:
+		return own, err
+	}
+	next, err := amended.Resume(checkpointAt(top, now), amended.Roster)
+	if err != nil {
+		return own, err
+	}
+	return next, next.CheckAttestation(attestation, a.m.network) // an honest node's fails for a moment as the builders change
+}
+
+// fetchAttestation checks no signature. A height of 0 asks for the newest.
+func fetchAttestation(ctx context.Context, node *client.Node, height uint64) (chain.Attestation, error) {
+	encoded, err := node.Attestation(ctx, height)
+	if err != nil {
+		return chain.Attestation{}, err
+	}
+	a, err := chain.ParseAttestation(encoded)
+	return a, falsely(err)
+}
+
+// Get implements api.Attester.
+func (a *anchor) Get(ctx context.Context, from fair.Source, height uint64) (chain.Attestation, error) {
+	if newest := a.newest.Load(); newest != nil && newest.Heads[0].Height-height < chain.MaxAttested {
+		if reaching := a.extend(*newest, height); reaching.Heads[len(reaching.Heads)-1].Height <= height {
+			return reaching, nil
+		}
+	}
+	return a.older.Get(ctx, from, height)
+}
+
+// extend adds heads to an attestation down to a height, as far as they are at hand and it has room.
+func (a *anchor) extend(attestation chain.Attestation, height uint64) chain.Attestation {
+	heads := slices.Clip(attestation.Heads)
+	for last := heads[len(heads)-1].Height; last > height && len(heads) < chain.MaxAttested; last-- {
+		head, ok := a.m.archive.heads.Get(last - 1)
+		if !ok {
+			break
+		}
+		heads = append(heads, head)
+	}
+	return chain.Attestation{Heads: heads, Signatures: attestation.Signatures}
+}
+
+// fetchOlder asks for the top of a height's run, so that one attestation serves for all of the run.
+func (a *anchor) fetchOlder(ctx context.Context, t chain.Trust, height uint64) (attestation chain.Attestation, err error) {
+	below := (height - 1) / chain.MaxAttested * chain.MaxAttested
+	top := min(below+chain.MaxAttested, a.m.Witnessed())
+	err = a.m.upstreams.ask(ctx, small(func(ctx context.Context, node *client.Node) (err error) {
+		if attestation, err = fetchAttestation(ctx, node, top); err != nil {
+			return err
+		}
+		attestation = a.extend(attestation, below+1)
+		reaching, reaches := attestation.DownTo(height)
+		if own, _ := a.m.archive.heads.Get(height); !reaches || reaching.Check(own) != nil {
+			return fmt.Errorf("it attests other batches than %d", height)
+		}
+		if _, err := chain.ParseAttestation(attestation.Bytes()); err != nil {
+			return falsely(err)
+		}
+		return t.CheckAttestation(attestation, a.m.network)
+	}))
+	if err != nil {
+		err = fmt.Errorf("%w: %w", attest.ErrUnreached, err)
+	}
+	return attestation, err
+}

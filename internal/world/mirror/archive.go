@@ -1,0 +1,211 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/index"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// An archive is a follower's disk. All that it has is final, and all can be fetched again.
+type archive struct {
+	batches, certificates *store.Batches
+	heads                 *store.Heads
+	index                 *index.Index
+	log                   *slog.Logger
+
+	tip    atomic.Pointer[chain.Notice] // the highest batch that is served, with no settlement; nil before the first
+	recent atomic.Pointer[batch.Batch]  // one that is being indexed
+	floor  atomic.Uint64                // batches below this are pruned, here or at every upstream
+	fork   atomic.Pointer[string]
+	damage atomic.Int64
+	unfit  atomic.Pointer[error] // why the last write failed, or nil
+
+	// Each hole that may have opened adds to opened. searched is what that was when the last search for older batches began.
+	opened, searched atomic.Uint64
+	changed          wait.Signal
+}
+
+func openArchive(cfg Config) (a *archive, err error) {
+	a = &archive{log: cfg.Log}
+	if a.batches, err = store.OpenBatches(cfg.FS, cfg.Dir); err != nil {
+		return nil, err
+	}
+	if a.certificates, err = store.OpenBatches(cfg.FS, filepath.Join(cfg.Dir, "certificates")); err != nil {
+		return nil, errors.Join(err, a.batches.Close())
+	}
+	if a.heads, err = store.OpenHeads(cfg.FS, filepath.Join(cfg.Dir, "heads"), a.damaged("a page of heads")); err != nil {
+		return nil, errors.Join(err, a.batches.Close(), a.certificates.Close())
+	}
+	a.index = index.New(a.batches, cfg.FS, filepath.Join(cfg.Dir, "lookups"), a.file, cfg.Log)
+	a.index.Recent = func(height uint64) *batch.Batch {
+		if b := a.recent.Load(); b != nil && b.Height == height {
+			return b
+		}
+		return nil
+	}
+	if note, err := a.batches.Note(); err == nil {
+		a.fork.Store(new(string(note)))
+	}
+	a.floor.Store(1)
+	a.opened.Add(1)
+	a.recall()
+	return a, nil
+}
+
+// recall finds the tip, and the heads that a crash has lost.
+func (a *archive) recall() {
+	for _, height := range slices.Backward(a.batches.Heights()) {
+		if _, known := a.heads.Get(height); known && a.tip.Load() != nil {
+			return
+		}
+		encoded, err := a.certificate(height)
+		if n, malformed := chain.ParseCertificate(encoded); err == nil && malformed == nil {
+			a.heads.Put(n.Head)
+			a.tip.CompareAndSwap(nil, n)
+		} else if a.tip.Load() == nil { // the index must have nothing above the tip
+			a.batches.Discard(height)
+		}
+	}
+}
+
+func (a *archive) close() error {
+	return errors.Join(a.index.Close(), a.heads.Close(), a.certificates.Close(), a.batches.Close())
+}
+
+// damaged returns the report of damage to something.
+func (a *archive) damaged(what string) func(error) {
+	return func(err error) {
+		a.log.Warn("the disk is damaged, and what it lacks is fetched again", "what", what, "err", err)
+		a.damage.Add(1)
+		a.reopen()
+	}
+}
+
+// reopen has the older batches looked through again.
+func (a *archive) reopen() {
+	a.opened.Add(1)
+	a.changed.Raise()
+}
+
+// filling reports whether a hole may be one that no upstream has been asked to fill.
+func (a *archive) filling() bool { return a.searched.Load() != a.opened.Load() }
+
+// halt is for two heads that contradict each other, though each was shown to be final. From then on nothing is served, after a restart either.
+func (a *archive) halt(why error) error {
+	if text := why.Error(); a.fork.CompareAndSwap(nil, &text) {
+		a.log.Error("the chain has forked, so this follower answers nothing more", "err", why, "note", a.batches.PutNote([]byte(text)))
+	}
+	return why
+}
+
+func (a *archive) forked() error {
+	if fork := a.fork.Load(); fork != nil {
+		return core.Refuse(core.CodeNotReady, "%s", *fork)
+	}
+	return nil
+}
+
+// learn takes a head that is final.
+func (a *archive) learn(head chain.Head) {
+	if known, ok := a.heads.Get(head.Height); !ok {
+		a.heads.Put(head)
+	} else if known != head {
+		_ = a.halt(twoHeads(head.Height, known.Hash(), head.Hash())) // forked has it from now on
+	}
+}
+
+func twoHeads(height uint64, one, other item.Hash) error {
+	return fmt.Errorf("%w: batch %d is final both as %v and as %v", chain.ErrForked, height, one, other)
+}
+
+// noteWrite keeps the outcome of a write for the status.
+func (a *archive) noteWrite(err error) error {
+	if err == nil {
+		a.unfit.Store(nil)
+	} else if a.unfit.Swap(&err) == nil {
+		a.log.Error("cannot write to the disk", "err", err)
+	}
+	return err
+}
+
+// keep stores a checked batch, and indexes it.
+func (a *archive) keep(ctx context.Context, n *chain.Notice, b *batch.Batch) error {
+	file, err := b.MarshalBinary() // the index goes by the offsets in this encoding, whatever an upstream sent
+	if err == nil {
+		err = a.certificates.Put(b.Height, n.Certificate())
+	}
+	if a.recent.Store(b); err == nil && !a.batches.Has(b.Height) {
+		err = a.batches.Put(b.Height, file)
+	}
+	if err == nil {
+		_, _ = a.index.Find(ctx, index.Query{Since: b.Time}, 1) // so that no client's query has to; Trouble says why that fails
+	}
+	a.recent.CompareAndSwap(b, nil)
+	return a.noteWrite(err)
+}
+
+func (a *archive) has(height uint64) bool { return a.batches.Has(height) && a.certificates.Has(height) }
+
+func (a *archive) file(height uint64) ([]byte, error) { return a.read(a.batches, height) }
+
+func (a *archive) certificate(height uint64) ([]byte, error) { return a.read(a.certificates, height) }
+
+// read forgets a file that is damaged or gone, and then fails with store.ErrNoBatch.
+func (a *archive) read(files *store.Batches, height uint64) ([]byte, error) {
+	if !files.Has(height) {
+		return nil, store.ErrNoBatch
+	}
+	data, err := files.Get(height)
+	if err == nil || store.Failed(err) {
+		return data, err
+	}
+	if height >= a.floor.Load() { // or else it has just been pruned
+		a.opened.Add(1)
+		files.Discard(height)
+		a.damaged(fmt.Sprint("batch ", height))(err)
+	}
+	return nil, store.ErrNoBatch
+}
+
+// run returns the consecutive stored heights that end at the tip, which the caller must not change, and the first. With none, that is above the tip.
+func (a *archive) run() (heights []uint64, first uint64) {
+	tip := a.tip.Load().Height()
+	stored := a.batches.SharedHeights()
+	last, found := slices.BinarySearch(stored, tip)
+	if !found {
+		return nil, tip + 1
+	}
+	from := sort.Search(last, func(i int) bool { return tip-stored[i] == uint64(last-i) })
+	return stored[from : last+1 : last+1], stored[from]
+}
+
+// prune deletes the batches below a height, and the heads below another.
+func (a *archive) prune(batches, heads uint64) {
+	a.floor.Store(batches)
+	if stored := a.batches.SharedHeights(); len(stored) > 0 && stored[0] < batches {
+		a.batches.Prune(batches)
+		a.certificates.Prune(batches)
+		a.heads.Prune(min(batches, heads))
+	}
+}
+
+// missing counts the batches from the floor to the tip that are not stored.
+func (a *archive) missing() int {
+	floor, tip, stored := a.floor.Load(), a.tip.Load().Height(), a.batches.SharedHeights()
+	from, _ := slices.BinarySearch(stored, floor)
+	to, _ := slices.BinarySearch(stored, tip+1)
+	return max(0, int(tip+1-floor)-(to-from))
+}

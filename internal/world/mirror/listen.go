@@ -1,0 +1,209 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// silentAfter is how long the source may say nothing. It speaks in every tick.
+const silentAfter set.Ticks = 6
+
+var errSilent = errors.New("it has gone silent")
+
+// listen takes the source's stream until ctx ends, and goes on to the next upstream whenever that fails.
+func (m *Mirror) listen(ctx context.Context) {
+	for failed := 0; ctx.Err() == nil; {
+		source, session := m.upstreams.current()
+		node := m.upstreams.nodes[source]
+		err := m.hear(ctx, session, node)
+		if ctx.Err() != nil {
+			return
+		}
+		m.upstreams.change(session, source+1, err)
+		if err = m.upstreams.failed(node, err); m.hearsay.lose(err) {
+			m.Log.Warn("lost the stream", "err", err)
+			failed = 0
+		}
+		if failed++; failed >= len(m.upstreams.nodes) { // all are down, or there is only one
+			wait.For(ctx, m.Genesis.Tick().Length()/2)
+		}
+	}
+}
+
+func (m *Mirror) hear(ctx, session context.Context, node *client.Node) error {
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	defer context.AfterFunc(session, func() { hangUp(context.Cause(session)) })()
+	patience := m.Genesis.Tick().Of(silentAfter)
+	silence := time.AfterFunc(patience, func() { hangUp(errSilent) })
+	defer silence.Stop()
+	stream, err := node.StreamSegments(ctx)
+	if err == nil {
+		defer stream.Close()
+	}
+	for last := time.Now(); err == nil; last = time.Now() {
+		silence.Reset(patience)
+		var event client.Event
+		if event, err = stream.Next(); time.Since(last) > patience { // this process was paused, and what it reads is old
+			return errSilent
+		} else if err == nil {
+			err = m.take(node, event)
+		}
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (m *Mirror) take(node *client.Node, event client.Event) error {
+	switch {
+	case event.Segments != nil:
+		if err := m.cover(event.Segments); err != nil {
+			return err
+		}
+	case event.Listed != nil:
+		m.Log.Info("following", "upstream", node.URL(), "height", event.Listed.Final)
+		m.hearsay.begin(*event.Listed)
+		m.news.Raise()
+	case event.Decided != nil:
+		m.hearsay.decide(event.Decided.Height)
+		m.herald.decided(*event.Decided)
+	case event.Batch != nil:
+		m.hearsay.claim(event.Batch.Height)
+		m.news.Raise()
+	case event.Gap != nil && event.Gap.Reason != client.GapInBatches && event.Gap.Reason != client.GapInItems: // those two show in the batches
+		return fmt.Errorf("its stream has a gap: %.40s", event.Gap.Reason)
+	}
+	owed, since := m.hearsay.note(m.Witnessed())
+	if owed > m.anchor.roster.Trust().Height && since > 2*(askPatience+m.Genesis.BlockInterval()) {
+		return fmt.Errorf("it told of batch %d, and no upstream has shown that to be final", owed)
+	}
+	return nil
+}
+
+// cover takes the source's word that some segments are covered.
+func (m *Mirror) cover(covered *client.Segments) error {
+	trust := m.anchor.roster.Trust()
+	latest := max(m.now(), trust.Time).Add(chain.MaxDrift)
+	for _, s := range covered.Segments {
+		if !chain.Fits(s, latest) { // it would stay in the pool for ever
+			return falsely(fmt.Errorf("segment %v has no items, or they live too long", s.Name()))
+		}
+	}
+	m.herald.covered(min(covered.At, latest), m.pool.add(covered.Segments, trust.Roster.Highest().PoolLimit()))
+	return nil
+}
+
+// hearsay is what the source says of how far the chain has come.
+type hearsay struct {
+	mu      sync.Mutex
+	listed  bool      // the source has sent its whole pool
+	heardAt time.Time // its last frame
+	final   uint64    // the highest batch that it calls final, or that is known to be
+	newest  uint64    // that it calls decided
+	// due is the height that the tip must reach next. At first that is the source's newest decided batch, whose items were
+	// not in its pool, so there is no grace. Then it is whatever was final when the last was reached.
+	due      uint64
+	dueSince time.Time
+	graced   bool
+
+	lost, trouble error // why there is no stream, and why the tip does not rise
+}
+
+func (h *hearsay) begin(listed client.Listed) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.listed, h.lost, h.final, h.newest = true, nil, listed.Final, listed.Decided
+	h.due, h.dueSince, h.graced = max(listed.Decided, listed.Final), time.Now(), false
+}
+
+// lose forgets what a source has claimed, and reports whether it had got as far as that.
+func (h *hearsay) lose(why error) (had bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	had = h.listed
+	h.listed, h.lost, h.final, h.newest, h.due = false, why, 0, 0, 0
+	return had
+}
+
+func (h *hearsay) claim(final uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.final = max(h.final, final)
+}
+
+func (h *hearsay) claimed() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.final
+}
+
+func (h *hearsay) decide(height uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.newest = height
+}
+
+func (h *hearsay) decided() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return max(h.newest, h.final)
+}
+
+// note follows each frame. It returns the height that the tip has yet to reach, or 0, and for how long.
+func (h *hearsay) note(tip uint64) (owed uint64, since time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.heardAt = time.Now(); tip >= h.due {
+		h.due, h.dueSince, h.graced = h.final, h.heardAt, true
+	}
+	if tip >= h.due {
+		return 0, 0
+	}
+	return h.due, time.Since(h.dueSince)
+}
+
+func (h *hearsay) noteTrouble(err error) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.trouble = err
+	return err
+}
+
+// because adds to a reason what has last kept the tip from rising.
+func (h *hearsay) because(why string) string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.trouble != nil {
+		return fmt.Sprint(why, ": ", h.trouble)
+	}
+	return why
+}
+
+// behind says why a tip may not be the chain's, or returns "".
+func (h *hearsay) behind(tip uint64, silence, grace time.Duration) string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case !h.listed && h.lost != nil:
+		return fmt.Sprint("it follows no upstream: ", h.lost)
+	case !h.listed:
+		return "it is fetching an upstream's pool"
+	case time.Since(h.heardAt) > silence:
+		return "its upstream has gone silent"
+	case tip >= h.due || h.graced && time.Since(h.dueSince) < grace:
+		return ""
+	case h.trouble != nil:
+		return fmt.Sprintf("it has batch %d, and cannot get batch %d: %v", tip, h.due, h.trouble)
+	}
+	return fmt.Sprintf("it has batch %d, and waits for batch %d to be final", tip, h.due)
+}
