@@ -15,11 +15,12 @@ import (
 type devnetCmd struct {
 	Relays      int           `default:"6" placeholder:"N" help:"How many relays (${default})."`
 	Builders    int           `default:"4" placeholder:"N" help:"How many builders (${default}). With fewer than four, the chain halts while any is down."`
+	Followers   int           `placeholder:"N" help:"How many followers, which have no seat, and pass submissions on to the relays (0)."`
 	Shards      int           `default:"1" placeholder:"N" help:"How many meshes to split the relays into (${default})."`
 	FanIn       int           `default:"8" placeholder:"N" help:"How many of its 8 peers a relay takes proofs from (${default})."`
 	For         time.Duration `placeholder:"DURATION" help:"Stop this long after the nodes are ready; by default, at Ctrl-C."`
 	Dir         string        `placeholder:"DIR" help:"Keep genesis.json, endpoints.json, and the nodes' logs and disks here. It must hold no network yet."`
-	Port        int           `placeholder:"N" help:"The first port, two for each node; by default, free ones are found."`
+	Port        int           `placeholder:"N" help:"The first port, two for each member and then one for each follower; by default, free ones are found."`
 	Page        string        `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where to serve the live page; by default, at a free port. Whoever reaches it can kill nodes."`
 	AllowOrigin []string      `placeholder:"ORIGIN" help:"Let the pages of these origins call the nodes, or * for all."`
 
@@ -33,8 +34,11 @@ func (c *devnetCmd) Validate() error {
 	if c.Relays < 1 || c.Builders < 1 {
 		return errors.New("--relays and --builders must be at least 1")
 	}
-	if c.For < 0 || c.Traffic < 0 {
-		return errors.New("--for and --traffic can't be negative")
+	if c.For < 0 || c.Traffic < 0 || c.Followers < 0 {
+		return errors.New("--for, --traffic and --followers can't be negative")
+	}
+	if c.Followers > 0 && c.BlockInterval == 0 {
+		return errors.New("--followers: a follower needs a chain, and --block-interval is 0s")
 	}
 	return nil
 }
@@ -49,6 +53,6 @@ func (c *devnetCmd) Run(ctx context.Context, k *kong.Context) error {
 			Relays: c.Relays, Builders: c.Builders, Shards: c.Shards, FanIn: c.FanIn, Prover: c.Prover, RatedItemsPerS: c.Rating,
 			BlockInterval: scenario.Duration{Duration: c.BlockInterval},
 		},
-		ItemsPerS: c.Traffic, For: c.For, Dir: c.Dir, Port: c.Port, Page: c.Page, Origins: c.AllowOrigin, Program: self, Out: k.Stdout,
+		Followers: c.Followers, ItemsPerS: c.Traffic, For: c.For, Dir: c.Dir, Port: c.Port, Page: c.Page, Origins: c.AllowOrigin, Program: self, Out: k.Stdout,
 	})
 }

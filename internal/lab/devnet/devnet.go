@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -40,6 +41,8 @@ const (
 // Config describes a devnet.
 type Config struct {
 	Network scenario.Network
+	// Followers is how many nodes with no seat it has besides.
+	Followers int
 	// ItemsPerS is the traffic that it sends by itself.
 	ItemsPerS float64
 	// For is how long it runs once it is ready, or 0 for as long as the context lasts.
@@ -61,7 +64,7 @@ type Config struct {
 type devnet struct {
 	Config
 	genesis *genesis.Genesis
-	nodes   []*node
+	nodes   []*node // the members, in the roster's order, and then the followers
 	// printing is held to print, since nodes end and items travel on goroutines of their own.
 	printing sync.Mutex
 }
@@ -75,7 +78,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		defer os.RemoveAll(c.Dir)
 	}
 	if c.Port == 0 {
-		ports, err := launch.ReservePorts(2 * c.Network.Nodes())
+		ports, err := launch.ReservePorts(2*c.Network.Nodes() + c.Followers)
 		if err != nil {
 			return err
 		}
@@ -149,7 +152,10 @@ func (d *devnet) start(ctx context.Context) error {
 		d.genesis, err = g, g.Save(d.path("genesis.json"))
 	}
 	for n := 0; err == nil && n < len(keys); n++ {
-		err = d.startNode(n, keys[n])
+		err = d.startMember(n, keys[n])
+	}
+	for i := 0; err == nil && i < d.Followers; i++ {
+		err = d.startFollower(i)
 	}
 	if err != nil {
 		return err
@@ -175,20 +181,32 @@ func (d *devnet) start(ctx context.Context) error {
 	return nil
 }
 
-func (d *devnet) startNode(id genesis.Node, key genesis.Key) error {
+func (d *devnet) startMember(id genesis.Node, key genesis.Key) error {
 	name := d.genesis.Describe(id)
 	role, index, _ := strings.Cut(name, " ")
 	base := d.path("nodes", role+index)
 	if err := key.Save(base + ".key"); err != nil {
 		return err
 	}
-	n := &node{name: name, api: client.NewNode(d.address(2*id), nil), log: base + ".log"}
 	cores := coresPerNode
 	if !d.genesis.IsRelay(id) {
 		cores = min(chain.ForRating(d.genesis, cores), mostBuilderCores)
 	}
-	n.command = []string{d.Program, role, "--genesis", d.path("genesis.json"), "--key", base + ".key",
-		"--dir", base, "--api", d.address(2 * id), "--cores", fmt.Sprint(cores)}
+	return d.startNode(name, d.address(2*id), role, "--key", base+".key", "--cores", fmt.Sprint(cores))
+}
+
+// startFollower begins each at another builder.
+func (d *devnet) startFollower(i int) error {
+	urls, relays, members := d.urls(), d.Network.Relays, d.Network.Nodes()
+	first := relays + i%d.Network.Builders
+	from := slices.Concat(urls[first:members], urls[relays:first])
+	return d.startNode(fmt.Sprint("follower ", i), d.address(2*members+i), "follow", "--from", strings.Join(from, ","), "--relay", strings.Join(urls[:relays], ","))
+}
+
+func (d *devnet) startNode(name, api, command string, flags ...string) error {
+	base := d.path("nodes", strings.ReplaceAll(name, " ", ""))
+	n := &node{name: name, api: client.NewNode(api, nil), log: base + ".log"}
+	n.command = append([]string{d.Program, command, "--genesis", d.path("genesis.json"), "--dir", base, "--api", api}, flags...)
 	for _, origin := range d.Origins {
 		n.command = append(n.command, "--allow-origin", origin)
 	}
@@ -212,8 +230,8 @@ func (d *devnet) announce() error {
 	for _, n := range d.nodes {
 		d.say("  %-10s %s", n.name, n.api.URL())
 	}
-	urls, relays := d.urls(), d.Network.Relays
-	text, err := json.MarshalIndent(map[string][]string{"relays": urls[:relays], "builders": urls[relays:]}, "", "  ")
+	urls, relays, members := d.urls(), d.Network.Relays, d.Network.Nodes()
+	text, err := json.MarshalIndent(map[string][]string{"relays": urls[:relays], "builders": urls[relays:members], "followers": urls[members:]}, "", "  ")
 	if err == nil {
 		err = os.WriteFile(d.path("nodes", "endpoints.json"), append(text, '\n'), 0o644)
 	}

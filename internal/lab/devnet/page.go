@@ -12,10 +12,10 @@ import (
 // servePage serves the live page until stop is called.
 func (d *devnet) servePage(listener net.Listener) (stop func(), err error) {
 	var processes []live.Process
-	for _, n := range d.nodes {
+	for _, n := range d.nodes[:d.Network.Nodes()] {
 		processes = append(processes, n)
 	}
-	page, err := live.New(d.genesis, d.urls(), processes)
+	page, err := live.New(d.genesis, d.urls()[:len(processes)], processes)
 	if err != nil {
 		return nil, err
 	}
