@@ -1,11 +1,16 @@
 package shaper
 
 import (
+	"errors"
 	"net"
 	"os"
 	"slices"
 	"sync"
 	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
+
+	"github.com/tidewater-chain/tidewater/internal/quiet"
 )
 
 const (
@@ -17,24 +22,21 @@ const (
 	chunksInFlight = 128
 )
 
-var buffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
-
 // A chunk is the result of one read from the socket, on its way to the node.
 type chunk struct {
-	buffer *[chunkBytes]byte
-	unread []byte
-	err    error
-	due    time.Time
+	buffer, unread []byte
+	err            error
+	due            time.Time
 }
 
 // A line is a connection whose reads are delayed. Writes pass straight through:
 // the other end's line delays them.
 //
-// Its work counts as the node's, so a reader sleeps on one timer, and wakes only when it can return.
+// Its work counts as the node's, so a reader sleeps on one alarm, and wakes only when it can return.
 type line struct {
 	net.Conn
-	reading sync.Mutex  // one Read at a time has the alarm
-	alarm   *time.Timer // set under mu
+	reading sync.Mutex   // one Read at a time has the alarm
+	alarm   *quiet.Alarm // set under mu
 
 	mu       sync.Mutex
 	room     sync.Cond // among the chunks
@@ -43,20 +45,32 @@ type line struct {
 	closed   bool
 }
 
-func newLine(c net.Conn, arrival func(sent time.Time) time.Time) *line {
-	l := &line{Conn: c, alarm: time.NewTimer(0)}
+func newLine(c net.Conn, arrival func(sent time.Time) time.Time) (net.Conn, error) {
+	alarm, err := quiet.NewAlarm()
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	l := &line{Conn: c, alarm: alarm}
 	l.room.L = &l.mu
 	go l.fill(arrival)
-	return l
+	return l, nil
 }
 
 // fill reads the socket promptly, so that the time of a read can stand for the
 // time of sending.
 func (l *line) fill(arrival func(time.Time) time.Time) {
+	buffer := pool.Get(chunkBytes)
 	for {
-		buffer := buffers.Get().(*[chunkBytes]byte)
-		n, err := l.Conn.Read(buffer[:])
-		if l.add(chunk{buffer, buffer[:n], err, arrival(time.Now())}); err != nil {
+		n, err := l.Conn.Read(buffer)
+		c := chunk{err: err, due: arrival(time.Now())}
+		if n > chunkBytes/4 {
+			c.buffer, buffer = buffer, pool.Get(chunkBytes)
+		} else { // most messages are small, and a builder has hundreds in flight
+			c.buffer = append(pool.Get(n)[:0], buffer[:n]...)
+		}
+		c.unread = c.buffer[:n]
+		if l.add(c); err != nil {
+			pool.Put(buffer)
 			return
 		}
 	}
@@ -76,36 +90,33 @@ func (l *line) add(c chunk) {
 // setAlarm sets it for when a Read next has something to return.
 func (l *line) setAlarm() {
 	switch {
-	case l.closed:
-		l.alarm.Reset(0)
 	case len(l.chunks) > 0 && (l.deadline.IsZero() || l.chunks[0].due.Before(l.deadline)):
-		l.alarm.Reset(time.Until(l.chunks[0].due))
+		l.alarm.Set(l.chunks[0].due)
 	case !l.deadline.IsZero():
-		l.alarm.Reset(time.Until(l.deadline))
-	default:
-		l.alarm.Stop()
+		l.alarm.Set(l.deadline)
 	}
 }
 
-func (l *line) Read(p []byte) (int, error) {
+func (l *line) Read(p []byte) (n int, err error) {
 	l.reading.Lock()
 	defer l.reading.Unlock()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for {
+	err = net.ErrClosed
+	l.alarm.Await(func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
 		switch now := time.Now(); {
 		case l.closed:
-			return 0, net.ErrClosed
 		case len(l.chunks) > 0 && !now.Before(l.chunks[0].due):
-			return l.take(p)
+			n, err = l.take(p)
 		case !l.deadline.IsZero() && !now.Before(l.deadline):
-			return 0, os.ErrDeadlineExceeded
+			err = os.ErrDeadlineExceeded
+		default:
+			l.setAlarm()
+			return false
 		}
-		l.setAlarm()
-		l.mu.Unlock()
-		<-l.alarm.C
-		l.mu.Lock()
-	}
+		return true
+	})
+	return n, err
 }
 
 // take reads from the first chunk. One with an error stays there for good.
@@ -118,7 +129,7 @@ func (l *line) take(p []byte) (int, error) {
 	if head.err != nil {
 		return n, head.err
 	}
-	buffers.Put(head.buffer)
+	pool.Put(head.buffer)
 	l.chunks = slices.Delete(l.chunks, 0, 1)
 	l.room.Signal()
 	return n, nil
@@ -142,8 +153,8 @@ func (l *line) SetDeadline(t time.Time) error {
 func (l *line) Close() error {
 	l.mu.Lock()
 	l.closed = true
-	l.setAlarm()
 	l.room.Signal()
 	l.mu.Unlock()
+	l.alarm.Close()
 	return l.Conn.Close()
 }

@@ -62,7 +62,7 @@ func (e *End) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		raw.Close()
 		return nil, err
 	}
-	return e.wrap(raw, func() (int, error) { return peer, nil }), nil
+	return e.wrap(raw, func() (int, error) { return peer, nil })
 }
 
 // Listen accepts the connections that other Ends dial.
@@ -71,7 +71,7 @@ func (e *End) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listener{l, func(raw net.Conn) net.Conn {
+	return listener{l, func(raw net.Conn) (net.Conn, error) {
 		// The name is read on first use, so that a paused caller can't hold up Accept.
 		return e.wrap(raw, sync.OnceValues(func() (int, error) {
 			var name [4]byte
@@ -83,14 +83,14 @@ func (e *End) Listen(addr string) (net.Listener, error) {
 
 // Metered counts the bytes of whoever connects to l, and does nothing else.
 func Metered(l net.Listener, m *Meter) net.Listener {
-	return listener{l, func(raw net.Conn) net.Conn {
-		return &metered{raw.(*net.TCPConn), func() (*Meter, error) { return m, nil }}
+	return listener{l, func(raw net.Conn) (net.Conn, error) {
+		return &metered{raw.(*net.TCPConn), func() (*Meter, error) { return m, nil }}, nil
 	}}
 }
 
 type listener struct {
 	net.Listener
-	wrap func(net.Conn) net.Conn
+	wrap func(net.Conn) (net.Conn, error)
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -98,10 +98,10 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.wrap(raw), nil
+	return l.wrap(raw)
 }
 
-func (e *End) wrap(raw net.Conn, peer func() (int, error)) net.Conn {
+func (e *End) wrap(raw net.Conn, peer func() (int, error)) (net.Conn, error) {
 	// A node would do these two things to its bare connection itself.
 	p2p.KeepUnsentSmall(raw)
 	bare := quiet.Conn(raw).(socket)
@@ -113,7 +113,7 @@ func (e *End) wrap(raw net.Conn, peer func() (int, error)) net.Conn {
 		return e.Meter(other), err
 	}}
 	if e.Arrival == nil {
-		return c
+		return c, nil
 	}
 	return newLine(c, func(sent time.Time) time.Time {
 		from, err := peer()
