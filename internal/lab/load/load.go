@@ -76,11 +76,15 @@ func (g *Generator) send(ctx context.Context, bundles bool) {
 	// provers has a place for each upload that is being proven. One that waits for a
 	// place holds no proof yet, so falling behind costs no memory, and leaves cores for the replies.
 	provers := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	var headStart time.Duration // a single item is made in less time than a second wake would take
+	if bundles {
+		headStart = g.Plan.HeadStart(true)
+	}
 	for u := range g.Plan.Uploads() {
 		if len(u) > 1 != bundles || g.Makes != nil && !g.Makes(u) {
 			continue
 		}
-		if !g.Clock.SleepUntil(ctx, u[0].At-g.Plan.HeadStart(bundles)) {
+		if !g.Clock.SleepUntil(ctx, u[0].At-headStart) {
 			return
 		}
 		inFlight.Go(func() { g.insist(ctx, u, provers) })
