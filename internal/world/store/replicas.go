@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
@@ -200,6 +201,7 @@ func (r *Replicas) commit(group []replicaRequest) {
 	records := make([]record, len(group))
 	for i, request := range group {
 		records[i] = replicaRecord(request.Replica)
+		defer pool.Put(records[i].parts[0])
 	}
 	var err error
 	if !r.sound {
@@ -258,7 +260,7 @@ func (r *Replicas) Close() {
 	r.journal.manifest.close()
 }
 
-// replicaRecord has the proof last, so that it is copied only once.
+// replicaRecord has the proof last, so that it is copied only once. The rest is in a buffer from the pool.
 func replicaRecord(one core.Replica) record {
 	in := codec.OpeningOf(one.Input, one.Segments)
 	write := func(w *codec.Writer) {
@@ -268,7 +270,7 @@ func replicaRecord(one core.Replica) record {
 	}
 	size := codec.Measure()
 	write(&size)
-	w := codec.AppendTo(make([]byte, 0, size.Len()))
+	w := codec.AppendTo(pool.Get(size.Len())[:0])
 	write(&w)
 	return record{rank: one.Seq, parts: [][]byte{w.Buffer(), one.Proof}}
 }
