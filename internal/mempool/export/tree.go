@@ -22,8 +22,7 @@ const (
 
 // tree is the folds of the export that is being filled. Inputs are folded into parts as they come, and the root joins what is left at the cut.
 type tree struct {
-	workers   int // that may make parts at once
-	leastPart int
+	workers int // that may make parts at once
 
 	parts   []proof.Aggregate // that are proven
 	running int               // parts
@@ -32,9 +31,9 @@ type tree struct {
 
 func newTree(cores int, aligned bool) tree {
 	if aligned {
-		return tree{workers: max(cores-keptCores, min(cores, 2)), leastPart: quickPart}
+		return tree{workers: max(cores-keptCores, min(cores, 2))}
 	}
-	return tree{workers: max(1, cores/2), leastPart: thriftyPart}
+	return tree{workers: max(1, cores/2)}
 }
 
 // advance begins whatever folds are due.
@@ -65,25 +64,36 @@ func (x *Exporter) advance() {
 
 // width is how many inputs a part that is begun now should have, or 0 if it is better to wait.
 func (x *Exporter) width(most int) int {
+	if x.aligned {
+		return x.quickWidth()
+	}
+	// The export waits for the last part, so one is begun when what is waiting would take half of the time that is left.
 	feeds := x.ready()
-	inputs, want := feeds+len(x.parts), x.leastPart
-	switch {
-	case !x.aligned: // the export waits for the last part, so one is begun when what is waiting would take half of the time that is left
-		if x.stage == closing || feeds < min(max(want, x.owner.Within(x.owner.UntilTick()/2)), most) {
-			return 0
-		}
-		return min(feeds, most) + min(len(x.parts), 1)
-	case x.stage == closing && x.running+inputs <= 2*want: // few enough for the root
+	if x.stage == closing || feeds < min(max(thriftyPart, x.owner.Within(x.owner.UntilTick()/2)), most) {
 		return 0
-	case x.stage == open: // these have missed the last cut, and the next is far off
-		want = max(want, thriftyPart)
 	}
+	return min(feeds, most) + min(len(x.parts), 1)
+}
+
+// quickWidth is width at a builder that aligns. The feeds' inputs alone keep its workers busy, so only the last parts are narrow.
+func (x *Exporter) quickWidth() int {
+	inputs, coming := x.ready()+len(x.parts), len(x.cut.coming)
+	left := inputs + x.running + coming
 	// Each worker takes its share of all that is left, landed or not. So the further behind the builder is, the wider its parts, and the less work they are.
-	share := (inputs + x.running + len(x.cut.coming)) / x.workers
-	if inputs < max(want, min(share, earlyPart)) {
+	want := max(quickPart, left/x.workers)
+	least := min(want, earlyPart)
+	switch {
+	case x.stage == open: // these have missed the last cut, and the next is far off
+		want, least = max(want, thriftyPart), thriftyPart
+	case x.stage == closing && left <= quickPart: // few enough for the root
+		return 0
+	case left <= 2*quickPart && coming <= 1 && x.owner.Steady() >= x.tickAt+x.cut.first: // so that the last proof finds all the others joined
+		least = 2
+	}
+	if inputs < least {
 		return 0
 	}
-	return min(max(want, share), inputs, most)
+	return min(want, inputs, widestPart)
 }
 
 // gather takes so many inputs for a part: feeds' proofs, and then parts. Unless the builder aligns, each part takes in an earlier one, so that there are few to join.
