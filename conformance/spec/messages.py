@@ -134,6 +134,7 @@ class Speaker:
         cutoff, segments = reader.int(), [read_segment(reader, name) for name in reader.names()]
         require(all(segment.items for segment in segments), "an Export has a stub")
         require(all(a.name < b.name for a, b in zip(segments, segments[1:])), "an Export's names do not rise")
+        self._cells(reader)  # that are late
         self.shards.update(segment.name[1] for segment in segments)
         self.export, self._provable = (cutoff, {segment.name: segment.digest for segment in segments}), True
         return 0, 0  # as in any message, whole segments are not set encoding

@@ -31,7 +31,7 @@ def offer(cutoff, segments):
 
 
 def export(cutoff, segments):
-    return bytes([EXPORT]) + signed(cutoff) + _whole(segments)
+    return bytes([EXPORT]) + signed(cutoff) + _whole(segments) + bytes([0])  # none is late
 
 
 def answer(segments):

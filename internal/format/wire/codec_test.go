@@ -139,6 +139,7 @@ var messages = rapid.OneOf(
 	rapid.Map(cells, func(rows []wire.Cells) wire.Message {
 		return &wire.Have{Rows: rows, Gone: rows[:1], Described: set.Bitmap{2}}
 	}),
+	rapid.Map(cells, func(rows []wire.Cells) wire.Message { return &wire.Export{Late: rows[:1]} }),
 	rapid.Map(segments, func(list []*set.Segment) wire.Message {
 		whole := slices.Collect(fixture.Must(set.Of(slices.DeleteFunc(list, (*set.Segment).IsStub)...)).Segments())
 		set.Pack(whole, set.DefaultCadence) // as the decoder does

@@ -93,6 +93,9 @@ func (r *run) toBuilder(p *path, s, id int) record.Time {
 	if last.via != nil && r.plan.IsBuilder(last.via.from) {
 		first = last.via.from
 	}
+	if c := r.nodes[first].covers[s]; c != nil && c.via != nil && seg.feed != nil && c.via.from == seg.home { // that builder forwarded it
+		first = seg.home
+	}
 	if r.nodes[first].covers[s] == nil {
 		return record.Never
 	}

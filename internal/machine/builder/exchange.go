@@ -41,6 +41,7 @@ type exchange struct {
 	load     load
 
 	line     line
+	held     heldCopy
 	partners map[*peers.Peer]*partner
 	last     []proof.Aggregate // the newest exports, newest first
 	pressing bool              // a patch could not reach all that was wanted
@@ -84,7 +85,8 @@ func (x *exchange) patchTime() time.Duration {
 
 // serve sends some builders their proofs. Those that want much have half of the prover's time for patches of their own,
 // the longest unserved first. All others that want anything share one.
-func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
+// It returns those for whom the export itself will do, and leaves it to the caller to send them that.
+func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) (plain []*peers.Peer) {
 	var due []*peers.Peer
 	for _, p := range builders {
 		if to := x.partner(p); !to.proving && x.mesh.Steady() >= to.nextProof+x.pause(p) {
@@ -113,9 +115,7 @@ func (x *exchange) serve(export proof.Aggregate, builders []*peers.Peer) {
 		}
 	}
 	x.patch(export, sharing, x.union(sharing), savedInputs)
-	if export.Proof != nil {
-		x.send(slices.DeleteFunc(due, func(p *peers.Peer) bool { return x.partner(p).proving }), export)
-	}
+	return slices.DeleteFunc(due, func(p *peers.Peer) bool { return x.partner(p).proving })
 }
 
 // pause spares a full line, but not a builder that is short of cores: an export costs that one a check, and what is
@@ -300,6 +300,7 @@ func (x *exchange) patch(export proof.Aggregate, askers []asker, cells []wire.Ce
 type patched struct {
 	to        []*peers.Peer
 	aggregate proof.Aggregate
+	late      []wire.Cells
 }
 
 func (x *exchange) prove(e fold.Extract, to ...*peers.Peer) {
@@ -307,7 +308,7 @@ func (x *exchange) prove(e fold.Extract, to ...*peers.Peer) {
 		x.partner(p).proving = true
 	}
 	x.patching += x.mesh.Folder().Price(len(e.Inputs))
-	x.mesh.Emit(e.Task(core.LaneSpare, x.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{to, a} }))
+	x.mesh.Emit(e.Task(core.LaneSpare, x.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{to: to, aggregate: a} }))
 }
 
 // takeTurn keeps a peer's proofs a tick apart on average. One may be three quarters of a tick sooner than an earlier one would have it,
@@ -317,7 +318,7 @@ func (x *exchange) takeTurn(p *peers.Peer) {
 	to.nextProof = max(to.nextProof, x.mesh.Steady()-tick*3/4) + tick
 }
 
-func (x *exchange) send(to []*peers.Peer, a proof.Aggregate) {
+func (x *exchange) send(to []*peers.Peer, a proof.Aggregate, late ...wire.Cells) {
 	var heard []*peers.Peer
 	for _, p := range to {
 		if x.partner(p).proving = false; p.Heard() {
@@ -326,7 +327,7 @@ func (x *exchange) send(to []*peers.Peer, a proof.Aggregate) {
 			x.backfill.Sent(p, a.Set)
 		}
 	}
-	x.line.add(x.mesh.Steady(), heard, a)
+	x.line.add(x.mesh.Steady(), heard, a, late...)
 }
 
 // returnColumn gives a feed that has lost its disk its own segments back. Its peers would, unless they are all hostile.

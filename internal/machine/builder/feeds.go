@@ -52,8 +52,9 @@ func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
 	return news.Has(b.cfg.Genesis.Seat(feed).Origin) || news.Common(b.shards[id.Shard].strays) > 0 || b.exporter.Awaits(feed, id) || b.overdue(feed, id, news) != nil
 }
 
-func (b role) Imported(from genesis.Node, exported proof.Aggregate) {
+func (b role) Imported(from genesis.Node, exported proof.Aggregate, late []wire.Cells) {
 	if p := b.mesh.Peers().Find(from); p != nil && !p.IsRelay() && p.Beat != nil {
+		b.forward(from, exported, late)
 		b.noteExported(exported.Set, from, p.Beat.Feeds)
 		b.replicas.Exported(exported)
 	}

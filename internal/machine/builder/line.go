@@ -37,8 +37,8 @@ type turn struct {
 }
 
 // add lines up a copy for each of some linked peers.
-func (l *line) add(now time.Duration, to []*peers.Peer, a proof.Aggregate) {
-	export, proof := &wire.Export{Cutoff: a.Cutoff, Set: a.Set}, &wire.Proof{Proof: a.Proof}
+func (l *line) add(now time.Duration, to []*peers.Peer, a proof.Aggregate, late ...wire.Cells) {
+	export, proof := &wire.Export{Cutoff: a.Cutoff, Set: a.Set, Late: late}, &wire.Proof{Proof: a.Proof}
 	bytes := wire.Split(export).Bodies + wire.Split(proof).Proof
 	each := min(time.Duration(float64(bytes)/l.uplink*float64(time.Second)), l.tick.Of(longestLine)/time.Duration(max(1, len(to))))
 	slices.SortStableFunc(to, func(p, q *peers.Peer) int { return cmp.Compare(oneWay(q), oneWay(p)) })

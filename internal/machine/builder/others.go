@@ -27,7 +27,9 @@ func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 		b.replicas.Exported(a)
 	}
 	if b.relief.shed < b.relief.lastStep() { // or else it was begun before the builder gave up, and the others have stopped waiting
-		b.exchange.serve(a, b.builders((*peers.Peer).Heard))
+		if plain := b.exchange.serve(a, b.builders((*peers.Peer).Heard)); a.Proof != nil {
+			b.exchange.send(b.holdForLatecomers(a, plain), a)
+		}
 	}
 }
 

@@ -57,7 +57,7 @@ func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 	return false, nil
 }
 
-func (role) Imported(genesis.Node, proof.Aggregate) {}
+func (role) Imported(genesis.Node, proof.Aggregate, []wire.Cells) {}
 
 func (r role) Vacated(name set.Name) { r.outbox.Vacated(name) }
 

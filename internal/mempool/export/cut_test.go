@@ -172,3 +172,21 @@ func TestPartsAreWideWhileManyProofsAreToCome(t *testing.T) {
 		t.Errorf("the exports had %v segments, for %d inputs", b.sizes(), b.inputs)
 	}
 }
+
+func TestWhatOtherBuildersHandOnHasRoomOfItsOwn(t *testing.T) {
+	b, taken := newAligned(8), 0
+	b.at(0, 0)
+	heavy := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick, Origin: 1}, 0, slices.Repeat(bulk, 2)))
+	if b.Forward(claim(feeds, heavy), []*set.Segment{heavy}) {
+		t.Errorf("a latecomer of %d bytes is forwarded", len(heavy.Bodies()))
+	}
+	for feed := 2; feed < feeds; feed++ {
+		if s := network.Segment(fixture.Tick, feed, 0); b.Forward(claim(feeds, s), []*set.Segment{s}) {
+			taken++
+		}
+	}
+	b.add(0, network.Segment(fixture.Tick, 0, 0))
+	if b.at(0, export.FirstCut); taken != 4 || !slices.Equal(b.sizes(), []int{taken + 1}) {
+		t.Errorf("%d were taken, and the exports had %v segments", taken, b.sizes())
+	}
+}

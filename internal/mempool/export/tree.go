@@ -121,6 +121,7 @@ func (x *Exporter) join(most int) {
 		x.stage, x.behind = due, false
 	}
 	x.relevel()
+	x.latecomers.inputs, x.latecomers.bytes = 0, 0
 	switch {
 	case len(e.Inputs) == 0:
 		x.exported(proof.Aggregate{}, nil)

@@ -26,6 +26,7 @@ func CheckColumn(seat genesis.Seat, exported set.Set) error {
 // imported is the outcome of checking an export's proof.
 type imported struct {
 	claim *fold.Whole
+	late  []wire.Cells
 	err   error
 }
 
@@ -42,31 +43,31 @@ func (m *Mesh) receiveExport(p *peers.Peer, message wire.Message) bool {
 			return false
 		}
 		c := &fold.Whole{Aggregate: proof.Aggregate{Set: p.Export.Set, Cutoff: p.Export.Cutoff, Proof: message.Proof}, From: p.Node}
+		m.checkExport(c, p.Export.Late)
 		p.Export = nil
-		m.checkExport(c)
 		return true
 	}
 	return false
 }
 
-func (m *Mesh) checkExport(c *fold.Whole) {
+func (m *Mesh) checkExport(c *fold.Whole, late []wire.Cells) {
 	m.fetcher.Asked()
 	m.Emit(core.Task{Lane: core.LanePeer, Run: func(system proof.System) core.Event {
-		return imported{c, system.Verify(c.Aggregate.Statement(), c.Aggregate.Proof)}
+		return imported{c, late, system.Verify(c.Aggregate.Statement(), c.Aggregate.Proof)}
 	}})
 }
 
 // imported takes what is new in an export. One that can't be used now is dropped, and its cells come by the other ways.
 // A cutoff in the future is true all the same, but covers none of the items that expire before then.
 func (m *Mesh) imported(e imported) {
-	m.fetcher.Answered(e.err, func() { m.checkExport(e.claim) })
+	m.fetcher.Answered(e.err, func() { m.checkExport(e.claim, e.late) })
 	switch a := e.claim.Aggregate; {
 	case proof.Invalid(e.err):
 		m.peers.Convict(e.claim.From, e.err)
 	case e.err == nil && a.Cutoff <= m.Time().Add(m.cadence.Length()) && m.folder.Keeps(e.claim):
 		m.folder.Recap(e.claim)
 		m.Proven(e.claim, m.fetcher.Import(a.Set))
-		m.role.Imported(e.claim.From, a)
+		m.role.Imported(e.claim.From, a, e.late)
 		m.folder.Trim(e.claim)
 	}
 }

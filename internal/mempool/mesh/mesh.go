@@ -63,7 +63,7 @@ type Role interface {
 	// Proven reports segments that have become live under a claim.
 	Proven(fold.Claim, []*set.Segment)
 	// Imported reports an export whose proof has verified, whether or not it had anything new.
-	Imported(from genesis.Node, exported proof.Aggregate)
+	Imported(from genesis.Node, exported proof.Aggregate, late []wire.Cells)
 	// Dropped reports segments that have ceased to be live.
 	Dropped([]*set.Segment)
 	// Vacated reports a cell that was live, and may now become so with another segment.
