@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -14,35 +15,83 @@ const (
 	NearWithin = time.Second
 	// votingTime is for a round's two votes: each is synced, waits for gossip, and has its way to go.
 	votingTime = 700 * time.Millisecond
-	// spareRounds of the least length may be spent on longer rounds, however many builders there are. The first round is thus never cut short.
+	// spareRounds of the least length may be spent on longer rounds, however many builders there are. A streak's first round is thus never cut short.
 	spareRounds = 2
 )
 
-// A Budget is the time that a builder allows the first rounds of one height, which may all be hostile builders' turns.
-// Such a builder can look just like a slow one, and can use up every timeout of its round.
+// A Budget is the time that a builder allows a streak of turns, which may all be hostile builders'. Such a builder can look just like
+// a slow one, can use up every timeout of its round, and can leave any item out of its block. So a streak goes on from height to height,
+// until a block has passed over nothing that the builder holds. Each builder keeps its own budget, and they need not agree.
 //
-// Invariant: while a quorum is near, a round lasts only so long that each remaining turn of a minority still has its least length
-// within [LongestHalt]. Once more rounds have failed, an honest proposer's has, and nothing is limited.
+// Invariant: while a quorum is near, each proposer has one round of the least length in a streak, and all else comes out of the streak's slack.
+// So an honest proposer has its turn within [LongestWait]. Once more rounds of one height have failed than a minority has, nothing is limited.
 type Budget struct {
 	g        *genesis.Genesis
 	minority int
-	left     time.Duration // beyond the least length of each round
-	tight    bool          // it can't afford every step of growth
+	slack    time.Duration // of a streak
+
+	streak streak        // the heights before this one
+	turns  []turn        // this height's; the last is under way
+	spent  time.Duration // by those, beyond what was set aside for them
+	repeat bool          // the proposer has had a turn in the streak
+	tight  bool          // it can't afford every step of growth
 }
 
-// NewBudget is for a height on which so many builders vote.
+// NewBudget is for a streak that begins at a height on which so many builders vote.
 func NewBudget(g *genesis.Genesis, builders int) Budget {
-	minority := builders - Quorum(builders)
-	b := Budget{g: g, minority: minority, left: LongestHalt(g, builders) - besideRounds(g) - time.Duration(minority)*leastRound(g)}
+	minority := minorityOf(builders)
+	b := Budget{g: g, minority: minority, slack: LongestWait(g, builders) - besideRounds(g) - time.Duration(minority)*(leastRound(g)+aftermath(g))}
 	b.tight = runsOut(b)
 	return b
 }
 
-// runsOut reports whether a budget would cut a round short, if each grew by a step and took all of its timeouts.
+func minorityOf(builders int) int { return builders - Quorum(builders) }
+
+// left is the slack that the present round may use.
+func (b *Budget) left() time.Duration {
+	left := b.slack - b.streak.debt() - b.spent
+	if b.repeat {
+		left -= leastRound(b.g)
+	}
+	return left
+}
+
+// Begin is for each round, with its proposer.
+func (b *Budget) Begin(proposer int) {
+	b.turns, b.repeat = append(slices.Clip(b.turns), turn{builder: proposer}), b.streak.has(proposer)
+}
+
+// Skips reports whether a round is not worth waiting for: its proposer has had a turn in this streak, and the slack can't pay for another.
+func (b *Budget) Skips(round int) bool { return b.repeat && round <= b.minority && b.left() < 0 }
+
+// Next returns the budget of the height after a block, on which so many builders vote. It goes on with the streak until [Budget.Clear].
+// The last round has taken some time, and the block is of some age. Both are zero if no quorum was near.
+func (b Budget) Next(builders int, decided Head, round int, took, age time.Duration) Budget {
+	if took > 0 {
+		before := b.spent
+		b.Spend(round, took)
+		b.spent = max(b.spent, before) // an honest turn that only saw a hostile block through has no time to give back
+	}
+	next := NewBudget(b.g, builders)
+	next.streak = b.streak.with(b.g, stint{height: decided.Height, sealer: int(decided.Builder), turns: b.turns, debt: max(0, b.spent), age: age}, next.minority)
+	next.tight = runsOut(next)
+	return next
+}
+
+// Clear begins a new streak at the date of a block that has passed over nothing.
+func (b *Budget) Clear(height uint64) {
+	if cleared, changed := b.streak.since(b.g, height); changed {
+		fresh := Budget{g: b.g, minority: b.minority, slack: b.slack, streak: cleared}
+		b.streak, b.tight, b.repeat = cleared, runsOut(fresh), b.repeat && cleared.has(b.turns[len(b.turns)-1].builder)
+	}
+}
+
+// runsOut reports whether a budget would cut a check short, if each grew by a step and took all of its timeouts.
 func runsOut(b Budget) bool {
+	b.tight, b.turns = false, nil
 	for round := range b.minority + 1 {
-		limit, limited := b.Limit(round)
-		if limited {
+		limit, _ := b.Limit(round)
+		if limit < 3*ProposeTimeout(b.g, round) {
 			return true
 		}
 		b.Spend(round, limit+ProposeTimeout(b.g, round)/2)
@@ -53,20 +102,50 @@ func runsOut(b Budget) bool {
 // LongestHalt is how long under a third of so many builders can keep an item waiting, if they let no block through.
 // It is [OutlivesHalts], unless there are too many of them for that: each can cost a round, in any deterministic consensus.
 func LongestHalt(g *genesis.Genesis, builders int) time.Duration {
-	return max(OutlivesHalts, besideRounds(g)+time.Duration(builders-Quorum(builders)+spareRounds)*leastRound(g))
+	return max(OutlivesHalts, besideRounds(g)+time.Duration(minorityOf(builders)+spareRounds)*leastRound(g))
 }
 
-// besideRounds is an item's way to the builders, the interval after the block that it has just missed, and the honest proposal.
+// LongestWait is the same if they also let blocks through that lack the item.
+func LongestWait(g *genesis.Genesis, builders int) time.Duration {
+	f := time.Duration(minorityOf(builders))
+	return max(OutlivesHalts, besideRounds(g)+(f+spareRounds)*leastRound(g)+f*aftermath(g))
+}
+
+// MostBuilders is how many a network can have before its [LongestWait] outlasts an item. Of three, none may be hostile.
+func MostBuilders(g *genesis.Genesis) (most int) {
+	for most = 3; LongestWait(g, most+1) <= OutlivesHalts; {
+		most++
+	}
+	return most
+}
+
+// besideRounds is an item's wait for its row and its way to the builders, the interval after the block that it has just missed, and the honest proposal.
 func besideRounds(g *genesis.Genesis) time.Duration {
-	return g.Tick().Of(genesis.Delivery) + g.BlockInterval() + ProposeTimeout(g, 0)
+	return g.Tick().Of(1+genesis.Delivery) + g.BlockInterval() + ProposeTimeout(g, 0)
 }
 
 // leastLimit has the first round's timeouts for the proposal and for the prevotes.
 func leastLimit(g *genesis.Genesis) time.Duration { return ProposeTimeout(g, 0) * 3 / 2 }
 
-// leastRound adds the first round's timeout for the precommits.
-func leastRound(g *genesis.Genesis) time.Duration {
-	return leastLimit(g) + ProposeTimeout(g, 0)/4 + votingTime
+// leastRound adds the votes.
+func leastRound(g *genesis.Genesis) time.Duration { return leastLimit(g) + votingTime }
+
+// aftermath is what a hostile turn can cost beyond its round. That is the leeway before it, and then either
+// the votes of a round that is skipped or only sees its block through, or the pause after a block that is late and dated ahead.
+func aftermath(g *genesis.Genesis) time.Duration {
+	return Leeway(g) + max(votingTime, ProposeTimeout(g, 0)+g.Tick().Of(MaxAge)+LeastPause(g)-leastRound(g))
+}
+
+// Hurried is how long after a height began the next begins at the latest, if its block has passed over something.
+func Hurried(g *genesis.Genesis) time.Duration { return leastRound(g) }
+
+// LeastPause is how long after a block's date a builder can be made to begin the next height. Any one builder can do that to all.
+// So a short interval, for which the budget has time, is never cut.
+func LeastPause(g *genesis.Genesis) time.Duration {
+	if g.BlockInterval() <= g.Tick().Of(leastGap) {
+		return g.BlockInterval()
+	}
+	return g.Tick().Of(MaxAge)
 }
 
 // MayBeHostile reports whether a round and all before it may be hostile builders' turns.
@@ -76,9 +155,12 @@ func (b *Budget) MayBeHostile(round int) bool { return round < b.minority }
 // Limit is how soon after a round's start a builder stops waiting for segments, for the block's date and for prevotes.
 // It reports false if the round may take all of its timeouts.
 func (b *Budget) Limit(round int) (time.Duration, bool) {
-	limit, whole := leastLimit(b.g)+max(0, b.left), b.longestTimeout(round)*7/2 // the proposal, twice that to vet it, and the prevotes
+	limit, whole := leastLimit(b.g)+max(0, b.left()), b.longestTimeout(round)*7/2 // the proposal, twice that to vet it, and the prevotes
 	return min(limit, whole), round <= b.minority && limit < whole
 }
+
+// Voting is how long after its limit a round stops waiting for precommits, which must leave them the time for their way.
+const Voting = votingTime / 2
 
 // stretches reports whether a round may leave out steps of growth.
 func (b *Budget) stretches(round int) bool { return b.tight && 0 < round && round <= b.minority }
@@ -117,8 +199,14 @@ func (b *Budget) Lead(round, steps int) time.Duration {
 	return Lead(b.g, ProposeTimeout(b.g, b.Growth(round, steps)))
 }
 
-// Spend is for a round that has failed. One that took far longer than its limit was held up by some other fault, and costs no more for that.
+// Spend is for a round that has ended. One that took far longer than its limit was held up by some other fault, and costs no more for that.
 func (b *Budget) Spend(round int, took time.Duration) {
 	limit, _ := b.Limit(round)
-	b.left -= min(took, limit+ProposeTimeout(b.g, round)/2+NearWithin) - leastRound(b.g)
+	took = min(took, limit+ProposeTimeout(b.g, round)/2+NearWithin)
+	if b.spent += took; !b.repeat {
+		b.spent -= leastRound(b.g)
+	}
+	if len(b.turns) > 0 {
+		b.turns[len(b.turns)-1].took = took
+	}
 }

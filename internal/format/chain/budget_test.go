@@ -18,7 +18,7 @@ func waitBehindRow(g *genesis.Genesis, builders int, share func() float64) time.
 	waited := g.Tick().Of(genesis.Delivery) + g.BlockInterval()
 	for ; round < (builders-1)/3; round++ {
 		limit, _ := budget.Limit(round)
-		took := time.Duration(share()*float64(limit)) + first/4 + votes
+		took := min(time.Duration(share()*float64(limit))+first/4, limit) + votes
 		budget.Spend(round, took)
 		waited += took
 	}

@@ -25,6 +25,8 @@ const keptBlocks = 4
 // the height. It never does if the block or its batch is lost: operators must then release the locks.
 const Bound = "builders are bound to a block"
 
+var errHadTurn = errors.New("its proposer has had a turn, and items have waited too long for it to have another")
+
 // application presents a chain.App to CometBFT. The consensus goroutine calls
 // it with the consensus state locked, so it reads that state directly.
 type application struct {
@@ -70,6 +72,9 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 		return fmt.Errorf("the header names builder %d, and the head builder %d", sealer, block.Head.Builder)
 	}
 	endorsed := a.endorsedIn(request.Hash) >= 0
+	if a.budgetRound(); a.timing.skipped && a.budget.Skips(int(round)) && !endorsed {
+		return errHadTurn
+	}
 	timeout := a.timeVet(endorsed)
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
@@ -130,8 +135,13 @@ func (a application) FinalizeBlock(_ context.Context, request *abci.RequestFinal
 // Commit paces the chain. CometBFT pauses for a fixed time after each block, to
 // which it adds the time that agreement takes; this makes the sum the interval.
 func (a application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	a.endHeight()
-	a.config.TimeoutCommit = a.untilFirstRound()
+	tip := a.App.Tip()
+	if tip.Height() != uint64(a.consensus.Height) { // the engine has stopped before its disk took the block
+		return &abci.ResponseCommit{}, nil
+	}
+	opened, pause := a.endHeight(tip.Head), a.untilFirstRound()
+	a.config.TimeoutCommit = pause
+	a.spawn(func() { a.watchPause(tip, opened, pause) })
 	return &abci.ResponseCommit{RetainHeight: max(0, a.consensus.Height-keptBlocks)}, nil
 }
 

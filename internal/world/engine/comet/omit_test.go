@@ -4,6 +4,7 @@ package comet
 
 import (
 	"context"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -11,8 +12,8 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // A tactic is what censors do besides leaving an item out.
@@ -42,6 +43,9 @@ func newCabal(t *testing.T, builders int, interval time.Duration, how tactic) *c
 	}
 	for _, s := range c.seats {
 		s.blind = c.has(s.index)
+		if s.blind { // a censor knows what the honest builders allow it
+			s.tune = func(e *Engine) { e.PassedOver = (&seat{council: c.council}).passedOver }
+		}
 		s.wrap = func(app chain.App) chain.App { return censored{app, c, s.index} }
 	}
 	return c
@@ -96,13 +100,17 @@ func (c *cabal) play() time.Duration {
 		return c.heads[height]
 	}
 	missed, failed := head(c.from-1), 0
-	c.offer(c.Segment(c.Genesis.Tick().At(missed.Date()), 0, 1))
+	outlives := missed.Date().Add(chain.OutlivesHalts - c.Genesis.Tick().Of(genesis.Delivery)).Sub(c.Body(0).Expiry())
+	c.offer(c.Segment(c.Genesis.Tick().At(missed.Date())-set.Tick(genesis.Delivery)+1, 0, int(outlives.Milliseconds()))) // a nonce adds milliseconds to a life
 	for height := c.from; ; height++ {
 		h := head(height)
 		failed += slices.Index(c.turns(height), int(h.Builder))
 		if !c.has(int(h.Builder)) {
 			waited := h.Date().Sub(missed.Date()) + c.Genesis.Tick().Of(genesis.Delivery)
 			c.t.Logf("an item waits for %v: for %d censors' blocks and %d failed rounds", waited, height-c.from, failed)
+			if h.Items == 0 {
+				c.t.Error("the honest block lacks the item")
+			}
 			return waited
 		}
 		if h.Items > 0 {
@@ -111,14 +119,22 @@ func (c *cabal) play() time.Duration {
 	}
 }
 
-// Each height has a budget of its own, and each block earns a whole interval.
 func TestAnHonestBlockFollowsAMinoritysFirstTurnsWithinADefaultLife(t *testing.T) {
-	for name, how := range map[string]tactic{"promptly": promptly, "slowly": slowly, "slowly and in vain": slowlyAndInVain} {
+	debug.SetGCPercent(50)
+	for name, c := range map[string]struct {
+		builders int
+		interval time.Duration
+		tactic
+	}{
+		"promptly":                          {22, 10 * time.Second, promptly},
+		"slowly":                            {22, 10 * time.Second, slowly},
+		"slowly and in vain":                {22, 10 * time.Second, slowlyAndInVain},
+		"13 of 40, slowly":                  {40, 10 * time.Second, slowly},
+		"13 of 40":                          {40, 10 * time.Second, slowlyAndInVain},
+		"13 of 40, in the default interval": {40, time.Second, slowlyAndInVain},
+	} {
 		t.Run(name, func(t *testing.T) {
-			waited := newCabal(t, 22, 10*time.Second, how).play()
-			if late := waited > chain.OutlivesHalts; how == slowlyAndInVain {
-				knownbug.Expect(t, 1130, late, "an item waits for %v, and lives for %v", waited, chain.OutlivesHalts)
-			} else if late {
+			if waited := newCabal(t, c.builders, c.interval, c.tactic).play(); waited > chain.OutlivesHalts {
 				t.Errorf("an item waits for %v, and lives for %v", waited, chain.OutlivesHalts)
 			}
 		})

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
 
-// Invariant: timeouts grow in case the network is slow, but only within the height's chain.Budget while a quorum is near.
+// Invariant: timeouts grow in case the network is slow, but only within the chain.Budget while a quorum is near.
 // All of this runs on the consensus goroutine, and none of it bears on safety.
 
 // stepWatcher calls the session as a round or a wait for votes begins, before CometBFT
@@ -29,59 +29,89 @@ func (w stepWatcher) Debug(msg string, _ ...any) {
 		s.beginRound()
 	case "entering prevote wait step":
 		whole := s.config.Prevote(s.consensus.Round)
-		s.config.TimeoutPrevote -= whole - s.withinRound(whole)
+		s.config.TimeoutPrevote -= whole - s.withinRound(whole, 0)
 	case "entering precommit wait step":
-		added := s.config.Precommit(s.consensus.Round) - s.consensusConfig().TimeoutPrecommit
-		if t := &s.timing; t.stretch == 0 || slices.Contains(t.proposed, t.round) { // or else there is no block to wait for, and the budget is tight
-			added -= s.withinRound(added)
-		}
-		s.config.TimeoutPrecommit -= added
+		s.config.TimeoutPrecommit -= s.config.Precommit(s.consensus.Round) - s.precommitWait()
 	}
+}
+
+func (s *session) precommitWait() time.Duration {
+	t, wait := &s.timing, s.config.Precommit(s.consensus.Round)
+	switch {
+	case t.skipped && !slices.Contains(t.proposed, t.round):
+		return 0
+	case t.stretch > 0 && !slices.Contains(t.proposed, t.round): // there is no block to wait for, and the budget is tight
+		wait = s.consensusConfig().TimeoutPrecommit
+	}
+	return s.withinRound(wait, chain.Voting)
 }
 
 // timing is the round that is under way.
 type timing struct {
-	budget chain.Budget // its height's
-	height int64
-	round  int
-	began  time.Time // when its block was due, if that is later
-	near   bool      // a quorum was, as it began
+	height  int64
+	opened  time.Time // when the height's first round began
+	round   int
+	began   time.Time // when its block was due, if that is later
+	near    bool      // a quorum was, as it began
+	skipped bool      // its proposal is not waited for
 
 	proposed []int         // the height's rounds whose block came in time
 	stretch  time.Duration // see [chain.Budget.Stretch]
-	overtime time.Duration // what that adds to the wait for the proposal
+	grown    time.Duration // the timeout for the proposal, by its steps of growth
 	lead     time.Duration // see [chain.Lead]
 }
 
-// budgetRound charges the round that has ended, and starts the clock of the next.
-func (s *session) budgetRound(builders int) {
+// budgetRound charges the round that has ended, and starts the clock of the next. It does nothing for a round that has begun.
+// A proposal that comes during the pause begins the first round, and CometBFT doesn't say so.
+func (s *session) budgetRound() {
 	cs, t := s.consensus, &s.timing
+	if t.height == cs.Height && t.round == int(cs.Round) {
+		return
+	}
+	turns := chain.Turns(s.Verifier.roster(), uint64(cs.Height))
+	if t.height == 0 && s.decided == 0 { // the session's first
+		s.budget = chain.NewBudget(s.Genesis, len(turns))
+	}
+	s.budget.Clear(s.cleared.Load())
 	if t.height != cs.Height {
-		if t.height, t.budget = cs.Height, chain.NewBudget(s.Genesis, builders); cs.Round > 0 {
-			t.budget.Spend(0, chain.OutlivesHalts) // it was not timed, so it costs the most that it can
+		if t.height, t.opened = cs.Height, time.Now(); cs.Round > 0 {
+			s.budget.Spend(0, chain.OutlivesHalts) // it was not timed, so it costs the most that it can
 		}
 	} else if t.near {
-		t.budget.Spend(t.round, time.Since(t.began))
+		s.budget.Spend(t.round, time.Since(t.began))
 	}
 	if s.patience = 0; cs.Round == 0 {
 		s.patience = min(s.untilNextBlock(), chain.Leeway(s.Genesis))
 	}
 	t.round, t.began, t.near = int(cs.Round), time.Now().Add(s.patience), s.Relays().Near
+	t.grown = chain.ProposeTimeout(s.Genesis, 0)
+	proposer := turns[t.round%len(turns)]
+	s.budget.Begin(proposer)
+	t.skipped = t.near && (s.budget.Skips(t.round) || t.round < len(turns) && s.isAway(proposer))
 }
 
-// endHeight leaves nothing of its rounds to the next height. A proposal that comes early is vetted there before any round has begun.
-func (s *session) endHeight() {
-	first := s.consensusConfig()
+// endHeight leaves the next height nothing of its rounds but their cost. It returns when the first of them began.
+func (s *session) endHeight(decided chain.Head) (opened time.Time) {
+	s.budgetRound()
+	t, first := s.timing, s.consensusConfig()
+	var took, age time.Duration
+	if t.near {
+		age = s.Now().Sub(decided.Date())
+		took = time.Since(t.began) + max(0, chain.LeastPause(s.Genesis)-age)
+	}
+	s.decided, s.budget = t.height, s.budget.Next(len(chain.Turns(s.Verifier.roster(), decided.Height+1)), decided, t.round, took, age)
 	s.timing, s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = timing{}, first.TimeoutPropose, first.TimeoutPrevote, first.TimeoutPrecommit
+	return t.opened
 }
 
-// withinRound cuts a wait that begins now to what the round has left.
-func (s *session) withinRound(wait time.Duration) time.Duration {
+// withinRound cuts a wait that begins now to what the round has left, with some grace beyond its limit.
+func (s *session) withinRound(wait, grace time.Duration) time.Duration {
 	if !s.timing.near {
 		return wait
 	}
-	if limit, limited := s.timing.budget.Limit(s.timing.round); limited {
-		return min(wait, max(0, limit-time.Since(s.timing.began)))
+	s.budget.Clear(s.cleared.Load())
+	if limit, limited := s.budget.Limit(s.timing.round); limited {
+		return min(wait, max(0, limit+grace-time.Since(s.timing.began)))
 	}
 	return wait
 }
@@ -89,11 +119,11 @@ func (s *session) withinRound(wait time.Duration) time.Duration {
 // timeVet notes that the round's block has come, and returns how long its check may wait.
 func (s *session) timeVet(endorsed bool) time.Duration {
 	s.timing.proposed = append(s.timing.proposed, int(s.consensus.Round))
-	grown := s.config.Propose(s.consensus.Round) - s.timing.overtime
+	grown := s.timing.grown + s.patience
 	if endorsed { // honest builders have its batch, and may be bound to it
 		return 2 * grown
 	}
-	return s.withinRound(2 * max(grown, s.timing.stretch))
+	return s.withinRound(2*max(grown, s.timing.stretch), 0)
 }
 
 // timeRound takes back what CometBFT adds to its timeouts for rounds that say nothing of a slow network, and what the budget can't afford.
@@ -107,21 +137,24 @@ func (s *session) timeRound() {
 	connected := func(builder int) bool { return builder == s.Backbone.Self() || s.board.peers.Has(idOf(builder)) }
 	for round := from; round < min(t.round, len(turns)); round++ {
 		builder := turns[round]
-		silent := t.near && t.budget.MayBeHostile(round) && s.announced[builder].Load() != cs.Height
+		silent := t.near && s.budget.MayBeHostile(round) && s.announced[builder].Load() != cs.Height
 		if builder != s.Backbone.Self() && silent || !connected(builder) {
 			steps--
 		} else if !slices.Contains(t.proposed, round) {
 			late = true
 		}
 	}
-	t.stretch, t.overtime, t.lead = 0, 0, chain.Lead(s.Genesis, chain.ProposeTimeout(s.Genesis, steps))
+	t.stretch, t.lead = 0, chain.Lead(s.Genesis, chain.ProposeTimeout(s.Genesis, steps))
 	if t.near && steps > 0 {
-		t.stretch, t.lead = t.budget.Stretch(t.round), t.budget.Lead(t.round, steps)
-		steps = t.budget.Growth(t.round, steps)
+		t.stretch, t.lead = s.budget.Stretch(t.round), s.budget.Lead(t.round, steps)
+		steps = s.budget.Growth(t.round, steps)
 	}
-	if late && connected(turns[t.round%len(turns)]) {
-		t.overtime = max(0, t.stretch-chain.ProposeTimeout(s.Genesis, steps))
-	}
+	t.grown = chain.ProposeTimeout(s.Genesis, steps)
 	first, excused := s.consensusConfig(), int32(t.round-steps)
-	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-excused)+s.patience+t.overtime, first.Prevote(-excused), first.Precommit(-excused)
+	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-excused)+s.patience, first.Prevote(-excused), first.Precommit(-excused)
+	if t.skipped {
+		s.config.TimeoutPropose -= t.grown
+	} else if late && connected(turns[t.round%len(turns)]) {
+		s.config.TimeoutPropose += max(0, t.stretch-t.grown)
+	}
 }

@@ -58,8 +58,17 @@ func oneTraitorOfFour(t *testing.T) (c *council, honest []*seat, h *traitor) {
 }
 
 func (h *traitor) accept(from genesis.Node, c net.Conn) {
-	count := func(_ byte, message []byte) { h.received.Add(int64(len(message))) }
-	stream := conn.NewMConnectionWithConfig(c, Channels(), count, func(any) {}, StreamConfig())
+	var stream *conn.MConnection
+	receive := func(channel byte, message []byte) {
+		h.received.Add(int64(len(message)))
+		// It claims the height before the builder's, or its turns would not be waited for.
+		var m cmtcons.Message
+		if channel == consensus.StateChannel && m.Unmarshal(message) == nil && m.GetNewRoundStep().GetHeight() > 2 {
+			at := cmtcons.NewRoundStep{Height: m.GetNewRoundStep().Height - 1, Step: uint32(cstypes.RoundStepNewHeight)}
+			stream.TrySend(channel, fixture.Must(proto.Marshal(at.Wrap())))
+		}
+	}
+	stream = conn.NewMConnectionWithConfig(c, Channels(), receive, func(any) {}, StreamConfig())
 	stream.SetLogger(cmtlog.NewNopLogger())
 	_ = stream.Start() // it fails only the second time
 	h.streams.Store(from-relays, stream)

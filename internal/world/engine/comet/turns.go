@@ -48,12 +48,26 @@ func (d dealer) deal(state sm.State) {
 }
 
 func (s *session) beginRound() {
-	turns, round := chain.Turns(s.Verifier.roster(), uint64(s.consensus.Height)), int(s.consensus.Round)
-	s.budgetRound(len(turns))
+	s.budgetRound()
 	s.timeRound()
-	if s.signing && turns[round%len(turns)] == s.Backbone.Self() {
+	if s.signing && s.proposerOf(step{Height: s.consensus.Height, Round: s.consensus.Round}) == s.Backbone.Self() {
 		s.takeUpEndorsement()
 	}
+}
+
+// isAway is for the consensus goroutine. It reports whether a builder can't be about to propose: no vote of its own for the last block
+// has come by any way, and it has no stream or has not reached that block's height. No other builder can make a present one look so.
+// A session that has yet to see a block decided is still dialling, and knows of nobody.
+func (s *session) isAway(builder int) bool {
+	cs := s.consensus
+	if s.decided == 0 || builder == s.Backbone.Self() {
+		return false
+	}
+	if p := s.board.peer(builder); p != nil && p.state().GetHeight() >= s.decided {
+		return false
+	}
+	voter, _ := cs.LastValidators.GetByAddress(s.address(builder))
+	return voter >= 0 && cs.LastCommit.GetByIndex(voter) == nil
 }
 
 // awaitDue holds a proposer until its block is due, or it has an item that can't wait. The others need not agree: they take a block whenever it comes.
