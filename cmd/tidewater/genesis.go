@@ -19,6 +19,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
@@ -139,13 +140,17 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	return nil
 }
 
-// checkRunnable also asks the engine, whose blocks have a limit of their own.
+// checkRunnable also asks the engine, whose blocks and turns have limits of their own.
 func checkRunnable(g *genesis.Genesis) error {
 	if err := g.Check(); err != nil || g.BlockInterval() == 0 || g.Engine != "" {
 		return err
 	}
 	if _, err := comet.NewVerifier(g); err != nil {
 		return fmt.Errorf("no node could start: %w; lower the --rating or the --block-interval", err)
+	}
+	if most := chain.MostBuilders(g); len(g.Builders) > most {
+		return fmt.Errorf("with %d builders' seats, spare ones included, under a third could keep an item out for %v, and it lives for %v: with blocks %v apart there may be %d; shorten the --block-interval, or have fewer builders or --spare-builders",
+			len(g.Builders), chain.LongestWait(g, len(g.Builders)).Round(time.Second), chain.OutlivesHalts, g.BlockInterval(), most)
 	}
 	return nil
 }

@@ -173,3 +173,17 @@ func TestGenesisRefusesSettingsThatNoNetworkCouldRunWith(t *testing.T) {
 		}
 	}
 }
+
+func TestGenesisRefusesSoManyBuildersThatAMinorityCouldOutlastAnItem(t *testing.T) {
+	for flags, refused := range map[string]bool{
+		"--builders 40 --block-interval 10s":                    false,
+		"--builders 40 --block-interval 10s --spare-builders 6": true,
+		"--builders 40 --block-interval 20s":                    true,
+		"--builders 2 --block-interval 50s":                     false,
+	} {
+		_, err := execute(t, append([]string{"genesis", "--relays", "24", "--dir", t.TempDir()}, strings.Fields(flags)...)...)
+		if refused != (err != nil) || refused && !strings.Contains(err.Error(), "shorten the --block-interval") {
+			t.Errorf("%s: %v", flags, err)
+		}
+	}
+}
