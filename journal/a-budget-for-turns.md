@@ -53,7 +53,7 @@ The [fixed schedule](results/linear-turns.patch) grew for four rounds, and then 
 - **The bound holds only for so many builders.** Any deterministic consensus can be made to spend a round on each faulty member, and a round can't be shorter than an honest proposal and two votes. So with enough builders no timeouts will do.
   `chain.LongestHalt` gives the bound for any number, which is now linear. [The guarantees](../docs/guarantees.md) list where it passes 110 s. It allows 700 ms for a round's two votes.
 - **Items with shorter lives can still expire,** and the audit still reports such a halt, since it allows 30 s between blocks.
-- **Hostile builders need not halt the chain at all:** see [bug 1130](bugs/bug-1130-first-turns-in-a-row.md).
+- **Hostile builders need not halt the chain at all:** see [bug 1130](bugs/bug-1130-first-turns-in-a-row.md). So the budget now [runs over several heights](a-streak-of-turns.md), and its least round is a quarter of a timeout shorter than here.
 
 ## Memory with lives of 110 s
 

@@ -1,9 +1,11 @@
-# Bug 1130: hostile builders that are first at heights in a row keep an item out until it expires (open)
+# Bug 1130: hostile builders that are first at heights in a row keep an item out until it expires
 
 **Found by** working out the worst that a minority can do with its turns, for [bug 92](bug-92-seats-picked-for-one-height.md).
 
-**How it shows.** Thirteen builders of 40 are picked for having the first turns at heights 3 to 15. Each proposes a valid block on time, without the items of the same relays. No round fails, and no honest block comes for 140 s.
-In `scenarios/open/first-turns-in-a-row.toml`, 16 of 190 items expire although they have the longest life, 120 s (simulated, one run). [Bug 22](bug-22-turns-in-a-row.md) made such rows rare by chance, but not for whoever picks the seats.
+**Fixed** by [one budget for a whole streak of turns](../a-streak-of-turns.md). The rest of this page is what came before.
+
+**How it showed.** Thirteen builders of 40 are picked for having the first turns at heights 3 to 15. Each proposes a valid block on time, without the items of the same relays. No round fails, and no honest block comes for 140 s.
+In `scenarios/regressions/first-turns-in-a-row.toml`, 16 of 190 items expire although they have the longest life, 120 s (simulated, one run). [Bug 22](bug-22-turns-in-a-row.md) made such rows rare by chance, but not for whoever picks the seats.
 
 It shows on real processes too. With 4 such builders of 13 and blocks 30 s apart, 16 of 313 items expired, 11 of them `replicated`, and every promise was kept. An earlier run lost 15, but its machine stood still for 35 s.
 
@@ -40,7 +42,7 @@ The censors are first from height 3 on. They run real engines, and a wrapper pla
 
 ## What was tried
 
-No cure has landed. [The trial](../results/no-pause-after-censors.patch) has a part for each cause, which the variable `TRIAL` turns on:
+[The trial](../results/no-pause-after-censors.patch) has a part for each cause, which the variable `TRIAL` turns on:
 
 - **`haste`.** After a block that lacks a segment which the builders have held for six ticks, the next is due in 2 s.
 - **`carry`.** The next height then goes on with the same budget.
@@ -66,7 +68,7 @@ Full blocks, known equivocators, expired segments and segments that wait for a l
 
 **An order that nobody knows ahead** was not built. A builder may turn hostile just before its turn, as [bug 92's page](bug-92-seats-picked-for-one-height.md) shows.
 
-## Left to build
+## What the trial lacked
 
 Only all three parts together came within 110 s, with 4 s to spare. Each still lacks something:
 

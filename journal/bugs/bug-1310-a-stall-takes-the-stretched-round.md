@@ -12,3 +12,5 @@ Slow proposers are hurt less than slow fetches, by arithmetic: a round with no b
 **Left to try.** A voter could keep the segments that it fetched in a failed round, so that short rounds add up.
 
 **Test.** `TestOneStallingProposerCostsASlowNetworkOneRound` is arithmetic on the real budget, and is expected to fail.
+
+**[The budget for a streak of turns](../a-streak-of-turns.md) does not end it.** A cap on one round's share of the slack would leave time for a second stretched round. But half of the slack is too little for the fetches of 11 s that the stretch is for.

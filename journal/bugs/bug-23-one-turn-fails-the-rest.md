@@ -27,3 +27,10 @@ So each hostile turn can still cost two, and it takes fewer in a row than in [bu
 A hostile builder chooses when to show its prevote, so it shows it after any fixed wait. To let the locked builder vote for the new block instead is unsafe: its precommit may be part of a commit.
 
 **Attacked** by a tester who did not write it. In two runs of 100 s on real processes, with four builders and with seven, all builders were paused, slowed, cut one way and killed at random. The chain made few blocks meanwhile, so that items expired, but went on within about 4 s of the last fault, and no two batches shared a height. No builder was hostile, and whether a lock came late is not known; the code for late locks was read, and nothing was found.
+
+
+**It is listed with the losses,** by arithmetic alone. [The budget for a streak of turns](../a-streak-of-turns.md) has no time for an honest round that fails after each hostile one: about 3 s each, with blocks 10 s apart.
+Worse, the lost honest rounds count among a height's first third, after which no round is limited.
+
+**Left to try.** A proposer could wait until a quorum has announced its round, and for one round trip more. Every honest builder has then heard that the round before is over, and abstains, or has sent its precommit.
+A precommit for a block would tell the proposer to wait for the endorsement. A builder with an older lock would have to be able to abstain too.

@@ -6,9 +6,9 @@
 
 **Cause.** The order of turns follows from the height and the seats alone, so anybody can work it out ahead: see [bug 22](bug-22-turns-in-a-row.md).
 
-**Fix.** [A budget for a minority's turns](../a-budget-for-turns.md) keeps the halt within a default life, with up to 42 builders at blocks 10 s apart. The rest of this page is what came before.
+**Fix.** [A budget for a minority's turns](../a-budget-for-turns.md) keeps the halt within a default life, with up to 45 builders at blocks 10 s apart. `tidewater genesis` refuses more seats than [the budget for a streak](../a-streak-of-turns.md) allows. The rest of this page is what came before.
 
-**What is left.** With more builders, or longer intervals, the halt can still outlast every item: 225 s with 100 builders. `TestNoNumberOfBuildersMakesAHaltOutlastADefaultLife` is expected to fail.
+**What is left.** In an older network with more builders, or longer intervals, the halt can still outlast every item: 198 s with 100 builders. `TestNoNumberOfBuildersMakesAHaltOutlastADefaultLife` is expected to fail.
 
 **The order is not the cure.** Nothing that heads have now can seed the order. A proposer can try as many dates, orders and sets as it likes for a hash that suits it, and
 so make rows at every height; and commits differ from builder to builder.

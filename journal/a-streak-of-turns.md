@@ -1,0 +1,57 @@
+# One budget for a whole streak of turns
+
+**The problem** is [bug 1130](bugs/bug-1130-first-turns-in-a-row.md). [The budget](a-budget-for-turns.md) bounded one height. A minority that let its own blocks through got a new budget and a whole interval with each, and several turns for each seat.
+Thirteen builders of 40 kept an item out for 281 s. Beside that, each turn of a dead builder cost a whole timeout, which is longer than a block of 1 s.
+
+## The design
+
+Nothing in it needs agreement, so it has no new message, and changes neither the order of turns nor anything that is stored.
+
+1. **The budget goes on from height to height,** until a block has passed over nothing that the builder holds. Those heights are a *streak*. `chain.Budget` has the arithmetic, for the engine and the simulator alike.
+2. **Each builder has one round set aside in a streak.** A second turn is paid from the slack, and is skipped once that is spent. So it no longer matters that the order repeats builders.
+3. **A block that has passed over something earns no whole interval.** The next height begins one least round after the last began: 5.2 s, where the interval is 10 s.
+4. **Once one builder has begun a height, all do.** CometBFT already announces each step. That is what lets part 3 be each builder's own timer: an honest proposer hears that a voter has begun, and proposes.
+5. **A builder that is away is skipped** in the same way as a second turn. It is away if its vote for the last block came by no way at all, and it has no stream or is heights behind. It has its turns again as soon as it is linked and has caught up.
+
+A wrong judgement is cheap. If a block is wrongly found to pass something over, the next comes sooner, and slow rounds share one slack. So the test has no exceptions for full blocks, rivals or links.
+
+## What it gains
+
+Real engines in virtual time, with round trips of 200 ms, one run each. The figure is the wait for an honest block, of an item that has just missed the block before the row. The figures from before are those of the bug's page.
+
+| `TestAnHonestBlockFollowsAMinoritysFirstTurnsWithinADefaultLife` | before | now |
+| --- | --- | --- |
+| 7 of 22, blocks 10 s apart, on time | 83 s | 49 s |
+| the same, late | 101 s | 74 s |
+| the same, late and losing rounds | 143 s | 102 s |
+| 13 of 40, late | 176 s | 97 s |
+| the same, late and losing rounds | 281 s | 56 s |
+| the same, with blocks 1 s apart | not run | 79 s |
+
+Losing rounds is now a poor tactic for 13 of 40, since it spends the turn of a censor whose first turn is yet to come. So those censors are no worst case.
+`TestNoChoiceOfSeatsKeepsHonestProposersAwayForADefaultLife` searches for the worst, on the real budget and the real order: every choice of seats, and of which rounds to lose, from three heights.
+It finds 106 to 108 s for 22 and 40 builders at every interval from 500 ms to 10 s. That is close to 110 s by design, since whatever is spare is slack for slow networks.
+
+## Options that lost, on paper
+
+- **A shorter interval for all.** Any 14 turns must fit 107 s, so 40 builders could have no blocks over 7.6 s apart. A healthy network can keep 10 s only if builders can tell it from a censored one, and only their pools can.
+- **A ring that goes on from the last block's builder,** so that nobody has a second turn. It is worse than lots. The first censor has a quorum prevote for its block but hides the last votes, the other twelve waste their rounds, and an honest builder must then propose that block again.
+  The chain shows only the first censor's turn, so the other twelve come again: 91 turns in all. A block is fixed before anybody knows in which round it will be decided, and a hostile proposer chooses which commit the next block carries.
+  Only the voters know who has had a turn, so the count has to be theirs.
+- **A count of turns in the head, or in CometBFT's application hash.** It has the same flaw. It would also refuse a block that builders were locked on before an upgrade.
+- **Dead builders left out of the order, by the chain's record.** A builder that leaps to the newest block has no record, so it would have to be in the head. And a proposer chooses whose votes a commit has, so hostile builders could make an honest one look dead.
+- **Slack kept back for [bug 23](bugs/bug-23-one-turn-fails-the-rest.md),** a first timeout for each hostile turn. It was built. With 13 builders and fetches of 17 s it took a block from 99 s to 119 s, and 40 builders with 10 s blocks have no such time to keep back.
+
+## Wrong guesses
+
+- The bug's page said that the end of a pause can't be each voter's own timer, and needs a quorum's word. That holds only if the proposer doesn't hear of the timer.
+- A block that has everything seemed to end a streak. But it can be decided a minute after its date, so the turns after its date still count.
+- The first runs showed 162 and 254 s. The test's item lived for 60 s, and an expired item is rightly not waited for.
+
+## The cost, and what is left
+
+- **One hostile builder can bring blocks as close as two ticks,** by beginning each height early, if the interval is over 2 s. Shorter intervals fit the budget as they are. A longer floor does not fit: a censor can date its block a timeout and two ticks after its round began.
+- **A network that is slow and has a backlog shares one slack over all its full blocks.** If each of its rounds needs over 1.5 first timeouts, it waits for a third of the turns once the slack is spent. A voter can't tell it from censors.
+- **Bug 23 is not allowed for,** and [bug 1310](bugs/bug-1310-a-stall-takes-the-stretched-round.md) stays: a stalling proposer can still spend the slack that a slow network needs.
+- **[Too many builders](bugs/bug-92-seats-picked-for-one-height.md)** can't be made safe, so `tidewater genesis` refuses them.
+- **A builder that restarts forgets the streak,** and allows a whole budget. It counts as a fault meanwhile.
