@@ -95,6 +95,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [lost-batches](lost-batches.md) | How can the chain go on without a batch, and include nothing twice? *Its barring of items is superseded by [the tags of bug 18](bugs/bug-18-a-lost-batch-bars-other-items.md).* |
 | [pieces-in-turns](pieces-in-turns.md) | How few builders need store each batch at relays? Withdrawn: the fault model needs all. |
 | [a-budget-for-turns](a-budget-for-turns.md) | How can hostile proposers' turns be kept short, and a slow network still get its time? |
+| [a-streak-of-turns](a-streak-of-turns.md) | How can a minority's blocks be kept from outlasting an item, and a dead builder's turn be made cheap? |
 | [syncs-in-a-row](syncs-in-a-row.md) | How many syncs must a block wait for? |
 | [the-chain-keeps-up](the-chain-keeps-up.md) | Can the chain take 100,000 items a second? |
 | [membership](membership.md) | How can members come and go, when a proof must say whose column it is and verify offline? |

@@ -527,7 +527,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1092](bugs/bug-1092-an-idle-builder-replays-old-items.md) | an idle builder replayed old items to a subscriber that came from another | closed |
 | [1093](bugs/bug-1093-an-archive-that-once-pruned.md) | an archive that had once pruned took a later loss for pruning | closed |
 | [1094](bugs/bug-1094-the-follower-misses-a-sealed-payment.md) | with no chain, the follower misses a payment that was sealed during a gap | closed |
-| [1130](bugs/bug-1130-first-turns-in-a-row.md) | hostile builders that are first at heights in a row keep an item out until it expires | open |
+| [1130](bugs/bug-1130-first-turns-in-a-row.md) | hostile builders that are first at heights in a row keep an item out until it expires | closed |
 | [1131](bugs/bug-1131-a-queued-leave-takes-batches-away.md) | a queued leave took the only copy of a batch away | closed |
 | [1140](bugs/bug-1140-a-follower-begins-late.md) | a follower that started out of reach skipped payments in silence | closed |
 | [1180](bugs/bug-1180-the-page-repeats-a-payment.md) | the example page paid twice for a double click on a resend | closed |
