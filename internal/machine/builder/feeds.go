@@ -33,6 +33,7 @@ type shard struct {
 	feeds    []*peers.Peer           // as of this tick
 	exported map[set.Tick]exported   // in rows that have not been judged
 	passedOn map[set.Tick]set.Bitmap // in fresh rows: see notePassedOn
+	spread   map[set.Tick]set.Bitmap // likewise: the origins that have been in any export
 	judged   set.Tick                // the newest row whose exports have had their time
 	// strays is the origins whose last segments came in no export from a builder that they feed. Theirs are taken from the mesh at once.
 	strays set.Bitmap
@@ -62,6 +63,7 @@ func (b role) Imported(from genesis.Node, exported proof.Aggregate, late []wire.
 
 // noteExported is for the export of a builder with some feeds, given in order.
 func (b *Builder) noteExported(exported set.Set, by genesis.Node, feeds []genesis.Node) {
+	b.noteSpread(exported)
 	for _, r := range exported.Rows() {
 		s := &b.shards[r.ID().Shard]
 		b.notePassedOn(r.Segments())
@@ -98,7 +100,9 @@ func (b *Builder) judgeRows() {
 		s.judged, s.strays = id.Tick, s.strays.Or(live).Minus(came.byAny)
 		s.served = s.served.Minus(live).Or(came.byNearer)
 		maps.DeleteFunc(s.exported, func(t set.Tick, _ exported) bool { return t < s.judged })
-		maps.DeleteFunc(s.passedOn, func(t set.Tick, _ set.Bitmap) bool { return !b.mesh.Pool().Fresh(set.RowID{Tick: t}) })
+		stale := func(t set.Tick, _ set.Bitmap) bool { return !b.mesh.Pool().Fresh(set.RowID{Tick: t}) }
+		maps.DeleteFunc(s.passedOn, stale)
+		maps.DeleteFunc(s.spread, stale)
 		for _, p := range s.feeds {
 			if origin := b.cfg.Genesis.Seat(p.Node).Origin; p.Link != nil && b.exports() && live.Has(origin) {
 				p.Need(!s.served.Has(origin))

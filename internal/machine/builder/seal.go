@@ -154,7 +154,7 @@ func (b *Builder) seal(choice core.Choice) *core.Refusal {
 		}
 		return r.Live.Minus(b.spent[r.ID])
 	})
-	gathering, now := b.gather(live), b.mesh.Time()
+	gathering, now := b.gather(live, 1), b.mesh.Time()
 	orphans := b.sealable(choice, b.orphanProofs(gathering))
 	draft := batch.Batch{
 		Network: b.cfg.Network,
@@ -210,14 +210,15 @@ func (b *Builder) snapshot(pick func(*pool.Row) set.Bitmap) (live snapshot) {
 	return live
 }
 
-func (b *Builder) gather(live snapshot) *fold.Gathering {
+// gather chooses the inputs of so many folds.
+func (b *Builder) gather(live snapshot, folds int) *fold.Gathering {
 	wanted := make([]wire.Cells, len(live))
 	for i, r := range live {
 		wanted[i] = r.Cells
 	}
 	folder, claims := b.mesh.Folder(), b.mesh.Claims()
-	g := folder.Gather(wanted, claims, min(sealInputs+b.cfg.Genesis.ShardCount(), b.mesh.InputBudget()-1))
-	folder.Insist(g, b.mesh.Row()-owedTicks, claims, b.mesh.InputBudget())
+	g := folder.Gather(wanted, claims, folds*min(sealInputs+b.cfg.Genesis.ShardCount(), b.mesh.InputBudget()-1))
+	folder.Insist(g, b.mesh.Row()-owedTicks, claims, folds*b.mesh.InputBudget())
 	return g
 }
 

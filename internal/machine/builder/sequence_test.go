@@ -35,7 +35,7 @@ func TestLinksFailNoProposalAndKeepEachOriginInOrder(t *testing.T) {
 		next := fixture.Tick - rows
 		for block := range 2 * rows {
 			q := sequence{tick, fixture.Now.Add(time.Duration(block) * time.Second), func(name set.Name, least set.Term) bool { return ledger.Had(name, least, tick) }, nil}
-			c := caution{equivocators: make([]set.Bitmap, 1), ripe: fixture.Tick}
+			c := caution{equivocators: make([]set.Bitmap, 1), harvest: harvest{ripe: fixture.Tick}}
 			chosen := fixture.Must(set.Of(inSequence(q, c.choose(inSequence(q, waiting), chain.Limits{Items: 3, Segments: 3}))...))
 			d, err := ledger.Draft(network.ID, chain.LimitsOf(network.Genesis), 0, proof.Aggregate{Set: chosen, Cutoff: q.now})
 			if err != nil {

@@ -108,7 +108,7 @@ func TestABlockHasLittleThatItsVotersMayLack(t *testing.T) {
 	const all, sure, few = rows * items, sureItems, rivalItems
 	for unavailable, want := range map[int][4]int{0: {rows, all, few, all}, 1: {rows, sure - few, few, all}, 9: {rows, (sure - few) / 2, few, (sure-few)/2 - items}} {
 		var got [4]int
-		c := caution{equivocators: []set.Bitmap{b.mesh.Pool().Shard(0).Equivocators}, ripe: math.MaxInt64, unavailable: unavailable}
+		c := caution{equivocators: []set.Bitmap{b.mesh.Pool().Shard(0).Equivocators}, harvest: harvest{ripe: math.MaxInt64}, unavailable: unavailable}
 		for _, s := range c.choose(waiting, chain.LimitsOf(network.Genesis)) {
 			got[s.Name().Origin] += s.Len()
 		}
@@ -143,7 +143,7 @@ func lostToRivals(each int) (lost time.Duration) {
 			b.mesh.Pool().Row(s.Name().Row()).Prove(s)
 			waiting = append(waiting, pending{Segment: s})
 		}
-		c := caution{equivocators: []set.Bitmap{b.mesh.Pool().Shard(0).Equivocators}, ripe: math.MaxInt64, unavailable: round}
+		c := caution{equivocators: []set.Bitmap{b.mesh.Pool().Shard(0).Equivocators}, harvest: harvest{ripe: math.MaxInt64}, unavailable: round}
 		proposed := c.choose(waiting, chain.LimitsOf(g))
 		lacked, patience := items*len(proposed), 2*chain.ProposeTimeout(g, round)
 		if time.Duration(lacked)*sureIn/sureItems <= patience {
@@ -157,7 +157,7 @@ func lostToRivals(each int) (lost time.Duration) {
 func TestALargeRivalGetsItsTurnAmongSmallOnes(t *testing.T) {
 	const hostile, small, large = 40, 100, 600
 	body := fixture.NewNetwork(1, "free").Body(0)
-	c := caution{equivocators: make([]set.Bitmap, 1), had: map[genesis.Seat]int{}, ripe: math.MaxInt64}
+	c := caution{equivocators: make([]set.Bitmap, 1), had: map[genesis.Seat]int{}, harvest: harvest{ripe: math.MaxInt64}}
 	var waiting []pending
 	for origin, items := range append(slices.Repeat([]int{small}, hostile), large) {
 		c.equivocators[0].Add(origin)
