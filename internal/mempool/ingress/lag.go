@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -45,6 +46,15 @@ func (l *lag) note(v Vouching, height uint64, now time.Duration, tick set.Cadenc
 	if len(l.signs) > 0 && now-l.signs[0] >= tick.Of(vouchedWithin) {
 		l.until = now + tick.Of(shortageDelivery)
 	}
+}
+
+// noteLag takes no notice for a sign while no peer hears the relay. One that was asked for long before can come into a cut that goes one way.
+func (in *Ingress) noteLag() {
+	height := in.mesh.Chain().Tip().Height()
+	if !slices.ContainsFunc(in.mesh.Peers().Linked(), (*peers.Peer).Live) {
+		in.lag.height = height
+	}
+	in.lag.note(in.outbox.Vouching(), height, in.mesh.Steady(), in.cfg.Genesis.Tick())
 }
 
 // judgeLag refuses, while the builders are behind, an item that would not outlive a shortage's delivery and the two blocks in which it is then owed.
