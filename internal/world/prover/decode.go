@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/world/prover/pb"
@@ -51,7 +52,7 @@ func decodeFold(r *pb.FoldRequest, known *bases) (proof.Fold, error) {
 			kept = append(kept, built[i])
 		}
 	}
-	f := proof.Fold{Output: d.set(built), Copied: d.heads(r.Copied), Cutoff: item.Time(r.Cutoff)}
+	f := proof.Fold{Output: d.set(built), Copied: d.heads(r.Copied), Cutoff: item.Time(r.Cutoff), Leisure: time.Duration(r.LeisureMicros) * time.Microsecond}
 	if d.err == nil {
 		known.keep(kept)
 	}

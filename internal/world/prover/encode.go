@@ -2,6 +2,7 @@ package prover
 
 import (
 	"maps"
+	"math"
 	"sync"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -50,6 +51,7 @@ func (b *bases) forget() {
 // encodeFold takes a witness that is trimmed.
 func encodeFold(network item.Network, f proof.Fold, known *bases) *pb.FoldRequest {
 	r := &pb.FoldRequest{Network: network[:], Own: encodeOwn(f.Own), Copied: encodeHeads(f.Copied), Cutoff: int64(f.Cutoff)}
+	r.LeisureMicros = uint32(min(max(0, f.Leisure.Microseconds()), math.MaxUint32))
 	var kept []*set.Row
 	for _, row := range f.Output.Rows() {
 		base := known.get(row.ID())

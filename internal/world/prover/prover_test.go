@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -256,6 +257,28 @@ func TestAFoldsCPUTimeCrossesTheSocket(t *testing.T) {
 		fixture.Must(connect(t, network.ID, c.system, network.Genesis).Fold(proof.Fold{Cutoff: fixture.Now, Worked: &worked}))
 		if worked < c.least || worked > time.Since(began) || (worked == 0) != (c.system != standIn) {
 			t.Errorf("a prover that %s worked for %v of %v", name, worked, time.Since(began))
+		}
+	}
+}
+
+// leisurely notes the leisure of its last fold.
+type leisurely struct {
+	proof.System
+	leisure *atomic.Int64
+}
+
+func (l leisurely) Fold(f proof.Fold) (proof.Proof, error) {
+	l.leisure.Store(int64(f.Leisure))
+	return l.System.Fold(f)
+}
+
+func TestAFoldsLeisureCrossesTheSocket(t *testing.T) {
+	system := leisurely{fixture.Must(proof.NewStandIn(network.Genesis)).Unmetered(), new(atomic.Int64)}
+	client := connect(t, network.ID, system, network.Genesis)
+	for sent, want := range map[time.Duration]time.Duration{375 * time.Millisecond: 375 * time.Millisecond, 0: 0, -time.Second: 0} {
+		fixture.Must(client.Fold(proof.Fold{Cutoff: fixture.Now, Leisure: sent}))
+		if got := time.Duration(system.leisure.Load()); got != want {
+			t.Errorf("a leisure of %v came as %v", sent, got)
 		}
 	}
 }

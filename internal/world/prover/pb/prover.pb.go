@@ -648,8 +648,10 @@ type FoldRequest struct {
 	Copied []*Head `protobuf:"bytes,4,rep,name=copied,proto3" json:"copied,omitempty"`
 	// Rows whose segments come from the inputs' opened rows, or are the new one. The base of
 	// each is the row that you keep for its tick and shard, or nothing if `base` is empty.
-	Built         []*Row `protobuf:"bytes,5,rep,name=built,proto3" json:"built,omitempty"`
-	Cutoff        int64  `protobuf:"varint,6,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Built  []*Row `protobuf:"bytes,5,rep,name=built,proto3" json:"built,omitempty"`
+	Cutoff int64  `protobuf:"varint,6,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// How long nothing waits for this fold. Until then you may give way to all other work on the machine.
+	LeisureMicros uint32 `protobuf:"varint,7,opt,name=leisure_micros,json=leisureMicros,proto3" json:"leisure_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +724,13 @@ func (x *FoldRequest) GetBuilt() []*Row {
 func (x *FoldRequest) GetCutoff() int64 {
 	if x != nil {
 		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *FoldRequest) GetLeisureMicros() uint32 {
+	if x != nil {
+		return x.LeisureMicros
 	}
 	return 0
 }
@@ -1128,14 +1137,15 @@ const file_prover_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\fR\x03key\x12\x16\n" +
 	"\x06demand\x18\a \x01(\rR\x06demand\x12\x10\n" +
 	"\x03ids\x18\b \x01(\fR\x03ids\x12\x14\n" +
-	"\x05links\x18\t \x01(\fR\x05links\"\x82\x02\n" +
+	"\x05links\x18\t \x01(\fR\x05links\"\xa9\x02\n" +
 	"\vFoldRequest\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x122\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x1a.tidewater.prover.v1.InputR\x06inputs\x12*\n" +
 	"\x03own\x18\x03 \x01(\v2\x18.tidewater.prover.v1.OwnR\x03own\x121\n" +
 	"\x06copied\x18\x04 \x03(\v2\x19.tidewater.prover.v1.HeadR\x06copied\x12.\n" +
 	"\x05built\x18\x05 \x03(\v2\x18.tidewater.prover.v1.RowR\x05built\x12\x16\n" +
-	"\x06cutoff\x18\x06 \x01(\x03R\x06cutoff\"\x98\x01\n" +
+	"\x06cutoff\x18\x06 \x01(\x03R\x06cutoff\x12%\n" +
+	"\x0eleisure_micros\x18\a \x01(\rR\rleisureMicros\"\x98\x01\n" +
 	"\x05Input\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12/\n" +
