@@ -22,7 +22,7 @@ A property test checks that a fold succeeds exactly when a plain model says that
 | sleep | uses no core, so any number of nodes prove at once | not built |
 | spin on the wall clock | time spent waiting for a core counts as work | not built |
 | a fixed number of hashes, calibrated at start | costs whatever the cores' speed and neighbours have become since | not built |
-| **hash until the thread's CPU clock has advanced by the price** | later, never cheaper | `proof/burn.go` |
+| **compute until the thread's CPU clock has advanced by the price** | later, never cheaper | `proof/burn.go`; a long price is paid [outside Go's scheduler](what-a-wake-costs.md) |
 
 The real work (checking the relation, making the keystream) runs first on the same thread, and counts toward the price.
 A check that fails costs as much as one that succeeds. A fold is charged for every row that it opens or builds, each time,

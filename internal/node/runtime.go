@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
-// spareThreads run the loop, the links and the API while every core is proving.
+// spareThreads run the loop, the links and the API while every core is proving in Go.
 // The kernel gives a thread that wakes its turn at once, whereas Go would make a
 // goroutine wait out the prover's 10 ms slices.
 const spareThreads = parallel.SpareThreads

@@ -5,4 +5,7 @@
 // works in some forty short bursts a tick, and that polling was a sixth of its
 // CPU time: see journal/relay-cost.md. Only Linux allows such calls, so elsewhere
 // these are the ordinary ones.
+//
+// For the same reason it has an alarm, and a way to compute for long, that the scheduler
+// doesn't hear of: see journal/what-a-wake-costs.md.
 package quiet
