@@ -57,8 +57,15 @@ func (p *peer) Send(e p2p.Envelope) bool {
 }
 
 func (p *peer) sendBytes(channel byte, encoded []byte) bool {
-	wait.For(p.ctx, p.sent.Charge(packetCost+len(encoded)))
+	p.pay(p.sent, packetCost+len(encoded))
 	return p.mux.Send(channel, encoded)
+}
+
+// pay waits if a builder has had its share.
+func (p *peer) pay(budget *backbone.Budget, cost int) {
+	if owed := budget.Charge(cost); owed > 0 {
+		wait.For(p.ctx, owed)
+	}
 }
 
 func (p *peer) TrySend(e p2p.Envelope) bool { return p.send(e, p.mux.TrySend) }
