@@ -127,13 +127,13 @@ func (s *settler) finish() ([]byte, item.Hash) {
 }
 
 func encodeWhole(parts [][]byte) []byte {
-	used := 0
+	used, size := 0, binary.MaxVarintLen32*(2+len(parts))
 	for shard, part := range parts {
 		if len(part) > 0 {
-			used = shard + 1
+			used, size = shard+1, size+len(part)
 		}
 	}
-	var w codec.Writer
+	w := codec.AppendTo(make([]byte, 0, size))
 	w.Count(allShards + 1)
 	w.Count(used)
 	for _, part := range parts[:used] {

@@ -3,7 +3,6 @@ package comet
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -206,8 +205,11 @@ func (e endorsement) encode() ([]byte, error) {
 	if e.parts == nil {
 		return w.Buffer(), nil
 	}
-	block, err := io.ReadAll(e.parts.GetReader())
-	return append(w.Buffer(), block...), err
+	pieces := [][]byte{w.Buffer()}
+	for i := range int(e.parts.Total()) {
+		pieces = append(pieces, e.parts.GetPart(i).Bytes)
+	}
+	return slices.Concat(pieces...), nil
 }
 
 func (e *Engine) maxEndorsementBytes() int {
