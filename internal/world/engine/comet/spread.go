@@ -24,6 +24,10 @@ import (
 // directParts is the most that a proposer sends to all builders together, rather than have them wait for a second hop. It is 4 MB.
 const directParts = 64
 
+// lateParts is the most that it sends when it is too late for voters to ask for a stripe. That is 200 ms of a line of 1 Gbit/s,
+// and any more would come no sooner than what they ask for, and hold up the stripes and the exports besides.
+const lateParts = 384
+
 // A parcel sends something if the peer's state allows, and reports whether it is done with.
 // CometBFT drops what comes before its round, so a parcel waits until the peer has said that it is there.
 type parcel func(*peer, *cstypes.PeerRoundState) (done bool)
@@ -196,7 +200,7 @@ func (s *session) deal(rs *cstypes.RoundState) *dealing {
 	if !small {
 		d.bearers = bearersAmong(peers, rs.Height, parts)
 	}
-	if len(d.bearers) == 0 || !s.leavesTimeToAsk(rs) {
+	if len(d.bearers) == 0 || parts*len(peers) <= lateParts && !s.leavesTimeToAsk(rs) {
 		d.direct = peers
 	}
 	for first, p := range d.bearers {

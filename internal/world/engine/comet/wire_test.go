@@ -30,10 +30,18 @@ type wired struct {
 	drops    func(from, to int, channel byte) bool
 	free     []time.Time // by builder: when its line will have sent all that it has
 	in, out  []int
+	seconds  map[flow]int // the same, for each second
 	proposed map[uint64]time.Time
 	rounds   map[uint64]int // the latest in which any builder checked a block
 	took     []time.Duration
 	decided  []int // by builder, in bytes
+}
+
+// A flow is one builder's bytes in one direction and second.
+type flow struct {
+	builder int
+	out     bool
+	second  int64
 }
 
 const byteTime = 8 * time.Nanosecond
@@ -75,6 +83,7 @@ func newWired(t *testing.T, builders, proofBytes int, leastTrip, mostTrip time.D
 func (w *wired) recount() {
 	w.lock.Lock()
 	defer w.lock.Unlock()
+	w.seconds = map[flow]int{}
 	w.in, w.out, w.decided, w.took = make([]int, len(w.seats)), make([]int, len(w.seats)), make([]int, len(w.seats)), nil
 }
 
@@ -123,6 +132,8 @@ func (w *wired) carry(from, to int, source, sink net.Conn) {
 		due := w.free[from].Add(w.trips[max(from, to)][min(from, to)] / 2)
 		w.out[from] += int(size)
 		w.in[to] += int(size)
+		w.seconds[flow{from, true, time.Now().Unix()}] += int(size)
+		w.seconds[flow{to, false, time.Now().Unix()}] += int(size)
 		w.lock.Unlock()
 		if !dropped {
 			onTheWay <- packet{append(binary.AppendUvarint(nil, size), encoded...), due}
