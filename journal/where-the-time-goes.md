@@ -211,7 +211,7 @@ Waits are in ticks, of the pairs that were judged. The second block came at abou
 | --- | --- | --- | --- | --- | --- | --- |
 | unchanged | 781 | 71 | 9.1% | 2.83 | 3.51; 3.22; 2.84 | 4.64 |
 | nobody pauses | 0 | 0 | 6.9% | 2.59 | 2.72; 3.11; 2.31 | 4.50 |
-| [a builder's guard counts only builders](results/pause-counts-builders.patch) | 296 | 71 | 6.7% | 2.59 | 3.17; 2.31; 2.16 | 4.58 |
+| a builder's guard counts only builders | 296 | 71 | 6.7% | 2.59 | 3.17; 2.31; 2.16 | 4.58 |
 | **the flood takes no line and no CPU** | **3** | **1** | **2.9%** | **2.21** | 2.41; 2.25; 2.16 | 4.47 |
 
 Unchanged, 738 of the 781 copies were withheld from 1 to 2 s after the flood began. 604 were withheld for a single late beat, and 539 by a builder that withheld the same export from 15 or more.
@@ -230,7 +230,7 @@ The p99 did not move with the pauses (1.65 ticks with them, 1.67 without). So sm
 | [only after two late beats, or one that waited a tick](results/pause-after-two-beats.patch); not run at full size | 4, 2, 1, 0 | 0, 0, 0, 0 |
 | a builder's guard counts only builders | 0, 2, 1, 0 | 0, 0, 0, 0 |
 
-So send a block once: that removes the pauses, and nearly all of the simulated rise. The guard's one line gains a third as much, but its new failure on seed 2 must be understood first.
+So send a block once: that removes the pauses, and nearly all of the simulated rise. The guard's one line gains a third as much, and [is in the product](full-lines.md#a-pause-of-three-ticks) with the cure for its failure on seed 2.
 
 ### What a block computes and allocates
 

@@ -11,8 +11,8 @@ const (
 	LongestWait set.Ticks = 0.3
 	// A line that is offered a fiftieth more than it carries has a queue that grows by LeastGrowth in a tick.
 	LeastGrowth set.Ticks = 0.02
-	// longestPause leaves what was held back half of its six ticks.
-	longestPause set.Ticks = 3
+	// LongestPause leaves what was held back half of its six ticks.
+	LongestPause set.Ticks = 3
 )
 
 // Queue is what holds up beats on their way, in one direction.
@@ -55,6 +55,7 @@ func (p *Peer) Unread() time.Duration {
 // Pause is how much longer than a tick to leave between two proofs for a peer whose line is full. A proof is as large for
 // several ticks' items as for one's, so the items arrive sooner if they wait here for a later proof than if they join that queue.
 // If most links show a queue, it is this node's own, and to single out a peer would not help.
+// A builder counts only its links to builders, or its hundred feeds would outvote a queue that all builders have.
 func (p *Peer) Pause() time.Duration {
 	tick := p.table.cadence
 	if !p.Heard() || !p.ahead().Full(tick) {
@@ -62,7 +63,7 @@ func (p *Peer) Pause() time.Duration {
 	}
 	free := 0 // less the others
 	for _, other := range p.table.linked {
-		if other == p || !other.Heard() {
+		if other == p || !other.Heard() || other.IsRelay() && !p.table.g.IsRelay(p.table.self) {
 			continue
 		}
 		if other.ahead().Wait > tick.Of(LongestWait) {
@@ -74,7 +75,7 @@ func (p *Peer) Pause() time.Duration {
 	if free <= 0 {
 		return 0
 	}
-	return min(tick.Length()+p.ahead().Wait, tick.Of(longestPause))
+	return min(tick.Length()+p.ahead().Wait, tick.Of(LongestPause))
 }
 
 // Distance is the round trip to a linked peer, less the queues on the way.
