@@ -35,3 +35,16 @@ Trusted feeds that answer old pulls slowly, but not late, shrink the window for 
 **What failed.** Limiting what a builder asks of other builders for old rows gained nothing, and left some items uncovered.
 
 **Still open.** A queue shows only when a beat has waited in it, so about a second of it always builds first. Lateness after a cut under a delay ([bug 76](bugs/bug-76-late-as-a-cut-heals.md)) is a matter of round trips, and nothing here touches it.
+
+## A pause of three ticks
+
+A queue that all builders have is no reason to pause for one of them, but a builder's hundred feeds [outvoted that guard](where-the-time-goes.md#why-segments-miss-their-export). It now counts only builders.
+That one line made two pairs late on seed 2 of `a-builder-too-thin-for-the-exports`, and the trace shows an older fault. A pause lasts up to three ticks, and builder 5 left out its exports of 8.9, 9.4 and 9.9 s.
+But only the newest two were joined to the next. The oldest, which was the most urgent, waited for a patch behind them, and came at 11.8 s. The guard had only changed which beats met the queue.
+Now as many exports are made up as a pause can leave out.
+
+| simulated, seeds 1 to 24: violations; seeds that had any | `a-builder-too-thin-for-the-exports` | `a-heal-fills-thin-lines` |
+| --- | --- | --- |
+| before | 9; 3 | 0 |
+| the guard counts only builders | 8; 2 | 0 |
+| **and three exports are made up** | **1; 1** | 0 |

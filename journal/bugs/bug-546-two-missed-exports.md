@@ -8,6 +8,6 @@
 With that commit, [the scenario](../../docs/results/simulated-large-faults-3.json) kept the five promises, with a worst pair of 5.3 ticks. It still failed: 0.14% of requests outside repair ended `unconfirmed`, where 0.1% may.
 `large-faults.toml` was not played again when the fix came back.
 
-**Test.** `TestTwoExportsThatABuilderHasMissedComeWithTheNext`, in `builder`.
+**Test.** `TestTheExportsThatABuilderHasMissedComeWithTheNext`, in `builder`.
 
 **Cost.** Up to one more fold of three inputs in a tick, while some builder's line is full.

@@ -26,8 +26,8 @@ const (
 	patchInputs, savedInputs = 3, 18
 	// patchShare is a quarter of a core, which is room for one shared patch of savedInputs and a few more in each tick.
 	patchShare set.Ticks = 0.25
-	// madeUp is how many exports in a row a builder is sent after all. One whose line is full misses two at a time.
-	madeUp = 2
+	// madeUp is how many exports in a row a builder is sent after all: as many as one whose line is full can miss.
+	madeUp = int(peers.LongestPause)
 	// columnEvery is how often a feed may have its column back: no sooner than it could have restarted and be ready again.
 	columnEvery set.Ticks = 20
 )

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/export"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -55,21 +56,23 @@ func heldExport(patch set.Ticks) (_ *stage.Stage, due *item.Time) {
 	return s, due
 }
 
-func TestTwoExportsThatABuilderHasMissedComeWithTheNext(t *testing.T) {
-	s, _ := heldExport(2.5)
-	waited, gap := 0, false
-	for sent, next := 0, 0; sent < 18; sent++ {
-		s.Submit(0, s.Body(sent))
-		for s.Ticks(1); next <= sent && s.Covered(s.Body(next)); {
-			next++
+func TestTheExportsThatABuilderHasMissedComeWithTheNext(t *testing.T) {
+	for missed := 2; missed <= int(peers.LongestPause); missed++ {
+		s, _ := heldExport(set.Ticks(missed) + 0.5)
+		waited, gap := 0, false
+		for sent, next := 0, 0; sent < 18; sent++ {
+			s.Submit(0, s.Body(sent))
+			for s.Ticks(1); next <= sent && s.Covered(s.Body(next)); {
+				next++
+			}
+			waited, gap = max(waited, sent-next), gap || next < sent && s.Covered(s.Body(next+1))
 		}
-		waited, gap = max(waited, sent-next), gap || next < sent && s.Covered(s.Body(next+1))
-	}
-	if gap {
-		t.Error("an item came without the one before it")
-	}
-	if waited < 2 {
-		t.Error("no two exports were missed")
+		if gap {
+			t.Errorf("after %d were missed, an item came without the one before it", missed)
+		}
+		if waited < missed {
+			t.Errorf("%d exports were missed, and not %d", waited, missed)
+		}
 	}
 }
 
