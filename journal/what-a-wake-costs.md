@@ -86,3 +86,10 @@ Proofs and bodies are over a third, and stay: the loop, the provers and the link
 
 - That the stand-in's preemption was the cost. It was a sixth of the sleeps and none of the CPU; it mattered because it needed the spare threads.
 - That a check should leave the scheduler too (233 sleeps for 221, on a smaller rig), or that a fold should leave it as an ordinary system call does (223 for 225).
+- That `go:norace` keeps the race detector out of that code. With coverage too, its counters crashed there, so a build with the detector pays inside the scheduler.
+
+## Not built: one connection for builders' calls
+
+`backbone` makes a connection for each call, and HTTP/2 could replace that. We only read and counted.
+In 180 s of builders' profiles at full size no call has a sample, and all handshakes together take 0.002 core. About 60 lines of framing would go, and more would come, for pooling and for timing stalls.
+A kept connection can be dead after a power cut, where a new one is tried every 700 ms. And a hostile builder's pings and settings would be outside its budget.

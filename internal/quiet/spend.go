@@ -25,7 +25,6 @@ type scratch [128]uint64
 // stir takes about 10 µs.
 //
 //go:nosplit
-//go:norace
 func (s *scratch) stir() {
 	mixed := s[0] | 1
 	for range 32 {

@@ -1,3 +1,5 @@
+//go:build !race
+
 package quiet
 
 import (
@@ -25,7 +27,6 @@ var mayYield = sync.OnceValue(func() bool {
 // setPolicy keeps the thread's niceness. Thread 0 is the caller's.
 //
 //go:nosplit
-//go:norace
 //go:nocheckptr
 func setPolicy(thread int, policy uintptr) {
 	var priority int32

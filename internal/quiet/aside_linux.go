@@ -1,3 +1,5 @@
+//go:build !race
+
 package quiet
 
 import (
@@ -29,7 +31,6 @@ func (s *scratch) spendAside(until, leisure time.Duration) {
 // where a thread that has no core holds up neither the process's goroutines nor its collector.
 //
 //go:nosplit
-//go:norace
 //go:nocheckptr
 func (s *scratch) stirAside(until time.Duration, yields bool) {
 	var now unix.Timespec
