@@ -63,5 +63,13 @@ func (l *line) pace(now time.Duration) (next time.Duration, more bool) {
 	return 0, false
 }
 
+// LineBusyUntil is when, by the steady clock, the last copy of an export is to leave; or 0 if none waits.
+func (b *Builder) LineBusyUntil() time.Duration {
+	if turns := b.exchange.line.turns; len(turns) > 0 {
+		return turns[len(turns)-1].at
+	}
+	return 0
+}
+
 // oneWay is how far off a linked peer is, apart from any queues. The peer can make it seem anything.
 func oneWay(p *peers.Peer) time.Duration { return (p.RoundTrip - p.In.Wait - p.Out.Wait) / 2 }

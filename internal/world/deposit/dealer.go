@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
-	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 // redialPause spares a relay that is down a dial for each block.
@@ -26,6 +25,8 @@ var ErrNoGroup = errors.New("it has no relays to deal to")
 type Dealer struct {
 	// Genuine reports whether builders committed a batch at a height. It is set before any call, or else no survey finds a batch that needs its covers.
 	Genuine func(height uint64, notice, file []byte) bool
+	// Busy, if it is set before any deal, says for how much longer the builder's line has more urgent work.
+	Busy func() time.Duration
 
 	grouping
 	self     genesis.Node
@@ -57,8 +58,9 @@ type holder struct {
 	turn     chan struct{}
 	stream   net.Conn
 	failedAt time.Time
-	missed   atomic.Bool // it failed to take the last piece
-	owed     atomic.Bool // it has failed to take one since its last round of mending began
+	took     atomic.Int64 // how long it has lately taken to keep a piece, as a time.Duration
+	missed   atomic.Bool  // it failed to take the last piece
+	owed     atomic.Bool  // it has failed to take one since its last round of mending began
 }
 
 // NewDealer returns that of the builder that is node self. It deals only to relays that are seated.
@@ -126,13 +128,17 @@ func (d *Dealer) deal(ctx context.Context, holders []*holder, height uint64, not
 	}
 	d.newest = max(d.newest, height)
 	d.mu.Unlock()
-	began, gap := time.Now(), Spread(d.g, len(pieces)*len(pieces[0]))/time.Duration(len(pieces))
-	inTurn := func(i int) frame {
-		wait.For(ctx, time.Until(began.Add(time.Duration(i)*gap)))
-		return frame{height: height, piece: pieces[i]}
+	order, pace := quickestHalfFirst(holders), d.pace(len(pieces), len(pieces[0]))
+	inOrder := make([]*holder, len(order))
+	for turn, i := range order {
+		inOrder[turn] = holders[i]
+	}
+	inTurn := func(turn int) frame {
+		pace.await(ctx, turn)
+		return frame{height: height, piece: pieces[order[turn]]}
 	}
 	kept := 0
-	for answer := range d.askAll(ctx, holders, inTurn) {
+	for answer := range d.askAll(ctx, inOrder, inTurn) {
 		if answer.height != height {
 			continue
 		}
@@ -259,8 +265,10 @@ func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i i
 	for i, h := range holders {
 		f := request(i)
 		d.exchanges.Go(func() {
+			began := time.Now()
 			answer := d.convey(h, f)
 			if len(f.piece) > 0 && !f.wanted && f.part == 0 {
+				h.noteTime(time.Since(began), answer.height == f.height)
 				d.note(h, answer.height == f.height)
 			}
 			answers <- answer
