@@ -8,7 +8,7 @@ from record import now
 from spec import writing
 from spec.codec import PROOF_BYTES, TICK, Reader, i64
 from spec.commitments import Domain, sha256
-from spec.messages import AMENDMENT, BEAT, EXPORT, HAVE, LOAN, NOTICE, OFFER, PROOF, PULL, SEGMENTS, Speaker
+from spec.messages import AMENDMENT, BEAT, EXPORT, HAVE, LOAN, NEWS, NOTICE, OFFER, PROOF, PULL, SEGMENTS, Speaker
 from spec.seats import seat
 
 OLD = 12_000  # what passed the tap so long ago has been included, or has expired
@@ -158,6 +158,8 @@ class Deny(Censor):
             return [bytes([LOAN]) + writing.uint(Reader(message[1:]).uint()) + b"\0"]
         if message[0] == NOTICE:
             return [bytes([NOTICE, 0])]
+        if message[0] == NEWS:
+            return []
         if message[0] != BEAT:
             return super().change(message)
         beat = writing.Beat.read(message)
@@ -186,7 +188,7 @@ class Offend(Inventor):
             "a message of no known kind": [bytes([99])],
             "an answer to no pull": [writing.answer([])],
             "a Beat with a byte too many": [beat + b"\0"],
-            "a notice that nobody asked for": [bytes([NOTICE, 0])],
+            "a notice that nobody asked for": [bytes([NOTICE, 0])] * 2,  # the first may answer a pull that stands
             "a message for another kind of link": [bytes([HAVE, 0, 0, 0]) if self.from_relay else writing.offer(0, [])],
             "a flood of Beats": [beat] * 1500,
         }

@@ -4,7 +4,7 @@ from .codec import PROOF_BYTES, Reader, require
 from .commitments import heads_of, read_label
 from .files import read_segment
 
-BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN, VOUCHERS, SECRET_PULL, SECRET = range(1, 20)
+BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN, VOUCHERS, SECRET_PULL, SECRET, NEWS = range(1, 21)
 REMOVED, ALL_PRINTED, SOME_PRINTED = range(3)
 MAX_ROWS, DIGEST_BYTES, PRINT_BYTES, TAG_BYTES = 256, 32, 4, 16
 MEMBER_KEY_BYTES, SIGNATURE_BYTES, KEM_KEY_BYTES, CIPHERTEXT_BYTES = 1312, 2420, 1216, 1120
@@ -18,17 +18,21 @@ def skip_mark(reader):
 def witnessing(reader):
     """Reads past what a Beat says is witnessed, and its pledges."""
     if reader.flag():
-        skip_mark(reader)
-        for _ in range(reader.uint()):
-            reader.uint(), reader.uint(), skip_mark(reader), reader.uint(), reader.uint()
-            flags = reader.uint()
-            require(flags < 16, "a pledge with unknown flags")
-            require(not flags & 2 or reader.uint(), "a pledge that is unsure, with no height")
-            if flags & 4:
-                require(reader.uint() and reader.uint() <= 1 << 42, "a pledge that dates no life, or too long a one")
-                reader.int()
-            require(not flags & 8 or reader.uint(), "a pledge that lacks a batch, with no height")
-            reader.raw(TAG_BYTES)
+        skip_news(reader)
+
+
+def skip_news(reader):
+    skip_mark(reader)
+    for _ in range(reader.uint()):
+        reader.uint(), reader.uint(), skip_mark(reader), reader.uint(), reader.uint()
+        flags = reader.uint()
+        require(flags < 16, "a pledge with unknown flags")
+        require(not flags & 2 or reader.uint(), "a pledge that is unsure, with no height")
+        if flags & 4:
+            require(reader.uint() and reader.uint() <= 1 << 42, "a pledge that dates no life, or too long a one")
+            reader.int()
+        require(not flags & 8 or reader.uint(), "a pledge that lacks a batch, with no height")
+        reader.raw(TAG_BYTES)
 
 
 class Speaker:
@@ -45,12 +49,12 @@ class Speaker:
 
     def says(self, message):
         """Takes a message, or raises Invalid. Returns how many of its bytes are set encoding, and the cells that it adds."""
-        require(message and BEAT <= message[0] <= SECRET, "a message of no known kind")
+        require(message and BEAT <= message[0] <= NEWS, "a message of no known kind")
         reader = Reader(message)
         kind = reader.raw(1)[0]
         read = {BEAT: self._beat, OFFER: self._offer, PROOF: self._proof, PULL: self._pull, SEGMENTS: self._segments,
                 HAVE: self._have, WANT: self._want, EXPORT: self._export, VOUCHERS: self._vouchers,
-                SECRET_PULL: self._secret_pull, SECRET: self._secret}.get(kind)
+                SECRET_PULL: self._secret_pull, SECRET: self._secret, NEWS: self._news}.get(kind)
         if not read:
             return 0, 0
         size, cells = read(reader)
@@ -92,6 +96,10 @@ class Speaker:
                 require(reader.uint() <= 3, "a voucher's check has no such depth")
                 reader.uint(), reader.uint()
             reader.uint(), reader.int(), reader.raw(TAG_BYTES)
+        return 0, 0
+
+    def _news(self, reader):
+        skip_news(reader)
         return 0, 0
 
     def _secret_pull(self, reader):
