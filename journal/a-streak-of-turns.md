@@ -50,7 +50,9 @@ It finds 106 to 108 s for 22 and 40 builders at every interval from 500 ms to 10
 
 ## The cost, and what is left
 
-- **One hostile builder can bring blocks as close as two ticks,** by beginning each height early, if the interval is over 2 s. Shorter intervals fit the budget as they are. A longer floor does not fit: a censor can date its block a timeout and two ticks after its round began.
+- **One hostile builder can bring 10 s blocks to about 3 s apart,** by beginning each height early. Intervals of 2 s or less fit the budget as they are, and are never cut.
+  The floor is two ticks after a block's date, since a censor can date its block a timeout and two ticks after its round began. With that alone the pace could be 1 s. So there is a second floor, a least round and two ticks after the block before.
+  Two things count time in heights, and are then too cautious: a relay that was away pulls the notices of fewer seconds, and a new relay may take its disk for a wiped one.
 - **A network that is slow and has a backlog shares one slack over all its full blocks.** If each of its rounds needs over 1.5 first timeouts, it waits for a third of the turns once the slack is spent. A voter can't tell it from censors.
 - **Bug 23 is not allowed for,** and [bug 1310](bugs/bug-1310-a-stall-takes-the-stretched-round.md) stays: a stalling proposer can still spend the slack that a slow network needs.
 - **[Too many builders](bugs/bug-92-seats-picked-for-one-height.md)** can't be made safe, so `tidewater genesis` refuses them.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
@@ -146,6 +147,12 @@ func LeastPause(g *genesis.Genesis) time.Duration {
 		return g.BlockInterval()
 	}
 	return g.Tick().Of(MaxAge)
+}
+
+// SoonestAfter is the earliest that a builder can be made to begin the height after a head's.
+// The head's own height had a least pause before it, and may take until it is [Hurried]. So two blocks in a row can't both be close.
+func SoonestAfter(g *genesis.Genesis, h Head) item.Time {
+	return max(h.Date(), min(h.Previous, h.Date()).Add(Hurried(g))).Add(LeastPause(g))
 }
 
 // MayBeHostile reports whether a round and all before it may be hostile builders' turns.

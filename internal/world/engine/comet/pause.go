@@ -24,7 +24,7 @@ func (s *session) watchPause(tip *chain.Notice, opened time.Time, pause time.Dur
 	if !passedOver {
 		s.cleared.Store(tip.Height())
 	}
-	next, earliest := int64(tip.Height()+1), tip.Head.Date().Add(chain.LeastPause(s.Genesis))
+	next, earliest := int64(tip.Height()+1), chain.SoonestAfter(s.Genesis, tip.Head)
 	for look := max(0, earliest.Sub(s.Now())); wait.For(ctx, look); look = lookPause {
 		if passedOver && time.Since(opened) >= chain.Hurried(s.Genesis) || s.hasBegun(next) {
 			timeOut(ctx, s.consensus, next, 0, cstypes.RoundStepNewHeight)

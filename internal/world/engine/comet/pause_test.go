@@ -55,6 +55,24 @@ func TestOneBuilderThatIsPassedOverEndsThePauseForAllAndLosesNoRound(t *testing.
 	}
 }
 
+func TestOneHastyBuilderBringsHonestBlocksOnlySoClose(t *testing.T) {
+	c := councilAt(t, 4, 10*time.Second)
+	hasty := c.seats[3]
+	hasty.tune = func(e *Engine) { e.interval = 0 }
+	c.start()
+	c.advance(2, c.seats...)
+	heads := c.seats[0].nextHeads(12)
+	for i, h := range heads[2:] {
+		two := h.Date().Sub(heads[i].Date())
+		if int(h.Builder) != hasty.index && (two < chain.Hurried(c.Genesis) || two > c.Genesis.BlockInterval()) {
+			t.Errorf("block %d came %v after the last but one", h.Height, two)
+		}
+		if int(h.Builder) != hasty.firstAt(h.Height) {
+			t.Errorf("the first round of height %d was lost", h.Height)
+		}
+	}
+}
+
 func TestABuilderThatIsAwayIsNotWaitedForAndHasItsTurnsOnItsReturn(t *testing.T) {
 	const interval = time.Second
 	c := councilAt(t, 4, interval)
