@@ -11,7 +11,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 	if b.mesh.Clock().Confirmed() && !b.seconded {
 		beat.Lead = 0
 	}
-	beat.Aligns = b.schedule.aligned
+	beat.Aligns, beat.Roomy, beat.Leave = b.schedule.aligned, b.roomy(), b.schedule.leaves(p)
 	if !p.IsRelay() {
 		beat.Shedding, beat.Starved = b.relief.shed > 0, b.relief.wantsEveryExport()
 		watch := b.Watch()

@@ -104,8 +104,8 @@ func (b *Builder) judgeRows() {
 		maps.DeleteFunc(s.passedOn, stale)
 		maps.DeleteFunc(s.spread, stale)
 		for _, p := range s.feeds {
-			if origin := b.cfg.Genesis.Seat(p.Node).Origin; p.Link != nil && b.exports() && live.Has(origin) {
-				p.Need(!s.served.Has(origin))
+			if origin := b.cfg.Genesis.Seat(p.Node).Origin; p.Link != nil && b.exports() && (live.Has(origin) || movedIn(p)) {
+				p.Need(!s.served.Has(origin) || movedIn(p))
 			}
 		}
 	}
@@ -173,7 +173,10 @@ func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
 		return b.relayAt(name) == from && !b.backfill.Common(name)
 	}
 	feed := b.mesh.Peers().Find(b.relayAt(name))
-	return feed != nil && feed.Subscribed && (feed.Needed() || !b.shards[name.Shard].served.Has(name.Origin) || !feed.Stranger())
+	if feed != nil && b.schedule.left(feed) {
+		return feed.Subscribed && b.shards[name.Shard].strays.Has(name.Origin)
+	}
+	return feed != nil && feed.Subscribed && (feed.Needed() || movedIn(feed) || !b.shards[name.Shard].served.Has(name.Origin) || !feed.Stranger())
 }
 
 // standsIn reports whether a segment is a stray's, and has made just one hop. The few builders that get it so soon stand in for the stray's own.

@@ -111,6 +111,8 @@ func (m *Mesh) Beat(p *peers.Peer) {
 	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Anchored: m.anchored(), Lead: m.clock.Lead(m.now)}
 	if p.IsRelay() {
 		b.Offers, b.Stranded = m.fetcher.Offers(p.Node), m.peers.Stranded()
+	} else {
+		b.Moved = m.peers.Moved()
 	}
 	m.finality.Beat(p.Node, b)
 	if p.Beat != nil {

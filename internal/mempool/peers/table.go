@@ -253,6 +253,9 @@ func (t *Table) unlink(p *Peer) {
 func (t *Table) Tick() {
 	if t.g.IsRelay(t.self) {
 		t.judgeUplink()
+		if t.askedToLeave() {
+			t.WantPair()
+		}
 	}
 	for _, p := range t.known {
 		if p.Link == nil || !t.PacesFeeds || !p.IsRelay() {

@@ -1,0 +1,147 @@
+//go:build sweeps
+
+package builder_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/mempool/export"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// crowd is the least network in which each relay has just one builder. Some builders' folds of exports take time.
+type crowd struct {
+	*stage.Stage
+	slow     []genesis.Node
+	folds    []slowFold
+	feeds    []genesis.Node // of the first builder
+	sent     int
+	exporter map[genesis.Seat]genesis.Node // of each relay's latest segment
+	asked    bool
+}
+
+type slowFold struct {
+	at    genesis.Node
+	ends  item.Time
+	event core.Event
+}
+
+const crowdRelays, firstBuilder = 160, 160
+
+func newCrowd(slow ...genesis.Node) *crowd {
+	n := fixture.NewChain(crowdRelays, 3, 0)
+	n.Genesis.Shards = 16
+	c := &crowd{Stage: stage.New(n), slow: slow, exporter: map[genesis.Seat]genesis.Node{}}
+	layout := overlay.NewLayout(n.Genesis)
+	for relay := range crowdRelays {
+		if layout.Home(relay) == firstBuilder {
+			c.feeds = append(c.feeds, relay)
+		}
+	}
+	c.Intercept = c.intercept
+	return c
+}
+
+func (c *crowd) intercept(from int, effect core.Effect) core.Effect {
+	switch e := effect.(type) {
+	case core.Send:
+		switch m := e.Message.(type) {
+		case *wire.Beat:
+			c.asked = c.asked || m.Leave
+		case *wire.Export:
+			for s := range m.Set.Segments() {
+				c.exporter[genesis.SeatOf(s.Name())] = from
+			}
+		}
+	case core.Task:
+		if run := e.Run; slices.Contains(c.slow, from) {
+			e.Run = func(p proof.System) core.Event {
+				event := run(p)
+				if _, ok := event.(export.Proven); ok {
+					c.folds, event = append(c.folds, slowFold{from, c.Time().Add(100 * time.Millisecond), event}), core.Wake{}
+				}
+				return event
+			}
+			return e
+		}
+	}
+	return effect
+}
+
+// load has some relays take an item in each tick, and returns those of the last tick.
+func (c *crowd) load(ticks int, relays []genesis.Node) (bodies []item.Body) {
+	const step = 5 * time.Millisecond
+	for range ticks {
+		bodies = nil
+		for _, relay := range relays {
+			bodies, c.sent = append(bodies, c.Body(c.sent)), c.sent+1
+			c.Submit(relay, bodies[len(bodies)-1])
+		}
+		for range set.DefaultTick / step {
+			for c.Pass(step); len(c.folds) > 0 && c.folds[0].ends <= c.Time(); c.folds = c.folds[1:] {
+				c.Post(c.folds[0].at, c.folds[0].event)
+			}
+		}
+		for _, n := range c.Nodes {
+			n.Effects = nil
+		}
+	}
+	return bodies
+}
+
+// away counts the first builder's feeds whose latest segments another builder has exported.
+func (c *crowd) away() (count int) {
+	for _, feed := range c.feeds {
+		if c.exporter[c.Genesis.Seat(feed)] != firstBuilder {
+			count++
+		}
+	}
+	return count
+}
+
+func TestFeedsLeaveASlowBuilderAndComeBack(t *testing.T) {
+	c := newCrowd(firstBuilder)
+	c.load(12, c.feeds)
+	away := c.away()
+	if away < 4 || away > len(c.feeds)*3/4 {
+		t.Fatalf("%d of its %d feeds have left", away, len(c.feeds))
+	}
+	c.slow = nil
+	c.load(len(c.feeds), nil)
+	if c.load(5, c.feeds); c.away() != 0 {
+		t.Errorf("%d of %d are still away", c.away(), away)
+	}
+}
+
+func TestASlowBuilderTakesBackTheFeedsOfOneThatDies(t *testing.T) {
+	c := newCrowd(firstBuilder)
+	c.load(12, c.feeds)
+	away := c.away()
+	c.Kill(firstBuilder + 1)
+	bodies := c.load(1, c.feeds)
+	c.load(3, nil)
+	if lacking := slices.DeleteFunc(bodies, c.Covered); away == 0 || len(lacking) > 0 {
+		t.Errorf("%d feeds had left, and the third builder lacks %d items", away, len(lacking))
+	}
+}
+
+func TestNoFeedIsAskedToLeaveWhileMostBuildersAreSlow(t *testing.T) {
+	c := newCrowd(firstBuilder, firstBuilder+1, firstBuilder+2)
+	var all []genesis.Node
+	for relay := range crowdRelays {
+		all = append(all, relay)
+	}
+	if c.load(8, all); c.asked {
+		t.Error("some feed was")
+	}
+}
