@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -36,6 +38,7 @@ type slowFolds struct {
 	nonce    int
 	running  core.Event
 	endsIn   time.Duration
+	began    []item.Time // each of its folds
 }
 
 func newSlowFolds(t *testing.T, perInput, slowdown time.Duration) *slowFolds {
@@ -45,7 +48,7 @@ func newSlowFolds(t *testing.T, perInput, slowdown time.Duration) *slowFolds {
 	s.Intercept = func(from int, e core.Effect) core.Effect {
 		if task, ok := e.(core.Task); ok && from == 0 && task.Lane == core.LaneTick && s.running == nil {
 			prover := &metered{System: s.Prover, perInput: perInput}
-			s.running = task.Run(prover)
+			s.running, s.began = task.Run(prover), append(s.began, s.Time())
 			s.endsIn = s.slowdown * prover.worked
 			return nil
 		}
@@ -107,5 +110,35 @@ func TestNeitherASlowProverNorOneStalledFoldIsTakenForStarvation(t *testing.T) {
 	s.slowdown = 1
 	if _, after := s.play(10); during+after > 0 {
 		t.Errorf("around one stalled fold it refused %d items", during+after)
+	}
+}
+
+func TestARelayWhoseFoldsVaryClosesSoonerThanTheirMeanNeeds(t *testing.T) {
+	closesAt := func(slowdowns ...time.Duration) time.Duration {
+		s := newSlowFolds(t, 5*time.Millisecond, 1)
+		for i := range 32 {
+			s.slowdown = slowdowns[i%len(slowdowns)]
+			s.play(1)
+		}
+		_, closes := overlay.Aligned(s.Genesis, overlay.NewLayout(s.Genesis).Home(0))
+		last, tick := s.began[len(s.began)-1], s.Genesis.Tick()
+		return (last.Sub(tick.Start(0).Add(closes))+tick.Length()/2)%tick.Length() - tick.Length()/2
+	}
+	if steady, varying := closesAt(2), closesAt(1, 1, 1, 5); steady < -5*time.Millisecond || varying > -30*time.Millisecond {
+		t.Errorf("it closes %v from its time with steady folds, and %v with varying ones", steady, varying)
+	}
+}
+
+func TestAStarvedRelayTakesWhatItsSlowFoldsDeliverInTime(t *testing.T) {
+	s := newSlowFolds(t, 5*time.Millisecond, 1)
+	taken := 0
+	for i := range 60 {
+		s.slowdown = []time.Duration{4, 14}[i%2]
+		if n, _ := s.play(1); i >= 40 {
+			taken += n
+		}
+	}
+	if taken < 10 || taken > 30 { // a slow fold takes 140 ms with one item, and 210 with two
+		t.Errorf("in 20 ticks it took %d items", taken)
 	}
 }

@@ -88,6 +88,16 @@ func (f *Folder) Time(inputs int) time.Duration { return f.pace.likely(inputs) }
 // Price is how long it takes when nothing is in its way.
 func (f *Folder) Price(inputs int) time.Duration { return f.pace.best(inputs) }
 
+// Stretch is how many times its price the latest fold took, if it is taken to have begun so much sooner.
+func (f *Folder) Stretch(sooner time.Duration) float64 {
+	return f.pace.stretch(f.inputs, f.took+sooner)
+}
+
+// Stretched is how long a fold of so many inputs takes at some Stretch.
+func (f *Folder) Stretched(inputs int, stretch float64) time.Duration {
+	return time.Duration(float64(f.pace.best(inputs)+grace) * stretch)
+}
+
 // Slowdown is how many times their price recent folds took.
 func (f *Folder) Slowdown() float64 { return f.pace.slowdown }
 
@@ -114,6 +124,8 @@ type Plan struct {
 	Rewrites func(set.RowID) bool
 	// Metered has the price learnt from the prover's CPU time. That suits a node whose folds are all proving, and not a builder, which hashes a large set too.
 	Metered bool
+	// Leisure is a prefold's: see proof.Fold.
+	Leisure time.Duration
 }
 
 // Start plans the next aggregate: the last one less what has been dropped, and with what the plan reaches. It
@@ -138,8 +150,9 @@ func (f *Folder) Start(now time.Duration, plan Plan) (next func() proof.Aggregat
 		parts = len(own.Parts)
 		g.supply(own.Segment.Name())
 	}
-	joined := f.takePrefold(g)
-	f.gather(g, plan.Claims, plan.Usual-joined, plan.Most-joined, f.turns)
+	if !f.takePrefold(g) {
+		f.gather(g, plan.Claims, plan.Usual, plan.Most, f.turns)
+	}
 	rows, changed := f.pick(rows, wanted, g)
 	if last := f.aggregate; last.Proof != nil && last.Cutoff <= plan.Cutoff && len(changed) == 0 && len(rows) == len(last.Set.Rows()) {
 		f.took = 0

@@ -78,3 +78,11 @@ func TestOneStalledFoldIsNoStrainButTwoAre(t *testing.T) {
 		t.Errorf("after two, the strain is %.2f", p.strain)
 	}
 }
+
+func TestTheFirstFoldShowsASlowdownInFull(t *testing.T) {
+	truth := proof.Profile{Base: 10 * ms, PerInput: 50 * ms}
+	p, price := newPace(truth), truth.FoldCost(5, 0)
+	if p.measure(5, 5*price, price); !near(p.likely(5), 5*price) {
+		t.Errorf("after one fold of %v, the next is likely to take %v", 5*price, p.likely(5))
+	}
+}

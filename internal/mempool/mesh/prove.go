@@ -46,7 +46,7 @@ func (m *Mesh) Fold(plan fold.Plan) (next func() proof.Aggregate, leftOut bool) 
 // Prefold starts to join peers' proofs for the next Fold. The role must pass the outcome to the Folder.
 func (m *Mesh) Prefold(plan fold.Plan) {
 	plan.Cutoff, plan.Claims = m.Time(), m.Claims()
-	if task := m.folder.Prefold(m.now.Steady, plan); task != nil {
+	if task := m.folder.Prefold(plan); task != nil {
 		m.Emit(*task)
 	}
 }

@@ -30,13 +30,13 @@ type delivery struct {
 
 type sent struct {
 	name   set.Name
-	at     time.Duration
-	likely time.Duration // to be folded in
+	at     time.Duration // when it was closed
+	left   time.Duration // and when its fold ended
 	folded bool
 }
 
-func (o *Outbox) noteClosed(name set.Name, parts int) {
-	o.sent = append(o.sent[max(0, len(o.sent)-sentKept+1):], sent{name: name, at: o.mesh.Steady(), likely: o.likelyFold(parts, o.mesh.Folder().Prefolding())})
+func (o *Outbox) noteClosed(name set.Name) {
+	o.sent = append(o.sent[max(0, len(o.sent)-sentKept+1):], sent{name: name, at: o.mesh.Steady()})
 }
 
 // current reports whether a peer that the relay's column has reached so far lacks nothing that it should have had by some time.
@@ -71,7 +71,7 @@ func (o *Outbox) outrun(p *peers.Peer) bool {
 // noteFolded starts the wait for vouchers, if the fold had a new segment.
 func (o *Outbox) noteFolded() {
 	if n := len(o.sent); n > 0 && !o.sent[n-1].folded {
-		o.sent[n-1].folded = true
+		o.sent[n-1].folded, o.sent[n-1].left = true, o.mesh.Steady()
 		o.noteUnvouched(o.sent[n-1].name, false)
 	}
 }

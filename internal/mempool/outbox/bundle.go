@@ -63,17 +63,17 @@ func (o *Outbox) Bundle() {
 	}
 }
 
-// bundleInTime has an aligned relay bundle even a few runs, at the last moment that leaves the time for it.
+// bundleInTime has an aligned relay bundle even a few runs, at the last moment that leaves the time for it. A crowded one would leave them for a later closing otherwise.
 func (o *Outbox) bundleInTime() {
 	first := len(o.waiting)
 	for first > 0 && o.waiting[first-1].job == nil {
 		first--
 	}
 	width := min(len(o.waiting)-first, usualWidth)
-	if width < leastWidth || o.bundlers == o.maxBundlers() || !o.prefold.planned {
+	if width < leastWidth || o.bundlers == o.maxBundlers() || !o.prefold.planned && (o.home == nil || !o.crowded()) {
 		return
 	}
-	if spare := o.untilClosing() - o.mesh.FoldTime(width)*5/4; spare > 0 {
+	if spare := o.untilClosing() - o.mesh.FoldTime(width)*3/2; spare > 0 {
 		o.mesh.WakeBy(o.mesh.Steady() + spare)
 	} else if width = min(width, o.mesh.Folder().Within(o.untilClosing())); width >= leastWidth {
 		o.setAsideEarly(o.mesh.Row() + 1)

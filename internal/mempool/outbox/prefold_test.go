@@ -21,6 +21,7 @@ type folds struct {
 	*stage.Stage
 	strays, stuck bool // builders say that there are strays; no prefold ends
 	closing, all  []int
+	leisurely     []bool // of all
 	items         int
 	way           time.Duration // from each relay to its builders
 }
@@ -55,6 +56,7 @@ func newFolds() *folds {
 
 func (f *folds) count(task core.Task, c *counter) core.Event {
 	event := task.Run(c)
+	folded := len(f.all)
 	switch event.(type) {
 	case fold.Folded:
 		f.closing, f.all = append(f.closing, len(c.last.Inputs)), append(f.all, len(c.last.Inputs))
@@ -63,12 +65,15 @@ func (f *folds) count(task core.Task, c *counter) core.Event {
 			return core.Wake{}
 		}
 	}
+	if len(f.all) > folded {
+		f.leisurely = append(f.leisurely, c.last.Leisure > 0)
+	}
 	return event
 }
 
 // load gives every relay an item in each of some ticks, and counts relay 0's inputs other than items.
 func (f *folds) load(ticks int) (inputs int) {
-	f.closing, f.all = nil, nil
+	f.closing, f.all, f.leisurely = nil, nil, nil
 	for range ticks {
 		for relay := range 2 * shardSize {
 			f.items++
@@ -82,11 +87,11 @@ func (f *folds) load(ticks int) (inputs int) {
 	return inputs
 }
 
-func TestAnItemWaitsForOneInputOfThePeersAndATickHasNoMoreInAll(t *testing.T) {
+func TestAnItemWaitsForOneOtherInputAndATickHasNoMoreInAll(t *testing.T) {
 	const ticks = 4
 	f := newFolds()
 	f.load(6)
-	if inputs := f.load(ticks); len(f.closing) != ticks || slices.Max(f.closing) != 2 || inputs > ticks*(1+fanIn) {
+	if inputs := f.load(ticks); len(f.closing) != ticks || slices.Max(f.closing) != 1 || inputs > ticks*(1+fanIn) {
 		t.Errorf("the closings' folds had %v inputs, and all folds %v", f.closing, f.all)
 	}
 }
@@ -106,6 +111,14 @@ func TestARelayWithTimeToSpareMakesNoPrefold(t *testing.T) {
 	f.load(6)
 	if f.load(4); !slices.Equal(f.all, []int{fanIn, fanIn, fanIn, fanIn}) {
 		t.Errorf("its folds had %v inputs", f.all)
+	}
+}
+
+func TestOnlyAPrefoldGivesWayToOtherWork(t *testing.T) {
+	f := newFolds()
+	f.load(6)
+	if f.load(4); len(f.all) != 8 || !slices.Equal(f.leisurely, []bool{true, false, true, false, true, false, true, false}) {
+		t.Errorf("of folds with %v inputs, these had leisure: %v", f.all, f.leisurely)
 	}
 }
 

@@ -13,13 +13,8 @@ import (
 const (
 	// rationedAt is past crowdedAt, so the relay has first given up peers' proofs.
 	rationedAt = 3
-	// otherInputs are the last aggregate and one peer's proof.
-	otherInputs = 2
-
-	// A segment has the parts that can be folded with those in timelyFold.
-	timelyFold set.Ticks = 0.25
-	// If a fold of a single part takes over leastFold, the relay takes one only in some ticks, and leaves its machine the others.
-	leastFold set.Ticks = 0.15
+	// A segment has the parts that would be folded in timelyFold even by a rather slow fold. With a usual way, that makes the last slot.
+	timelyFold set.Ticks = 0.4
 )
 
 func (o *Outbox) ration() ingress.Ration {
@@ -27,11 +22,12 @@ func (o *Outbox) ration() ingress.Ration {
 	if !o.mindsCrowding() || folder.Strain() < rationedAt {
 		return ingress.Ration{}
 	}
-	submissions := (folder.Within(tick.Of(timelyFold)) - otherInputs) * max(1, o.cfg.Cores/2) // a relay with cores to spare bundles on them
-	if every := min(1+int(folder.Time(otherInputs+1)/tick.Of(leastFold)), meshEvery); every > 1 {
-		if submissions = 0; (int(o.closings())+o.cfg.Self)%every == 0 {
-			submissions = 1
-		}
+	parts := 0
+	for parts < o.mostParts() && folder.Stretched(1+parts+1, o.delays.beyondUsual(2)) <= tick.Of(timelyFold) {
+		parts++
 	}
-	return ingress.Ration{Starved: true, Submissions: submissions}
+	if parts == 0 && (int(o.closings())+o.cfg.Self)%meshEvery == 0 {
+		return ingress.Ration{Starved: true, Submissions: 1}
+	}
+	return ingress.Ration{Starved: true, Submissions: parts * max(1, o.cfg.Cores/2)} // a relay with cores to spare bundles on them
 }

@@ -35,7 +35,7 @@ func FoldTime(g *genesis.Genesis) time.Duration {
 func (o *Outbox) inputShares() (leastPeers, mostParts int) {
 	const fewParts = 8
 	inputs, atBest := o.mesh.InputBudget()-1, o.mesh.Folder().BudgetAtBest()-1
-	return min(fewPeers, atBest/2), max(inputs-min(o.cfg.Genesis.Inputs(), inputs/2), min(fewParts, atBest/2))
+	return min(fewPeers, atBest/2), max(inputs-min(o.Inputs(), inputs/2), min(fewParts, atBest/2))
 }
 
 // mostParts is how many parts the relay's own segment may have.
@@ -55,8 +55,8 @@ func (o *Outbox) foldAndOffer(own *proof.Own) {
 		o.mesh.Pool().Row(segment.Name().Row()).Prove(segment)
 		o.Proven(segment)
 	}
-	if inputs = o.peersToFold(inputs); o.mesh.Folder().Prefolding() {
-		inputs = min(inputs, 1) // the prefold, or one peer's proof if that is late
+	if inputs = o.peersToFold(inputs); o.prefold.planned && o.mesh.Folder().Prefolding() {
+		inputs = min(inputs, 1) // if the prefold is late
 	}
 	next, _ := o.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: o.rewrites(), Metered: o.mindsCrowding()})
 	o.publisher.Publish(next(), segment, o.offerees(segment))
@@ -78,6 +78,7 @@ func (o *Outbox) Folded() {
 	o.pace()
 	o.exportColumns()
 	o.noteFolded()
+	o.delays.measure(o.mesh.Folder().Stretch(o.delays.lateBy))
 	o.segmentFolded()
 }
 
