@@ -19,14 +19,15 @@ Each run had 16 s of load, and the kernel's counts are of 10 s of it. CPU time h
 
 | here, each on top of the last | a relay's sleeps a second | its cores without the prover | `logged`, p99 in ms |
 | --- | --- | --- | --- |
-| as it was | 434, 433 | 0.0174, 0.0194 | 98, 28 |
-| the price is paid outside Go's scheduler | 358 | 0.0195 | 25 |
+| as it was | 434, 433, 429, 426 | 0.0174, 0.0194, 0.0182, 0.0198 | 98, 28 |
+| the price is paid outside Go's scheduler | 358, 353, 354 | 0.0195, 0.0166, 0.0180 | 25 |
 | **and the relay has one thread** | 229, 225 | 0.0143, 0.0153 | 22, 24 |
 | and the lab's delays wait on a kernel alarm | 159, 158, 164 | 0.0140, 0.0141, 0.0155 | 23, 24, 28 |
 
 **The price is paid outside Go's scheduler,** as a native prover's would be, or one behind a socket. The thread's CPU clock still has to advance by the whole price, and the audit still checks that.
 The old hand-offs counted towards the price, so a little more of it is now computing. Out there no library can be called, so the work is a chain of multiplications in place of SHA-256.
-By itself this saves no CPU. But after its first millisecond or two a fold no longer holds one of Go's processors, so no check waits in Go for a fold, and no collection waits for a fold's thread to find a core. A check of 1 ms stays inside, where it wakes nobody.
+By itself this saves little CPU, if any. But after its first millisecond or two a fold no longer holds one of Go's processors, so no check waits in Go for a fold, and no collection waits for a fold's thread to find a core. A check of 1 ms stays inside, where it wakes nobody.
+A collection's two stops together took the builder 0.7 and 3.1 ms at the median, and now 0.07 and 0.11. The longest were 1.8 and 4.4 ms, and now 1.1 and 2.6. Each run had only five or six collections, and no host stole.
 
 **One thread** is then enough for a relay of one shard with up to two cores. Folds still run side by side, each on a thread of its own.
 We flooded one relay of ten from 300 connections, with requests and then with handshakes. Its items' waits were no worse than with four threads. It answered 1,900 of those requests a second, where it had answered 7,700.
@@ -84,7 +85,7 @@ Proofs and bodies are over a third, and stay: the loop, the provers and the link
 
 ## Wrong guesses
 
-- That the stand-in's preemption was the cost. It was a sixth of the sleeps and none of the CPU; it mattered because it needed the spare threads.
+- That the stand-in's preemption was the cost. It was a sixth of the sleeps and little of the CPU; it mattered because it needed the spare threads.
 - That a check should leave the scheduler too (233 sleeps for 221, on a smaller rig), or that a fold should leave it as an ordinary system call does (223 for 225).
 - That `go:norace` keeps the race detector out of that code. With coverage too, its counters crashed there, so a build with the detector pays inside the scheduler.
 
