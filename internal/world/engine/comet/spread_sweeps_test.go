@@ -1,4 +1,4 @@
-//go:build sweeps
+//go:build sweeps && !realtime
 
 package comet
 
