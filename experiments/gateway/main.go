@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 var (
@@ -34,10 +35,14 @@ var (
 	every   = flag.Duration("every", 0, "also report the answers of each such span")
 	record  = flag.String("record", "", "a file for an item of each submission that an answer called accepted or unconfirmed")
 	checked = flag.String("check", "", "send nothing, and fail unless the items of such a file end as included")
+	bare    = flag.Bool("bare", false, "send over bare sockets, and not by the Go client")
+	rise    = flag.Bool("rise", false, "have the load rise evenly during the warm-up, and not leap")
 	// On a full line, asking first cut the late or missing answers from 48% to 12%. It is off since it costs each upload a round trip.
 	// Give it to measure a relay that can't read all uploads. See journal/bugs/bug-432-a-starved-gateway-does-not-answer.md.
 	polite = flag.Bool("ask-first", false, "hold each upload back until the relay wants it")
 )
+
+const patience = 5 * time.Second
 
 // asking sends Expect: 100-continue, if the flag says so.
 type asking struct{ *http.Transport }
@@ -92,7 +97,7 @@ func (t *tally) take(span time.Duration) string {
 func main() {
 	flag.Parse()
 	ctx := context.Background()
-	relay := client.NewNode(*url, &http.Client{Timeout: 5 * time.Second, Transport: asking{&http.Transport{MaxIdleConnsPerHost: 1 << 14, ExpectContinueTimeout: time.Minute}}})
+	relay := client.NewNode(*url, &http.Client{Timeout: patience, Transport: asking{&http.Transport{MaxIdleConnsPerHost: 1 << 14, ExpectContinueTimeout: time.Minute}}})
 	g, err := relay.Genesis(ctx)
 	switch {
 	case err != nil:
@@ -116,6 +121,13 @@ func offer(ctx context.Context, relay *client.Node, g *genesis.Genesis) error {
 		return err
 	}
 	network, tallies, lately := g.Network(), make([]tally, len(acks)), new(tally)
+	submit := func(bodies []item.Body, ack client.Ack) error {
+		_, err := relay.WithAck(ack).SubmitBundle(ctx, bodies, fixture.ForgeItems(g.SetupSecret, network, item.IDs(bodies)))
+		return err
+	}
+	if *bare {
+		submit = (&bareClient{forger: fixture.Must(proof.NewStandIn(g)).Unmetered()}).submit
+	}
 	var sending sync.WaitGroup
 	start, gap := time.Now(), time.Duration(*size)*time.Second/time.Duration(*rate)
 	go func() {
@@ -125,6 +137,9 @@ func offer(ctx context.Context, relay *client.Node, g *genesis.Genesis) error {
 	}()
 	for i := range int((*warmUp + *length) / gap) {
 		due := start.Add(time.Duration(i) * gap)
+		if *rise && rand.N(*warmUp) > due.Sub(start) {
+			continue
+		}
 		time.Sleep(time.Until(due))
 		sending.Go(func() {
 			bodies := make([]item.Body, *size)
@@ -134,7 +149,7 @@ func offer(ctx context.Context, relay *client.Node, g *genesis.Genesis) error {
 					Nonce: rand.Uint64(), Payload: make([]byte, item.TypicalSize-item.HeaderSize),
 				}.Encode())
 			}
-			_, err := relay.WithAck(acks[i%len(acks)]).SubmitBundle(ctx, bodies, fixture.ForgeItems(g.SetupSecret, network, item.IDs(bodies)))
+			err := submit(bodies, acks[i%len(acks)])
 			if problem := client.AsProblem(err); err == nil || problem != nil && problem.Code == string(core.CodeUnconfirmed) {
 				told.add(bodies[rand.N(len(bodies))])
 			}
