@@ -18,6 +18,9 @@ type Standings interface {
 	Vet(ids []item.ID, bodies []item.Body, objected bool) Vetting
 	// Receipt is what the answer to a submission says of an item.
 	Receipt(item.ID) Receipt
+	// Unsaved reports whether any of some items was spared, and the disk still lacks it. Saves changes when that may have.
+	Unsaved([]item.ID) bool
+	Saves() uint64
 }
 
 // Standing is what a relay knows of an item that is submitted. The zero value is a new item's.
@@ -62,6 +65,10 @@ type Novelty struct {
 // Progress is how a relay tells its items' status how far each has come.
 type Progress interface {
 	Accepted(id item.ID, expiry item.Time)
+	// Spared reports items that were accepted without being logged. No client hears of them until they are Saved.
+	Spared([]item.ID)
+	Saved([]item.ID)
+	Unsaved([]item.ID) bool
 	// Covered reports items whose segment is under the relay's own proof.
 	Covered([]item.ID, set.Name)
 	// Lost reports items whose segment no batch will take.
@@ -84,8 +91,8 @@ type Stories interface {
 	Reconcile(core.Recovered)
 	Recovered()
 
-	// Returned reports a live segment that an earlier life made. Forgotten says that some item in it had no story.
-	Returned(*set.Segment) (forgotten bool)
+	// Returned reports a live segment that an earlier life made. It returns the items that had no story.
+	Returned(*set.Segment) (forgotten []item.ID)
 	// Resume reports an item that is live again, and Dropped a segment that may no longer be.
 	Resume(item.ID)
 	Dropped(*set.Segment)

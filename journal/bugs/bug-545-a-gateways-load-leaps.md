@@ -16,6 +16,8 @@ A request for `replicated` now leaves the lobby, refused, once it has less time 
 
 **Cost.** Such an item is refused, where it was carried. A fixed wait of 650 ms did as well here, but two scenarios with overloads of bundles then failed, since bundles need the wait to save up credit.
 
+**More slack.** The segments of a leap grow, so vouchers take longer than they lately have. One simulated run left 447 items `unconfirmed` that had missed by 40 ms. An item that waits for credit now needs an eighth more time left, and that run has 16.
+
 **Tests.** `scenarios/regressions/a-gateway-restarts.toml` fails without the fix.
 
 **Still open** are the refusals, which that scenario doesn't count, since they come in its first 10 s. `scenarios/open/a-gateways-load-leaps.toml` has the leap later, and is expected to fail:

@@ -242,7 +242,7 @@ func (t *Tracker) heedFates(told *follower.Told) {
 // withOwn adds to the builders' word what only this relay knows.
 func (t *Tracker) withOwn(q chain.Question, fate chain.Fate) chain.Fate {
 	s, before := t.stories.byID[q.ID], t.fates.recall(q.ID)
-	carried := s != nil && s.carried && s.pending()
+	carried := s != nil && s.carried && s.pending() && !s.untold()
 	switch {
 	case before.Outcome == chain.Final:
 		return before

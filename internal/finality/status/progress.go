@@ -16,8 +16,33 @@ func (t *Tracker) Accepted(id item.ID, expiry item.Time) {
 		s.onDisk = true
 	}
 	t.endByFate(id)
-	s.carried = true
+	s.carried, s.spared = true, false
 	t.stories.apply(s, synced)
+}
+
+// Spared notes that the disk lacks some items after all.
+func (t *Tracker) Spared(ids []item.ID) {
+	for _, id := range ids {
+		t.stories.byID[id].spared = true
+	}
+}
+
+// Saved notes that the disk has some items with a proof.
+func (t *Tracker) Saved(ids []item.ID) {
+	t.stories.itemSaves++
+	for _, id := range ids {
+		if s := t.stories.byID[id]; s != nil {
+			s.spared = false
+		}
+	}
+}
+
+// Saves counts the calls of Saved.
+func (t *Tracker) Saves() uint64 { return t.stories.itemSaves }
+
+// Unsaved implements boundary.Standings.
+func (t *Tracker) Unsaved(ids []item.ID) bool {
+	return slices.ContainsFunc(ids, func(id item.ID) bool { return t.stories.byID[id].untold() })
 }
 
 // Covered notes that some items' segment is under the relay's own proof.
@@ -122,15 +147,15 @@ func (t *Tracker) Reconcile(disk core.Recovered) {
 }
 
 // Returned takes up a segment of this relay's column that this life did not make. It is covered, but not durable
-// here until the next checkpoint. Forgotten says that the disk had no trace of some item in it.
-func (t *Tracker) Returned(s *set.Segment) (forgotten bool) {
+// here until the next checkpoint. It returns the items of which the disk had no trace.
+func (t *Tracker) Returned(s *set.Segment) (forgotten []item.ID) {
 	if t.looksBack() {
 		t.earlier[s.Name()] = true
 	}
 	for _, body := range s.Items() {
 		id := body.ID()
 		if known, _ := t.stories.recall(id, body.Expiry()); known == nil {
-			t.stories.begin(id, body.Expiry()).doubt, forgotten = inherited, true
+			t.stories.begin(id, body.Expiry()).doubt, forgotten = inherited, append(forgotten, id)
 		}
 		t.stories.cover(id, s.Name())
 	}

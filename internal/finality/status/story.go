@@ -17,15 +17,16 @@ import (
 // the item again. So only the chain's verdict says it, and never the clock.
 // And a client hears included, or a height, only as final: see public.
 type stories struct {
-	lost    int                      // in StateLost
-	endings [len(transitions)]uint64 // by event
-	saves   uint64                   // endings that have reached the disk
-	overdue int                      // open for longer than StoryRetention after their expiries
-	sweptAt item.Time                // the time of the last sweep
-	sweptBy item.Time                // what forgetsBy was at the last sweep
-	byID    map[item.ID]*story
-	open    []*story // not ended, and not on the shelf
-	dirty   []*story // changed since the last checkpoint began
+	lost      int                      // in StateLost
+	endings   [len(transitions)]uint64 // by event
+	saves     uint64                   // endings that have reached the disk
+	itemSaves uint64                   // see Saves
+	overdue   int                      // open for longer than StoryRetention after their expiries
+	sweptAt   item.Time                // the time of the last sweep
+	sweptBy   item.Time                // what forgetsBy was at the last sweep
+	byID      map[item.ID]*story
+	open      []*story // not ended, and not on the shelf
+	dirty     []*story // changed since the last checkpoint began
 
 	newEnding bool // some story has ended since the last save began
 	shelf
@@ -35,6 +36,7 @@ type stories struct {
 type story struct {
 	core.Story      // Final here means ended
 	carried    bool // this life of the relay has the item with a proof
+	spared     bool // and the disk does not
 	doubt      doubt
 	suspect    bool // a tag, or some builder's voucher, says that a batch has it already
 	vouched    bool // for, in this life, by over a third of the builders
@@ -51,6 +53,9 @@ type story struct {
 }
 
 func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
+
+// untold reports whether a crash could leave nothing of an item. Neither a client nor the disk then gets its story. The story may be nil.
+func (s *story) untold() bool { return s != nil && s.spared && !s.Final }
 
 func newStories(disk core.Endings) stories {
 	return stories{byID: make(map[item.ID]*story), archive: archive{disk: disk}}
@@ -112,7 +117,7 @@ func (ss *stories) due(s *story) bool {
 
 // beginSave returns the stories that a checkpoint should carry.
 func (ss *stories) beginSave() []core.Story {
-	return ss.takeDirty(func(*story) bool { return true })
+	return ss.takeDirty(func(s *story) bool { return !s.untold() })
 }
 
 func (ss *stories) takeDirty(picks func(*story) bool) (taken []core.Story) {

@@ -41,6 +41,8 @@ func (t *Tracker) Tell(id item.ID) (_ core.Story, known bool, refusal *core.Refu
 		if refusal = t.judge.confirm(id); refusal == nil && unread != nil {
 			refusal = errUnreadable
 		}
+	case s.untold(): // for a tick or so
+		refusal = core.ErrCatchingUp
 	case t.cannotEnd(id):
 		refusal = errRemoved
 	case s.pending() && s.Expiry <= t.mempool.Time() && !t.mempool.TellsExpiry(): // it has expired, or the clock is wrong

@@ -70,9 +70,35 @@ func (d *disk) log(entry core.Log, done func(error)) {
 	d.write(write{func(c *contents) { c.Items = append(c.Items, entry) }, done, max(0, bytesOf(entry.Bodies)-item.MaxSize)})
 }
 
+// checkpointSyncs come in a row: the stories; the segments' file and its name; the checkpoint and its name; and the manifest.
+const checkpointSyncs = 6
+
+// checkpoint takes all its syncs only at a relay that spares its log, since nothing else waits for one.
 func (d *disk) checkpoint(point core.Checkpoint, done func(error)) {
+	if point.SparesUntil == 0 || point.StoriesOnly {
+		d.lastSync(point, done)
+		return
+	}
+	bytes := 0
+	for s := range point.Column.Set.Segments() {
+		if d.durable.Column.Set.Segment(s.Name()) == nil {
+			bytes += len(s.Bodies())
+		}
+	}
+	var step func(left, bytes int)
+	step = func(left, bytes int) {
+		if left == 1 {
+			d.lastSync(point, done)
+			return
+		}
+		d.write(write{func(*contents) {}, func(error) { step(left-1, 0) }, bytes - d.writeBytes})
+	}
+	step(checkpointSyncs, bytes)
+}
+
+func (d *disk) lastSync(point core.Checkpoint, done func(error)) {
 	d.write(write{func(c *contents) {
-		c.Column, c.Through, c.Names, c.Lapsed, c.Spent = point.Column, point.Through, point.Names, point.Lapsed, point.Spent
+		c.Column, c.Through, c.Names, c.Lapsed, c.Spent, c.SparesUntil = point.Column, point.Through, point.Names, point.Lapsed, point.Spent, point.SparesUntil
 		c.Stories = append(c.Stories, point.Stories...)
 		d.endings.Note(point.Stories)
 		c.Items = slices.DeleteFunc(slices.Clone(c.Items), func(l core.Log) bool { return l.Seq <= point.Through })

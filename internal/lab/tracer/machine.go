@@ -50,6 +50,9 @@ func (m *machine) Step(now core.Now, event core.Event) []core.Effect {
 		switch e := effect.(type) {
 		case core.Task:
 			effects[i] = m.timed(e, clock, began)
+		case core.Spared: // its way to the builders waits for no sync
+			m.stamp(record.Stamp{Point: record.Logging, Mark: record.MarkOf(e.Proof), At: began, Items: numbers(slices.All(e.Bodies))})
+			m.stamp(record.Stamp{Point: record.Synced, Mark: record.MarkOf(e.Proof), At: began})
 		case core.Log:
 			m.logging[e.Seq] = record.MarkOf(e.Proof)
 			m.stamp(record.Stamp{Point: record.Logging, Mark: m.logging[e.Seq], At: ended, Items: numbers(slices.All(e.Bodies))})

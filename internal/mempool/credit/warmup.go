@@ -11,13 +11,14 @@ import (
 const longestWarmUp = 7 * time.Second
 
 // A warmUp earns a restarted gateway its credit again before it reports ready. The credit lapsed while the gateway was
-// silent, and its savings can't pay for the ticks that a rise takes. So the segments of its recovered log declare the load that it had.
+// silent, and its savings can't pay for the ticks that a rise takes. So its first segments declare the load that it had:
+// those of its recovered log, and then some that repeat saved items.
 //
 // Invariant: each segment of a warm-up is within the relay's savings. So every ledger counts its demand, even one that has restarted too.
 type warmUp struct {
 	demand  float64       // that the last life carried, or 0 if there is no warm-up
 	until   time.Duration // set at the first tick
-	lastRow set.Tick      // in which some of the log was still waiting
+	lastRow set.Tick      // in which some of the log was still waiting, or else that of its first segment
 }
 
 func (w *warmUp) on() bool { return w.demand > 0 }
@@ -51,6 +52,11 @@ func (g *Gate) WarmUp(saved iter.Seq[*set.Segment]) {
 // WarmingUp reports whether the relay would still have to refuse much of its usual load.
 func (g *Gate) WarmingUp() bool { return g.ledger.warmUp.on() }
 
+// WarmUpItems is how many items a segment needs for its declaration to be believed, as far as the savings go. It is 0 with no warm-up.
+func (g *Gate) WarmUpItems() int {
+	return int(min(fresh*g.ledger.warmUp.demand/mostAsked, g.ledger.afforded()))
+}
+
 // warm is for each tick. A warm-up ends when the log has gone out, and has earned enough or all that it can.
 // Until then it also waits while the gate is wary, since a builder that has just restarted needs some ticks to see that the network is calm.
 func (g *Gate) warm(steady time.Duration) {
@@ -60,6 +66,7 @@ func (g *Gate) warm(steady time.Duration) {
 	}
 	if w.until == 0 {
 		w.until = steady + longestWarmUp - max(0, l.cadence.Length()-set.DefaultTick) // it ends only at a tick, and a long one must not make that later
+		w.lastRow = l.now + fresh
 	}
 	for age := range g.asked { // no client may come to a relay that is not ready
 		g.asked[age] = max(g.asked[age], w.demand)

@@ -1,6 +1,7 @@
 // Package custody keeps a relay's own proven segments on its disk, for as long as a batch could take their items.
 //
-// A checkpoint puts those segments under one proof, after which the log needs their items no more (checkpoint.go). A start takes back what the disk
+// A checkpoint puts those segments under one proof, after which the log needs their items no more (checkpoint.go). A busy relay makes one after each fold, in place of its log (lease.go).
+// A start takes back what the disk
 // has (recover.go). Items whose segment the mesh won't carry go into another (salvage.go), or to other nodes if the relay may sign no more (bequest.go).
 //
 // Invariant: no clock takes an item off the disk. It stays until the chain has ended its story, or the longest
@@ -36,6 +37,8 @@ type Relay struct {
 	Refused func(*set.Segment) bool
 	// NotReady says why the relay takes no items, or returns "".
 	NotReady func() string
+	// Busy reports whether the relay would gain by sparing its log.
+	Busy func() bool
 }
 
 // Custody is one relay's.
@@ -59,6 +62,7 @@ type Custody struct {
 
 	checkpoints
 	lapses
+	lease
 	recovery
 }
 
@@ -67,6 +71,7 @@ func New(cfg core.Config, rest Relay, disk core.Recovered) *Custody {
 	return &Custody{
 		cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), mesh: rest.Mesh, outbox: rest.Outbox, status: rest.Status, replicated: rest.Replicated, refused: rest.Refused, notReady: rest.NotReady,
 		will: bequest.NewWill(cfg, rest.Mesh.Emit), sender: resubmit.New(cfg, rest.Mesh.Emit), recovery: recovery{recovering: &disk}, salvaged: map[item.Hash]item.Time{},
+		lease: lease{busy: rest.Busy, earlier: disk.SparesUntil},
 	}
 }
 

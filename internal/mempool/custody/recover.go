@@ -116,14 +116,14 @@ func (c *Custody) recovered(e core.Recovered) {
 	}
 	c.status.Recovered()
 	c.recovering = nil
-	c.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Names: e.Names, Lapsed: e.Lapsed, Spent: e.Spent}
+	c.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Names: e.Names, Lapsed: e.Lapsed, Spent: e.Spent, SparesUntil: e.SparesUntil}
 	c.resumeLapses()
 	for s := range e.Column.Set.Segments() {
 		if c.loseIfVoid(s) {
 			continue
 		}
 		for _, body := range s.Items() {
-			if body.Expiry() >= c.cfg.Genesis.Tick().Start(s.Name().Tick+1) { // or else it is late for that row, and the log has it for another
+			if c.inTimeFor(s, body) {
 				c.status.Accepted(body.ID(), body.Expiry())
 			}
 		}
@@ -150,9 +150,16 @@ func (c *Custody) recovered(e core.Recovered) {
 	c.outbox.Recover(unsaved)
 }
 
-// Returned takes up a segment of this relay's column that this life did not make. The disk should have known its items.
+// inTimeFor reports whether an item is alive in its segment's row. If not, the log has it for another.
+func (c *Custody) inTimeFor(s *set.Segment, body item.Body) bool {
+	return body.Expiry() >= c.cfg.Genesis.Tick().Start(s.Name().Tick+1)
+}
+
+// Returned takes up a segment of this relay's column that this life did not make. The disk should have known its items, unless they were spared.
 func (c *Custody) Returned(s *set.Segment) {
-	if forgotten := c.status.Returned(s); forgotten {
+	if forgotten := c.status.Returned(s); s.Name().Tick <= c.earlier {
+		c.status.Spared(forgotten)
+	} else if len(forgotten) > 0 {
 		c.damage = max(c.damage, 1)
 	}
 }

@@ -30,6 +30,24 @@ func (c *Custody) salvage(s *set.Segment, under proof.Input, picks func(position
 	}
 }
 
+// Repeat lines up so many saved items again, unless others wait, so that a gateway with no log has a segment in which to declare its load.
+// They are the first of the oldest segment, which can overtake nothing.
+func (c *Custody) Repeat(items int) {
+	if items <= 0 || c.recovering != nil || !c.outbox.Empty() {
+		return
+	}
+	for s := range c.saved.Column.Set.Segments() {
+		c.salvage(s, c.saved.Column.Input(), func(_ int, _ item.ID, body item.Body) bool {
+			if body.Expiry() > c.mesh.Time() && s.Term() == c.cfg.Term {
+				items--
+				return items >= 0
+			}
+			return false
+		})
+		return
+	}
+}
+
 // SalvageRivalled is for a notice that may have given the names of this relay's segments to a twin's. Their items have had their credit.
 func (c *Custody) SalvageRivalled(n *chain.Notice) {
 	for _, row := range n.Settlement.Rows() {

@@ -43,6 +43,7 @@ type request struct {
 	undeclared bool      // it has been admitted, and has yet to count as demand
 	awaited    item.ID   // an item that keeps it from its answer: one that is not logged yet, and then one that is not replicated
 	took       bool      // room, and a place in the log
+	spared     uint64    // its Seq, if the log was spared it
 	tookAt     time.Duration
 	answered   bool // or logged, and so out of the intake
 }
@@ -197,12 +198,17 @@ func (in *Ingress) take(q *request) {
 	}
 	seq := in.outbox.Reserve(len(q.ids))
 	in.gate.Holding(in.outbox.Backlog().Unclosed)
-	in.logging[seq] = entry{core.Log{Seq: seq, Bodies: q.Bodies, Proof: q.Proof, Follows: in.outbox.Followed()}, q}
+	e := entry{core.Log{Seq: seq, Bodies: q.Bodies, Proof: q.Proof, Follows: in.outbox.Followed()}, q}
+	if in.spares(q) {
+		in.spare(e)
+		return
+	}
+	in.logging[seq] = e
 	for _, id := range q.ids {
 		in.writing[id] = seq
 	}
 	in.logPace.began(seq, in.mesh.Steady())
-	in.mesh.Emit(in.logging[seq].Log)
+	in.mesh.Emit(e.Log)
 }
 
 func (in *Ingress) beingLogged(id item.ID) bool { return in.writing[id] != 0 }
@@ -249,7 +255,7 @@ func (in *Ingress) enqueue(written entry) {
 			fresh, soonest = append(fresh, id), min(soonest, written.Bodies[i].Expiry())
 		}
 	}
-	in.outbox.Enqueue(written.Log, soonest)
+	in.outbox.Enqueue(written.Log, soonest, written.from.spared != 0)
 	written.from.vetting.Took(fresh)
 }
 
@@ -264,7 +270,7 @@ func (in *Ingress) answerOverdue() {
 		case q.held:
 			in.answer(q, core.ErrCatchingUp)
 		case q.checked:
-			in.answer(q, core.Refuse(core.CodeDisk, "this relay's disk did not sync the item in time; try again, or try another"))
+			in.answer(q, errUnsynced)
 		default:
 			in.answer(q, core.Refuse(core.CodeProverBusy, "this relay could not check the proof in %v; try again, or try another", AnswerWithin))
 		}

@@ -19,6 +19,8 @@ const (
 	lookEvery = 125 * time.Millisecond
 	// replicateWithin is the most that a logged item needs in a healthy network: up to a tick until its segment closes, and the rest for the builders and their vouchers.
 	replicateWithin set.Ticks = 2.5
+	// growingPart is the slack for that in a leap: see tooLate.
+	growingPart = 8
 	// maxRepeats bounds the submissions that wait for vouchers and took no room.
 	maxRepeats = 256
 )
@@ -44,7 +46,9 @@ func (p *peak) note(length, now time.Duration) { *p = peak{max(length, p.read(no
 
 // taken is for a submission whose items the relay has on its disk, or knows to be included.
 func (in *Ingress) taken(q *request) {
-	in.withdraw(q)
+	if in.withdraw(q); in.awaitsDisk(q) {
+		return
+	}
 	stories, _ := in.receipts(q)
 	in.mesh.Emit(core.Taken{Request: q.Request, Stories: stories, Repeat: !q.took})
 	switch {
@@ -77,9 +81,14 @@ func (in *Ingress) holdTime() time.Duration {
 
 // tooLate reports whether a request for replicated has less time left than vouchers have lately taken.
 // It would probably end unconfirmed, and have the room of one that could succeed.
+// While items wait for credit to rise, each segment is larger than those that were timed, and takes longer.
 func (in *Ingress) tooLate(q *request) bool {
 	now := in.mesh.Steady()
-	return q.Ack != core.AckLogged && now+in.slowest.read(now) > q.came+in.holdTime()
+	takes := in.slowest.read(now)
+	if q.obstacle == core.CodeNoCredit {
+		takes += takes / growingPart
+	}
+	return q.Ack != core.AckLogged && now+takes > q.came+in.holdTime()
 }
 
 // Confirm answers the clients whose items are replicated, or whose time is up. A story that is
@@ -111,10 +120,14 @@ func (in *Ingress) lookAgainFor(q *request) {
 
 // Awaits reports whether a client waits to hear that an item which passes a test is replicated.
 func (in *Ingress) Awaits(passes func(item.ID) bool) bool {
-	return slices.ContainsFunc(in.confirming, func(q *request) bool { return passes(q.awaited) })
+	return in.anyWaits(func(q *request) bool { return passes(q.awaited) })
 }
 
 // AwaitsFirst is Awaits for the submissions that the relay logged, and not their repeats.
 func (in *Ingress) AwaitsFirst(passes func(item.ID) bool) bool {
-	return slices.ContainsFunc(in.confirming, func(q *request) bool { return q.took && passes(q.awaited) })
+	return in.anyWaits(func(q *request) bool { return q.took && passes(q.awaited) })
+}
+
+func (in *Ingress) anyWaits(passes func(*request) bool) bool {
+	return slices.ContainsFunc(in.confirming, passes) || slices.ContainsFunc(in.unsaved, passes)
 }

@@ -16,9 +16,9 @@ const ShortLog = 32
 //
 // Invariant: each stays in the log until the chain has ended its story, or the longest lifetime has passed on the steady clock.
 type aside struct {
-	early    []run             // would outlive this tick's row: they were accepted by a clock that has since been set back
-	late     []lateRun         // records with items that had expired when they were taken from the log, or are long before their rows, with their own proofs
-	relogged map[uint64]uint64 // by the Seq of a late item's new record, until that is synced: the Seq of its old one
+	early  []run     // would outlive this tick's row: they were accepted by a clock that has since been set back
+	late   []lateRun // records with items that had expired when they were taken from the log, or are long before their rows, with their own proofs
+	writes writes
 }
 
 // A lateRun waits until the clock shows an item with some expiry to be alive.
@@ -42,6 +42,7 @@ func (o *Outbox) TendAside() {
 	o.late = slices.DeleteFunc(o.late, func(w lateRun) bool { return o.letsGo(w.run) || o.retryLate(w) })
 	o.early = slices.DeleteFunc(o.early, func(w run) bool { return o.letsGo(w) || o.parks(w) })
 	o.relog()
+	o.dropSaved()
 }
 
 // LetGo is for the items of a segment that has lapsed for the longest lifetime. Those that came late from the log go with it.
@@ -107,29 +108,30 @@ func (o *Outbox) retryLate(w lateRun) bool {
 
 // relog writes the late items again once twice as many others have come after them, since the log shrinks only from its start.
 func (o *Outbox) relog() {
-	if len(o.relogged) > 0 {
+	if len(o.writes.relogged) > 0 {
 		return
 	}
-	o.relogged = nil
+	o.writes.relogged = nil
 	next := o.nextSeq
 	for _, w := range o.late {
 		if next-w.seqs[0] > uint64(ShortLog+3*len(o.late)) {
-			if o.relogged == nil {
-				o.relogged = make(map[uint64]uint64)
+			if o.writes.relogged == nil {
+				o.writes.relogged = make(map[uint64]uint64)
 			}
-			o.relogged[o.nextSeq] = w.seqs[0]
+			o.writes.relogged[o.nextSeq] = w.seqs[0]
 			o.mesh.Emit(core.Log{Seq: o.nextSeq, Bodies: w.bodies, Proof: w.Proof, Follows: o.Followed()})
-			if o.nextSeq++; len(o.relogged) == ShortLog { // a few in each tick, so that no client waits behind them
+			if o.nextSeq++; len(o.writes.relogged) == ShortLog { // a few in each tick, so that no client waits behind them
 				return
 			}
 		}
 	}
 }
 
-// tookRelogged ends one of relog's writes.
+// tookRelogged ends one of the outbox's own writes.
 func (o *Outbox) tookRelogged(e core.Logged) {
-	old, ours := o.relogged[e.Seq]
-	delete(o.relogged, e.Seq)
+	o.loggedSpared(e)
+	old, ours := o.writes.relogged[e.Seq]
+	delete(o.writes.relogged, e.Seq)
 	if i := slices.IndexFunc(o.late, func(w lateRun) bool { return ours && w.seqs[0] == old }); i >= 0 && e.Err == nil {
 		o.late[i].seqs[0] = e.Seq
 	}

@@ -143,6 +143,23 @@ func TestACheckpointReplacesTheItemsBeforeIt(t *testing.T) {
 	}
 }
 
+func TestALeaseAndARelaysOwnLargeBundleComeBack(t *testing.T) {
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	logItems(t, l, 3, 3)
+	late, leased := entry(2), checkpointThrough(1)
+	for nonce := range item.MaxBundle {
+		late.Bodies = append(late.Bodies, network.Body(10+nonce))
+	}
+	leased.SparesUntil = fixture.Tick + 12
+	if err := errors.Join(await(func(done func(error)) { l.Append(late, done) }), logCheckpoint(l, leased, fixture.Now)); err != nil {
+		t.Fatal(err)
+	}
+	if _, got := reopen(t, l, disk); !reflect.DeepEqual(got, core.Recovered{Checkpoint: leased, Items: []core.Log{late, entry(3)}}) {
+		t.Errorf("it found %v, a lease until %d, and %d damaged places", seqs(got), got.SparesUntil, got.Damage)
+	}
+}
+
 func TestStoriesAloneOutliveAPowerCutAndLeaveTheRestAsItWas(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l, _ := open(t, disk)

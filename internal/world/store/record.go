@@ -55,7 +55,7 @@ func decodeItem(payload []byte) (core.Log, error) {
 	}
 	if ahead := r; ahead.Uint() == bundleMark {
 		r.Uint()
-		if items = r.Count("items", item.MaxBundle, item.HeaderSize); items < 2 {
+		if items = r.Count("items", len(payload), item.HeaderSize); items < 2 { // a relay's own bundle may be larger than a client's
 			r.Failf("a bundle has %d items", items)
 		}
 	}
@@ -82,14 +82,17 @@ func encodeCheckpoint(network item.Network, c core.Checkpoint) []byte {
 	if len(segments) > 0 {
 		w.Proof(c.Column.Proof)
 	}
-	if c.Spent > 0 && c.Lapsed == nil {
+	if (c.Spent > 0 || c.SparesUntil > 0) && c.Lapsed == nil {
 		c.Lapsed = make([]time.Duration, len(segments))
 	}
 	for _, lapsed := range c.Lapsed {
 		w.Uint(uint64(min(lapsed, item.MaxLifetime).Milliseconds()))
 	}
-	if c.Spent > 0 {
+	if c.Spent > 0 || c.SparesUntil > 0 {
 		w.Int(-int64(c.Spent))
+	}
+	if c.SparesUntil > 0 {
+		w.Int(int64(c.SparesUntil))
 	}
 	return w.Buffer()
 }
@@ -120,6 +123,9 @@ func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, 
 		if c.Spent = int(max(0, -r.Int())); !slices.ContainsFunc(c.Lapsed, func(d time.Duration) bool { return d > 0 }) {
 			c.Lapsed = nil
 		}
+	}
+	if r.More() {
+		c.SparesUntil = set.Tick(r.Int())
 	}
 	if err := r.Finish(); err != nil {
 		return item.Network{}, core.Checkpoint{}, err
