@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,7 +78,7 @@ func (t *tally) note(err error, took time.Duration) {
 	case problem != nil:
 		t.codes[problem.Code] += *size
 	default:
-		t.codes["unanswered"] += *size
+		t.codes["unanswered:"+err.Error()[strings.LastIndex(err.Error(), ":")+1:]] += *size
 	}
 }
 
