@@ -204,8 +204,12 @@ func TestNoFailedWriteOfATableCostsAStory(t *testing.T) {
 		}))
 		writes.Store(0)
 		for round := range 4 {
-			if playRound(l, round) != nil && playRound(l, round) != nil {
-				t.Fatalf("write %d failed, and round %d twice", failing, round)
+			err := playRound(l, round)
+			if err != nil {
+				err = playRound(l, round)
+			}
+			if err != nil {
+				t.Fatalf("write %d failed, and round %d twice: %v", failing, round, err)
 			}
 			awaitTable(l)
 		}
