@@ -205,13 +205,7 @@ func (n *node) takeBackBatches(height uint64) error {
 // nextLife returns the options for it. Clients wait at the same socket meanwhile, and a relay that was handing on goes on with that.
 func (n *node) nextLife(clients net.Listener) *Options {
 	next := n.opts
-	next.API, next.APIListener = clients.Addr().String(), nil
-	if socket, ok := clients.(*net.TCPListener); ok {
-		if file, err := socket.File(); err == nil { // or else it listens afresh
-			next.APIListener, _ = net.FileListener(file)
-			_ = file.Close()
-		}
-	}
+	next.API, next.APIListener = clients.Addr().String(), duplicate(clients) // or else it listens afresh
 	if n.handingOn.Load() {
 		again := make(chan os.Signal, 1)
 		again <- os.Interrupt

@@ -2,13 +2,16 @@ package node
 
 import (
 	"context"
+	"net"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -25,13 +28,53 @@ func (n *node) serveWaiting(ctx context.Context) (stop func()) {
 		n.log.Warn("cannot listen for clients", "err", err)
 		return nil
 	}
-	cfg := n.apiSettings(waiting{}, prometheus.NewRegistry())
-	cfg.Roster = rosterAPI{n.roster, n}
+	return n.serveRefusals(ctx, clients, errWaiting)
+}
+
+// slowOpening is longer than a sound disk needs. Until then clients wait at the socket.
+const slowOpening = 500 * time.Millisecond
+
+// serveOpening answers for a node that is slow to read its folder, until stop is called. The listener stays open.
+func (n *node) serveOpening(ctx context.Context, clients net.Listener) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if !wait.For(ctx, slowOpening) {
+			return
+		}
+		if lent := duplicate(clients); lent != nil {
+			defer n.serveRefusals(ctx, lent, errOpening)()
+			<-ctx.Done()
+		}
+	})
+	return func() {
+		cancel()
+		serving.Wait()
+	}
+}
+
+// duplicate returns another listener on the same socket, or nil.
+func duplicate(clients net.Listener) (again net.Listener) {
+	if socket, ok := clients.(*net.TCPListener); ok {
+		if file, err := socket.File(); err == nil {
+			again, _ = net.FileListener(file)
+			_ = file.Close()
+		}
+	}
+	return again
+}
+
+// serveRefusals answers /livez, and refuses what needs the machine.
+func (n *node) serveRefusals(ctx context.Context, clients net.Listener, why *core.Refusal) (stop func()) {
+	cfg := n.apiSettings(waiting{why}, prometheus.NewRegistry())
+	if n.roster != nil {
+		cfg.Roster = rosterAPI{n.roster, n}
+	}
 	if n.opts.Role != "builder" {
-		cfg.Relay = waiting{}
+		cfg.Relay = waiting{why}
 	}
 	if n.opts.Role != "relay" {
-		cfg.NoBuilderYet = errWaiting
+		cfg.NoBuilderYet = why
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var serving sync.WaitGroup
@@ -43,20 +86,23 @@ func (n *node) serveWaiting(ctx context.Context) (stop func()) {
 }
 
 // waiting is an api.Node and an api.Relay that refuses everything.
-type waiting struct{}
+type waiting struct{ why error }
 
-var errWaiting = core.Refuse(core.CodeNotReady, "it is waiting to be admitted to the roster")
+var (
+	errWaiting = core.Refuse(core.CodeNotReady, "it is waiting to be admitted to the roster")
+	errOpening = core.Refuse(core.CodeNotReady, "it is reading its disk")
+)
 
-func (waiting) Status(context.Context) (core.Status, error)                       { return core.Status{}, errWaiting }
-func (waiting) Story(context.Context, item.ID) (core.Story, error)                { return core.Story{}, errWaiting }
-func (waiting) Segment(context.Context, set.Name) (*set.Segment, error)           { return nil, errWaiting }
-func (waiting) Screen(context.Context, fair.Source, item.Time, []item.Body) error { return errWaiting }
-func (waiting) ScreenUnseen(context.Context, fair.Source, int) error              { return errWaiting }
-func (waiting) Submit(context.Context, core.Submitted, func()) (core.Answer, error) {
-	return core.Answer{}, errWaiting
+func (w waiting) Status(context.Context) (core.Status, error)                       { return core.Status{}, w.why }
+func (w waiting) Story(context.Context, item.ID) (core.Story, error)                { return core.Story{}, w.why }
+func (w waiting) Segment(context.Context, set.Name) (*set.Segment, error)           { return nil, w.why }
+func (w waiting) Screen(context.Context, fair.Source, item.Time, []item.Body) error { return w.why }
+func (w waiting) ScreenUnseen(context.Context, fair.Source, int) error              { return w.why }
+func (w waiting) Submit(context.Context, core.Submitted, func()) (core.Answer, error) {
+	return core.Answer{}, w.why
 }
 
-func (waiting) Fates(context.Context, fair.Source, []chain.Question) ([]chain.Fate, error) {
-	return nil, errWaiting
+func (w waiting) Fates(context.Context, fair.Source, []chain.Question) ([]chain.Fate, error) {
+	return nil, w.why
 }
-func (waiting) Evidence(context.Context, item.ID) ([]byte, error) { return nil, errWaiting }
+func (w waiting) Evidence(context.Context, item.ID) ([]byte, error) { return nil, w.why }
