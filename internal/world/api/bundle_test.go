@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -33,6 +34,13 @@ func TestABundleIsAnsweredWithEachItemsStoryInOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A gateway sends thousands of these in one moment.
+func TestASmallBundlesAnswerNeedsNoRoomAmongTheDownloads(t *testing.T) {
+	r := newRig(t, func(s *Server) { s.downloads = edge.NewPool(1) })
+	bodies, _ := newBundle(2)
+	must(r.client.SubmitBundle(t.Context(), bodies, proofOf(bodies[1])))(t)
 }
 
 func TestAMisshapenBundleNeverReachesTheRelay(t *testing.T) {

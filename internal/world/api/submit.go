@@ -51,6 +51,9 @@ func (s *Server) postBundle(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	answer, _ := jsonLine(storyList{stories}) // plain data, which always encodes
+	if len(answer) <= bufferBytes {           // a gateway sends thousands at once, which would crowd each other out of the downloads
+		return writeJSON(w, storyList{stories})
+	}
 	s.download(w, r, "application/json", payload{data: answer})
 	return nil
 }
