@@ -77,8 +77,12 @@ func (b *bareClient) exchange(c bareConn, bodies []item.Body, ack client.Ack) (*
 	for _, body := range bodies {
 		items.Write(body)
 	}
-	head := fmt.Appendf(nil, "POST /v1/bundles?items=%d&ack=%s&sent=%d HTTP/1.1\r\nHost: relay\r\nContent-Length: %d\r\n\r\n",
-		len(bodies), ack, time.Now().UnixMilli(), items.Len()+proof.Size)
+	path := "/v1/items?"
+	if len(bodies) > 1 {
+		path = fmt.Sprintf("/v1/bundles?items=%d&", len(bodies))
+	}
+	head := fmt.Appendf(nil, "POST %sack=%s&sent=%d HTTP/1.1\r\nHost: relay\r\nContent-Length: %d\r\n\r\n",
+		path, ack, time.Now().UnixMilli(), items.Len()+proof.Size)
 	_ = c.SetDeadline(time.Now().Add(patience))
 	_, _ = (&net.Buffers{head, items.Bytes(), b.forger.Into(*space).VouchAll(item.IDs(bodies))}).WriteTo(c.Conn) // a refusal may be there all the same
 	b.spaces.Put(space)
