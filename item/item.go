@@ -202,6 +202,9 @@ func (b Body) Expiry() Time { return Time(binary.BigEndian.Uint64(b[atExpiry:]))
 // Sender reads the field of that name.
 func (b Body) Sender() Hash { return Hash(b[atSender:]) }
 
+// Target returns the recipient, or the blob's root.
+func (b Body) Target() Hash { return Hash(b[atTarget:]) }
+
 // Nonce reads the field of that name.
 func (b Body) Nonce() uint64 { return binary.BigEndian.Uint64(b[atNonce:]) }
 

@@ -10,9 +10,9 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// leafIDs are hashed together. That is 8 KiB: enough for BLAKE3's vector code,
+// LeafIDs are hashed together. That is 8 KiB: enough for BLAKE3's vector code,
 // and little beside the commit that every opening comes with.
-const leafIDs = 256
+const LeafIDs = 256
 
 // Certificate returns the head and its commit: all that shows a client that a quorum committed a batch.
 func (n *Notice) Certificate() []byte {
@@ -51,7 +51,7 @@ func IncludedIn(b *batch.Batch) *Included {
 	for id := range b.Items() {
 		ids = append(ids, id[:]...)
 	}
-	leaves := slices.Collect(slices.Chunk(ids, leafIDs*hashBytes))
+	leaves := slices.Collect(slices.Chunk(ids, LeafIDs*hashBytes))
 	return &Included{leaves, newTree(depthFor(len(leaves)), leaves)}
 }
 
@@ -65,7 +65,28 @@ func (in *Included) Evidence(certificate []byte, id item.ID) ([]byte, bool) {
 	if !ok {
 		return nil, false
 	}
-	return opened{position, in.leaves[position/leafIDs], in.tree.path(position / leafIDs)}.evidence(certificate, id), true
+	return opened{position, in.leaves[position/LeafIDs], in.tree.path(position / LeafIDs)}.evidence(certificate, id), true
+}
+
+// Branches is an Included without its IDs, and a hundredth of its size.
+type Branches struct{ tree tree }
+
+// Branches keeps none of the IDs in memory.
+func (in *Included) Branches() Branches { return Branches{in.tree} }
+
+// Bytes is what they take.
+func (b Branches) Bytes() int { return len(b.tree) * hashBytes }
+
+// Evidence is Included.Evidence for a caller that has the IDs of the item's leaf. It returns false unless they are those under the certificate's head.
+func (b Branches) Evidence(certificate []byte, leaf int, ids []item.ID, id item.ID) ([]byte, bool) {
+	o := opened{position: leaf*LeafIDs + slices.Index(ids, id), leaf: make([]byte, 0, hashBytes*len(ids)), path: b.tree.path(leaf)}
+	for i := range ids {
+		o.leaf = append(o.leaf, ids[i][:]...)
+	}
+	if n, err := ParseCertificate(certificate); err != nil || o.position < leaf*LeafIDs || Climb(leaf, o.leaf, o.path) != n.Head.Included {
+		return nil, false
+	}
+	return o.evidence(certificate, id), true
 }
 
 // Evidence is Included.Evidence for one of the bodies.
@@ -88,7 +109,7 @@ func (in *Included) position(id item.ID) (int, bool) {
 	for i, leaf := range in.leaves {
 		for at := 0; at < len(leaf); at += hashBytes {
 			if item.ID(leaf[at:]) == id {
-				return i*leafIDs + at/hashBytes, true
+				return i*LeafIDs + at/hashBytes, true
 			}
 		}
 	}
@@ -97,11 +118,11 @@ func (in *Included) position(id item.ID) (int, bool) {
 
 // writeOpening leaves out a leaf whose index is that of the opening before, and returns its own.
 func (in *Included) writeOpening(w *codec.Writer, position, before int) (index int) {
-	if w.Count(position); position/leafIDs != before {
-		w.Bytes(in.leaves[position/leafIDs])
-		w.Bytes(in.tree.path(position / leafIDs))
+	if w.Count(position); position/LeafIDs != before {
+		w.Bytes(in.leaves[position/LeafIDs])
+		w.Bytes(in.tree.path(position / LeafIDs))
 	}
-	return position / leafIDs
+	return position / LeafIDs
 }
 
 // opened is an item's position, with its leaf and the path from that; or the zero value.
@@ -114,11 +135,11 @@ type opened struct {
 func readOpening(r *codec.Reader, head Head, id item.ID, o opened) opened {
 	items, under := int(head.Items), true
 	position := r.Index("position", items)
-	if index, leaves := position/leafIDs, (items+leafIDs-1)/leafIDs; o.leaf == nil || o.position/leafIDs != index {
-		o.leaf, o.path = r.Bytes(hashBytes*min(leafIDs, items-index*leafIDs)), r.Bytes(hashBytes*depthFor(leaves))
+	if index, leaves := position/LeafIDs, (items+LeafIDs-1)/LeafIDs; o.leaf == nil || o.position/LeafIDs != index {
+		o.leaf, o.path = r.Bytes(hashBytes*min(LeafIDs, items-index*LeafIDs)), r.Bytes(hashBytes*depthFor(leaves))
 		under = r.OK() && Climb(index, o.leaf, o.path) == head.Included
 	}
-	if o.position = position; r.OK() && (!under || item.ID(o.leaf[position%leafIDs*hashBytes:]) != id) {
+	if o.position = position; r.OK() && (!under || item.ID(o.leaf[position%LeafIDs*hashBytes:]) != id) {
 		r.Failf("item %v is not under the head of batch %d", id, head.Height)
 	}
 	return o

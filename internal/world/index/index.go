@@ -47,6 +47,8 @@ type Index struct {
 	Recent func(height uint64) *batch.Batch
 	// Withheld, if set, says why nothing of a stored batch may be shown, or returns nil.
 	Withheld func(height uint64) error
+	// Indexed, if set, is shown each batch as that is indexed. It must not keep the batch.
+	Indexed func(*batch.Batch)
 
 	batches *store.Batches
 	disk    vfs.FS
@@ -255,6 +257,9 @@ func (x *Index) add(db *database, height uint64) error {
 	}
 	if again, err := x.identify(height); unread != nil || err != nil || again != id { // it was replaced meanwhile
 		return errBehind
+	}
+	if x.Indexed != nil {
+		x.Indexed(b)
 	}
 	defer x.view.Store(nil)
 	return db.add(&mark{height: height, identity: id, checked: true, placedAt: placedAt}, b)

@@ -28,7 +28,7 @@ func (f Field) of(id item.ID, body item.Body) item.Hash {
 	case Sender:
 		return body.Sender()
 	case Target:
-		return body.Decode().Target
+		return body.Target()
 	}
 	return id
 }
