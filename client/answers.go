@@ -110,7 +110,7 @@ type Batch struct {
 // list what still matters of them.
 type Gap struct {
 	// Reason is "slow" if the builder no longer has the events after the cursor,
-	// and "restart" if the cursor comes from another builder, or an earlier run of this one. It may also be GapInBatches or GapInItems.
+	// and "restart" if the cursor comes from another builder, or an earlier run of this one. It may also be GapInBatches, GapInItems or GapInEndings.
 	Reason string `json:"reason"`
 	// Missed counts the skipped events. After a restart it is unknown, and 0.
 	Missed uint64 `json:"missed"`
@@ -121,6 +121,9 @@ const GapInBatches = "batches"
 
 // GapInItems is the reason for a Gap before a batch with items that the builder has not announced, which are now only in that batch. Missed counts their segments.
 const GapInItems = "items"
+
+// GapInEndings is the reason for a Gap in place of some of one batch's [Endings]. Ask for the fates of the items that you still wait for.
+const GapInEndings = "endings"
 
 // A BatchPage is part of the list of a builder's batches, lowest first.
 type BatchPage struct {

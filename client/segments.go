@@ -27,7 +27,7 @@ type Listed struct {
 // StreamSegments gives a builder's pool as Segments, then Listed, and then the events of [Node.Stream] with Segments in place of Covered.
 // It has an Alive event in every tick, and can't be resumed.
 func (n *Node) StreamSegments(ctx context.Context) (*Stream, error) {
-	resp, err := n.watch(ctx, "/v1/stream/segments")
+	resp, err := n.watch(ctx, "/v1/stream/segments", nil)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -42,6 +43,8 @@ type Event struct {
 	Decided *Batch
 	Batch   *Batch
 	Gap     *Gap
+	// Included and Expired come only if [Filter.Events] names them.
+	Included, Expired *Endings
 	// Alive comes only with [Filter.Heartbeats], or from [Node.StreamSegments].
 	Alive bool
 	// Segments and Listed come only from [Node.StreamSegments].
@@ -60,7 +63,7 @@ type Stream struct {
 // ends with ctx, so the Node's HTTP client must not have a Timeout, or when the builder has been silent for 15 s.
 // A builder that is not ready, and covers nothing, ends its streams and refuses new ones.
 func (n *Node) Stream(ctx context.Context, cursor string) (*Stream, error) {
-	resp, err := n.watch(ctx, "/v1/stream?cursor="+url.QueryEscape(cursor))
+	resp, err := n.watch(ctx, "/v1/stream?cursor="+url.QueryEscape(cursor), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -68,17 +71,30 @@ func (n *Node) Stream(ctx context.Context, cursor string) (*Stream, error) {
 }
 
 // watch gets an answer that has no end, and fails it when the node falls silent.
-func (n *Node) watch(ctx context.Context, path string) (*http.Response, error) {
+// With a form, that is posted.
+func (n *Node) watch(ctx context.Context, path string, form url.Values) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	silence := time.AfterFunc(maxSilence, func() { cancel(errSilence) })
 	defer silence.Stop()
-	resp, err := n.get(ctx, path)
+	resp, err := n.getOrPost(ctx, path, form)
 	if err != nil {
 		cancel(nil)
 		return nil, err
 	}
 	resp.Body = watched{resp.Body, silence, cancel}
 	return resp, nil
+}
+
+func (n *Node) getOrPost(ctx context.Context, path string, form url.Values) (*http.Response, error) {
+	if form == nil {
+		return n.get(ctx, path)
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, n.base+path, strings.NewReader(form.Encode()))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	return n.do(req)
 }
 
 // watched counts as silence only the time that its reader waits.

@@ -26,31 +26,65 @@ type Bodies struct {
 	Items []item.Body
 }
 
+// Endings are items whose ending is final. They come before the Batch of their height, and again if the stream breaks before that.
+type Endings struct {
+	// Height is that of the batch that includes them, or else of the one that shows that they never will be.
+	Height uint64
+	Items  []item.Body
+}
+
+// The events that a subscriber can choose among. Gaps come in any case.
+const (
+	EventBodies   = "bodies"
+	EventDecided  = "decided"
+	EventBatch    = "batch"
+	EventIncluded = "included"
+	EventExpired  = "expired" // only of items that the node has announced
+)
+
+// MaxFilterAccounts is the most that a filter may list.
+const MaxFilterAccounts = 100_000
+
 // A Filter picks the items that meet all of its conditions. The zero value picks every item.
 type Filter struct {
-	// Senders and Recipients may list about a hundred accounts between them.
+	// Senders and Recipients may list MaxFilterAccounts between them.
 	Senders, Recipients []item.Hash
 	Kind                item.Kind
 	MinFee              uint64
 	PayloadPrefix       []byte
+	// Events are those that are wanted. By default they are EventBodies, EventDecided and EventBatch.
+	Events []string
 	// Heartbeats adds an Alive event as soon as a stream is open, and every 5 s. List the pool after the first, and no item falls between the two.
 	Heartbeats bool
 }
 
-// sureAccounts fit in a request. A longer one may be turned down before any builder reads it, and so with no Problem.
+// sureAccounts fit in a URL. More are posted, and a proxy may then turn the request down before any builder reads it, and so with no Problem.
 const sureAccounts = 100
 
-func (f Filter) query(cursor string) string {
-	query := url.Values{"cursor": {cursor}, "min_fee": {fmt.Sprint(f.MinFee)}, "payload_prefix": {hex.EncodeToString(f.PayloadPrefix)}}
+// request returns a form only if the accounts don't fit in the query.
+func (f Filter) request(cursor string) (query, form url.Values) {
+	query = url.Values{"cursor": {cursor}, "min_fee": {fmt.Sprint(f.MinFee)}, "payload_prefix": {hex.EncodeToString(f.PayloadPrefix)}}
 	if f.Kind != 0 {
 		query.Set("kind", fmt.Sprint(f.Kind))
 	}
+	if len(f.Events) > 0 {
+		query.Set("events", strings.Join(f.Events, ","))
+	}
+	lists := query
+	if len(f.Senders)+len(f.Recipients) > sureAccounts {
+		form = url.Values{}
+		lists = form
+	}
 	for name, accounts := range map[string][]item.Hash{"sender": f.Senders, "recipient": f.Recipients} {
-		for _, account := range accounts {
-			query.Set(name, strings.TrimPrefix(query.Get(name)+","+account.String(), ","))
+		texts := make([]string, len(accounts))
+		for i, account := range accounts {
+			texts[i] = account.String()
+		}
+		if len(texts) > 0 {
+			lists.Set(name, strings.Join(texts, ","))
 		}
 	}
-	return query.Encode()
+	return query, form
 }
 
 // Subscribe yields the body of each item that passes a filter as a builder covers it, and the builder's batches, until ctx ends.
@@ -94,7 +128,8 @@ func Subscribe(ctx context.Context, filter Filter, cursor string, builders ...*N
 
 // StreamBodies is [Node.Stream] with Bodies in place of Covered. The two take each other's cursors.
 func (n *Node) StreamBodies(ctx context.Context, filter Filter, cursor string) (*Stream, error) {
-	resp, err := n.watch(ctx, "/v1/stream/bodies?"+filter.query(cursor))
+	query, form := filter.request(cursor)
+	resp, err := n.watch(ctx, "/v1/stream/bodies?"+query.Encode(), form)
 	if err != nil {
 		return nil, err
 	}
@@ -140,12 +175,21 @@ func readFrame(r io.Reader) (Event, error) {
 		*text, data = string(data[1:end]), data[end:]
 	}
 	var err error
-	if event.Alive = name == "alive"; name == "bodies" {
+	switch name {
+	case "alive":
+		event.Alive = true
+	case EventBodies:
 		event.Bodies, err = bodiesOf(data)
-	} else if name == "segments" {
+	case EventIncluded:
+		event.Included, err = endingsOf(data)
+	case EventExpired:
+		event.Expired, err = endingsOf(data)
+	case "segments":
 		event.Segments, err = segmentsOf(data)
-	} else if payload := event.allocate(name); payload != nil {
-		err = json.Unmarshal(data, payload)
+	default:
+		if payload := event.allocate(name); payload != nil {
+			err = json.Unmarshal(data, payload)
+		}
 	}
 	if err != nil {
 		return Event{}, fmt.Errorf("stream event %s: %w", event.Cursor, err)
@@ -159,6 +203,14 @@ func cutNumber(data []byte) (_ uint64, rest []byte, ok bool) {
 		return 0, nil, false
 	}
 	return binary.BigEndian.Uint64(data), data[8:], true
+}
+
+func endingsOf(data []byte) (*Endings, error) {
+	b, err := bodiesOf(data)
+	if err != nil {
+		return nil, err
+	}
+	return &Endings{uint64(b.At), b.Items}, nil
 }
 
 func bodiesOf(data []byte) (*Bodies, error) {

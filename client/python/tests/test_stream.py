@@ -1,8 +1,9 @@
 import struct
 from itertools import islice
+from urllib.parse import parse_qsl
 
 import pytest
-from tidewater import Batch, Bodies, Body, Filter, Gap, Kind, Problem, subscribe
+from tidewater import Batch, Bodies, Body, Endings, Filter, Gap, Kind, Problem, subscribe
 
 BODY = struct.pack(">B8xQ32sQQ32sQH", 2, 99, b"\1" * 32, 2**64 - 1, 3, b"\2" * 32, 250, 300) + b"p" * 300
 
@@ -45,3 +46,11 @@ def test_a_long_filter_that_no_builder_takes_is_an_error(says):
 
 def test_it_tells_on_request_that_the_stream_is_open(says):
     assert next(subscribe(says((200, frame("alive", "a-0"))).url, heartbeats=True)).cursor == "a-0"
+
+
+def test_a_long_filter_is_posted_and_endings_come_on_request(says):
+    node = says((200, frame("included", "a-0", struct.pack(">Q", 5) + BODY) + frame("expired", "a-0", struct.pack(">Q", 5) + BODY * 2)))
+    events = list(islice(subscribe(node.url, Filter(recipients=["ab" * 32] * 200, events=["included", "expired"])), 2))
+    assert events == [Endings("a-0", "included", 5, [BODY]), Endings("a-0", "expired", 5, [BODY] * 2)]
+    assert node.requests[0].query == {"events": "included,expired"}
+    assert parse_qsl(node.requests[0].body.decode()) == [("recipient", ",".join(["ab" * 32] * 200))]

@@ -9,6 +9,7 @@ from .answers import (
     Alive,
     Batch,
     Bodies,
+    Endings,
     Event,
     Fate,
     Fees,
@@ -37,7 +38,7 @@ from .stream import subscribe
 from .wallet import OutOfOrder, Stopped, Wallet
 
 __all__ = [
-    "Ack", "Alive", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Event", "Fate", "Fees", "Filter", "Forgotten", "Gap", "Issue", "Kind",
-    "NameTaken", "NoAnswer", "Node", "NotAccepted", "NotPaid", "OutOfOrder", "Payment", "PoolItem", "Problem", "Prover", "ProverError", "Question",
-    "Record", "ServiceProver", "Stopped", "Story", "TidewaterError", "Undecided", "Unreachable", "Wallet", "subscribe",
+    "Ack", "Alive", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Endings", "Event", "Fate", "Fees", "Filter", "Forgotten", "Gap", "Issue",
+    "Kind", "NameTaken", "NoAnswer", "Node", "NotAccepted", "NotPaid", "OutOfOrder", "Payment", "PoolItem", "Problem", "Prover", "ProverError",
+    "Question", "Record", "ServiceProver", "Stopped", "Story", "TidewaterError", "Undecided", "Unreachable", "Wallet", "subscribe",
 ]  # fmt: skip

@@ -88,6 +88,16 @@ class Bodies:
 
 
 @dataclass(frozen=True, slots=True)
+class Endings:
+    """Items that the batch at `height` includes, or shows to have expired. Both are final. They come only if `Filter.events` names them."""
+
+    cursor: str
+    state: Literal["included", "expired"]
+    height: int
+    items: list[Body]
+
+
+@dataclass(frozen=True, slots=True)
 class Batch:
     """A batch, whose items have left the pool. With a chain it comes twice: when it is decided, and when it is final."""
 
@@ -103,7 +113,7 @@ class Gap:
     """The stream skips events here. `Node.pool` lists the missed items that are still pending, and the batches have the rest."""
 
     cursor: str
-    reason: Literal["slow", "restart", "batches", "items"]
+    reason: Literal["slow", "restart", "batches", "items", "endings"]
     missed: int
 
 
@@ -114,4 +124,4 @@ class Alive:
     cursor: str
 
 
-Event = Bodies | Batch | Gap | Alive
+Event = Bodies | Endings | Batch | Gap | Alive

@@ -25,13 +25,15 @@ MAX_ANSWER_BYTES = 1 << 30  # above a batch of every item that a builder can hol
 
 @dataclass(frozen=True, kw_only=True)
 class Filter:
-    """Picks the items that meet all of its conditions. It may list about a hundred accounts."""
+    """Picks the items that meet all of its conditions. It may list 100,000 accounts."""
 
     senders: Sequence[str] = ()
     recipients: Sequence[str] = ()
     kind: Kind | None = None
     min_fee: int = 0
     payload_prefix: bytes = b""
+    events: Sequence[Literal["bodies", "decided", "batch", "included", "expired"]] = ()
+    """Those that are wanted, beside gaps. By default they are the first three."""
 
     def query(self) -> Json:
         return {
@@ -40,6 +42,7 @@ class Filter:
             "kind": self.kind and int(self.kind),
             "min_fee": self.min_fee,
             "payload_prefix": self.payload_prefix.hex(),
+            "events": ",".join(self.events),
         }
 
 

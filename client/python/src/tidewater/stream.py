@@ -4,10 +4,11 @@ import json
 import logging
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal
 
 import httpx
 
-from .answers import Alive, Batch, Bodies, Event, Gap
+from .answers import Alive, Batch, Bodies, Endings, Event, Gap
 from .errors import NoAnswer, Problem
 from .items import cut
 from .node import Filter, Node, nodes_of
@@ -15,7 +16,7 @@ from .node import Filter, Node, nodes_of
 FRAMES_TYPE = "application/vnd.tidewater.frames"
 MAX_FRAME_BYTES = 64 << 20  # a builder's are a few MiB at most
 RECONNECT_S = 0.25
-SURE_ACCOUNTS = 100  # fit in a request. A longer one may be turned down before any builder reads it, and so with no Problem
+SURE_ACCOUNTS = 100  # fit in a URL. More are posted, which a proxy may turn down before any builder reads it, and so with no Problem
 
 log = logging.getLogger(__name__)
 
@@ -33,10 +34,11 @@ def subscribe(
     nodes, query, at, rejections = nodes_of(builders), (only or Filter()).query(), 0, 0
     accounts = len(only.senders) + len(only.recipients) if only else 0
     fits = accounts <= SURE_ACCOUNTS
+    form = None if fits else {name: listed for name in ("sender", "recipient") if (listed := query.pop(name))}
     while True:
         heard = False
         try:
-            with nodes[at].request("GET", "/v1/stream/bodies", query | {"cursor": cursor}, timeout=silence) as answer:
+            with nodes[at].request("POST" if form else "GET", "/v1/stream/bodies", query | {"cursor": cursor}, data=form, timeout=silence) as answer:
                 if answer.headers.get("Content-Type") != FRAMES_TYPE:
                     raise NoAnswer(f"{nodes[at].name} sends no frames, so it is not a builder")
                 for frame in _frames(answer.iter_bytes()):
@@ -79,6 +81,9 @@ def _read_frame(frame: bytes) -> tuple[str, Event | None]:
     name, cursor = frame[1:middle], frame[middle + 1 : at].decode()
     if name == b"bodies":
         return cursor, Bodies(cursor, int.from_bytes(frame[at : at + 8]), cut(frame, at + 8, len(frame))[0])
+    if name in (b"included", b"expired"):
+        state: Literal["included", "expired"] = "included" if name == b"included" else "expired"
+        return cursor, Endings(cursor, state, int.from_bytes(frame[at : at + 8]), cut(frame, at + 8, len(frame))[0])
     if name in (b"decided", b"batch"):
         said = json.loads(frame[at:])
         return cursor, Batch(cursor, said["height"], said["time_ms"], said["items"], said["final"])
