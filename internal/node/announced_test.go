@@ -1,6 +1,7 @@
 package node
 
 import (
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -73,6 +74,48 @@ func TestOnlyTheVerySegmentWithItsLiveItemsCountsAsAnnounced(t *testing.T) {
 		var a announced
 		if a.note(c.at, c.segments); a.settle(chain.NewNotice(&draft.Block, nil)) != c.missed {
 			t.Errorf("%s: want %d missed", name, c.missed)
+		}
+	}
+}
+
+// The chain halts for an item's whole life, so it is announced and then expires.
+func TestBuildersAndFollowersPushTheEndingOfEachItem(t *testing.T) {
+	w, relay := newChain(t, 4)
+	var builders [4]*client.Node
+	var stops [4]func()
+	disks := [4]vfs.FS{vfs.NewMem(), vfs.NewMem(), vfs.NewMem(), vfs.NewMem()}
+	for i := range builders {
+		builders[i], stops[i] = w.start(theBuilder+i, disks[i])
+	}
+	w.awaitLaunch(builders[:]...)
+	follower, _ := w.startFollower(vfs.NewMem(), from(builders[0]))
+	w.awaitSynced(follower)
+	filter := client.Filter{Senders: []item.Hash{w.Body(0).Sender()}, Events: []string{client.EventIncluded, client.EventExpired}}
+	var next []func() (client.Event, error, bool)
+	for _, n := range []*client.Node{builders[0], follower} {
+		pull, stop := iter.Pull2(client.Subscribe(t.Context(), filter, client.FromOldest, n))
+		defer stop()
+		next = append(next, pull)
+	}
+	stops[2]()
+	stops[3]()
+	expired, included := w.sendLiving(relay, 0, 10*time.Second), w.sendLiving(relay, 1, 100*time.Second)
+	time.Sleep(50 * time.Second) // longer than an announcement is kept
+	w.start(theBuilder+2, disks[2])
+	w.start(theBuilder+3, disks[3])
+	for i, next := range next {
+		for seen := 0; seen < 2; {
+			switch e, _, _ := next(); {
+			case e.Expired != nil && slices.Equal(item.IDs(e.Expired.Items), []item.ID{expired.ID()}):
+				seen++
+			case e.Included != nil && slices.Equal(item.IDs(e.Included.Items), []item.ID{included.ID()}):
+				seen++
+				if fate := w.awaitFate(relay, included, client.StateIncluded); fate.Height != e.Included.Height {
+					t.Errorf("node %d: included at %d, and its fate is %+v", i, e.Included.Height, fate)
+				}
+			case e.Gap == nil || e.Gap.Reason == client.GapInEndings:
+				t.Fatalf("node %d: got %+v, %+v", i, e, e.Gap)
+			}
 		}
 	}
 }

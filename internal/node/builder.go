@@ -212,7 +212,7 @@ func (b *builderRole) amend(s *core.Status) {
 func (b *builderRole) expose(cfg *api.Config) {
 	cfg.Builder, cfg.Feed, cfg.Final = b, b.feed, b.opts.Genesis.BlockInterval() > 0
 	if b.lookups != nil {
-		cfg.Index, cfg.Review, cfg.Attester = b.lookups.Index, b.review, b.attester
+		cfg.Index, cfg.Outlines, cfg.Review, cfg.Attester = b.lookups.Index, b.lookups.outlines, b.review, b.attester
 	}
 }
 
@@ -254,7 +254,7 @@ func (b *builderRole) Coverage(ctx context.Context, id item.ID) (*batch.Coverage
 }
 
 // Pool implements api.Builder.
-func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segments []*set.Segment, pending func(item.Body) (bool, error), err error) {
+func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segments []*set.Segment, pending api.Pending, err error) {
 	if b.chain != nil && !b.chain.caughtUp(min(b.chain.app.History().Applied, b.Witnessed())) { // its items may be final
 		return nil, nil, errChainBehind
 	}
@@ -265,13 +265,13 @@ func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segm
 			segments, now = b.builder.Pool(after, limit), b.builder.Time(b.now())
 		}
 	})
-	pending = func(body item.Body) (bool, error) {
-		if body.Expiry() <= now || b.chain == nil {
-			return body.Expiry() > now, nil
+	pending = func(id item.ID, expiry item.Time) (bool, error) {
+		if expiry <= now || b.chain == nil {
+			return expiry > now, nil
 		}
-		does, may := b.chain.app.Includes(body.ID(), body.Expiry())
+		does, may := b.chain.app.Includes(id, expiry)
 		if may && !does {
-			return false, core.Refuse(core.CodeNotReady, "the chain has lost a batch and its notice, which may have had item %v; try again after its expiry, %d", body.ID(), body.Expiry())
+			return false, core.Refuse(core.CodeNotReady, "the chain has lost a batch and its notice, which may have had item %v; try again after its expiry, %d", id, expiry)
 		}
 		return !does, nil
 	}
@@ -472,21 +472,29 @@ func (b *builderRole) ownFile(height uint64) ([]byte, error) {
 
 // OpenBatch implements api.Builder.
 func (b *builderRole) OpenBatch(height uint64) (api.File, error) {
+	return openStored(b, height, b.batches.Open)
+}
+
+// Peek implements api.Builder.
+func (b *builderRole) Peek(height uint64) (api.Peek, error) {
+	return openStored(b, height, b.batches.Peek)
+}
+
+// openStored fails as BatchFile would.
+func openStored[F any](b *builderRole, height uint64, open func(uint64) (F, error)) (file F, err error) {
 	if b.chain != nil {
-		if err := b.withheld(height); err != nil {
-			return nil, err
-		}
+		err = b.withheld(height)
 	} else if !b.batches.Has(height) {
-		return nil, api.ErrNotFound
+		err = api.ErrNotFound
 	}
-	file, err := b.batches.Open(height)
-	if err == nil {
+	if err != nil {
+		return file, err
+	}
+	if file, err = open(height); err == nil {
 		return file, nil
 	}
-	if _, err = b.BatchFile(height); err == nil { // it has come just now
-		err = errChainBehind
-	}
-	return nil, err
+	_, err = b.BatchFile(height)
+	return file, cmp.Or(err, error(errChainBehind)) // or else it has come just now
 }
 
 // FinalHead implements api.Builder.

@@ -50,12 +50,21 @@ type File interface {
 	Size() int64
 }
 
+// A Peek reads pieces of a file, and checks none.
+type Peek interface {
+	io.ReaderAt
+	Close()
+}
+
+// Pending reports whether an item that a builder has covered still is.
+type Pending = func(id item.ID, expiry item.Time) (bool, error)
+
 // Builder is what the API needs of a builder.
 type Builder interface {
 	Coverage(ctx context.Context, id item.ID) (*batch.Coverage, error)
 	// Pool returns covered segments after a name, in order, until they hold limit items. Not all of those need be
 	// pending: some may have expired, and some be second copies of items that are included. pending fails if it can't tell.
-	Pool(ctx context.Context, after set.Name, limit int) (_ []*set.Segment, pending func(item.Body) (bool, error), _ error)
+	Pool(ctx context.Context, after set.Name, limit int) (_ []*set.Segment, pending Pending, _ error)
 	// Settled fails if an item that matches has expired, and so left the pool, though a block that is being decided may have it.
 	// It is given those that match in Pool's segments and were not pending.
 	Settled(ctx context.Context, matches func(item.Body) bool, passed []item.Body) error
@@ -77,6 +86,8 @@ type Builder interface {
 	BatchFile(height uint64) ([]byte, error)
 	// OpenBatch is BatchFile for a client that may be slow.
 	OpenBatch(height uint64) (File, error)
+	// Peek is BatchFile for a reader that needs little of it.
+	Peek(height uint64) (Peek, error)
 	// FinalHead returns that of a final batch, pruned or not, if there is a chain.
 	FinalHead(height uint64) (chain.Head, error)
 	// Certificate returns the head and the commit of a stored batch, if there is a chain.

@@ -165,9 +165,13 @@ func (s *Server) getBatch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var p payload
-	err = s.inTurn(r, func(ctx context.Context) (err error) {
-		if p.file, err = s.Builder.OpenBatch(height); err != nil || !s.Final || commit == "false" {
+	err = s.inTurn(r, func(ctx context.Context) error {
+		file, err := s.Builder.OpenBatch(height)
+		if err != nil {
 			return noBatch(err, height)
+		}
+		if p.file = file; !s.Final || commit == "false" {
+			return nil
 		}
 		certificate, err := s.Builder.Certificate(ctx, height)
 		p.data = batch.Certify(certificate)

@@ -1,11 +1,12 @@
 package api
 
 import (
-	"bytes"
 	"encoding/binary"
-	"encoding/hex"
+	"iter"
+	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -13,50 +14,91 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// scanDiscount is how many bytes a filter passes over for the price of one that is sent.
-const scanDiscount = 8
+// anyExpiry is before that of every item.
+const anyExpiry item.Time = math.MinInt64
 
 func (s *Server) getBodies(w http.ResponseWriter, r *http.Request) error {
-	filter, err := bodyFilterOf(r.URL.Query())
+	out := &subscriber{frames: s.frames(r, nil), server: s, request: r}
+	query, err := s.withForm(w, r, out.charge)
+	if err == nil {
+		out.filter, err = bodyFilterOf(query)
+	}
+	if err == nil {
+		out.wants, err = s.eventsOf(query)
+	}
 	if err != nil {
 		return err
 	}
-	return s.serveFeed(w, r, reading{cursor: cursorOf(r), contentType: client.FramesType, heartbeat: heartbeat, frame: func(write func([]byte) error) framing {
-		return &subscriber{s.frames(r, write), filter}
-	}})
+	return s.serveFeed(w, r, reading{
+		cursor: cursorOf(r), contentType: client.FramesType, heartbeat: heartbeat,
+		sparse: out.filter.keys != nil, extra: out.filter.accounts() / accountsPerStream,
+		frame: func(write func([]byte) error) framing {
+			out.write = write
+			return out
+		},
+	})
+}
+
+// wanted is the events that a subscriber has asked for. It gets gaps and heartbeats in any case.
+type wanted struct{ bodies, decided, batch, included, expired bool }
+
+func (s *Server) eventsOf(query url.Values) (wanted, error) {
+	if !query.Has("events") {
+		return wanted{bodies: true, decided: true, batch: true}, nil
+	}
+	var w wanted
+	flags := map[string]*bool{"bodies": &w.bodies, "decided": &w.decided, "batch": &w.batch, "included": &w.included, "expired": &w.expired}
+	for name := range strings.SplitSeq(query.Get("events"), ",") {
+		if flags[name] == nil {
+			return w, core.Reject(codeBadRequest, "events: want some of bodies, decided, batch, included and expired, with commas between them, got %.40q", name)
+		}
+		*flags[name] = true
+	}
+	if (w.included || w.expired) && !s.Final {
+		return w, core.Reject(codeBadRequest, "events: this network has no chain, so no item is included or expires for good")
+	}
+	return w, nil
 }
 
 // A subscriber gets the feed as binary frames, with the bodies that pass its filter. It copies them from
 // the pool's own segments a piece at a time, so that nothing is encoded or kept for it, however far it lags.
 type subscriber struct {
 	*frames
-	filter bodyFilter
+	filter  bodyFilter
+	wants   wanted
+	server  *Server
+	request *http.Request
 }
 
 func (s *subscriber) open(cursor string) error { return s.alive(cursor) }
 
 func (s *subscriber) event(e *event) error {
-	if e.covered == nil {
+	switch {
+	case e.covered != nil && s.wants.bodies:
+		picked, price := s.filter.pick(e.items, e.at)
+		if err := s.charge(price); err != nil || picked == nil {
+			return err
+		}
+		return s.items("bodies", e.cursor(), uint64(e.at), picked)
+	case e.name == "batch":
+		return s.final(e)
+	case e.name == "gap", e.name == "decided" && s.wants.decided:
 		return s.plain(e)
 	}
-	wanted := func(yield func(item.Body) bool) {
-		for _, segment := range e.covered {
-			for _, body := range segment.Items() {
-				if body.Expiry() > e.at && s.filter.passes(body) && !yield(body) {
-					return
-				}
-			}
-		}
-	}
+	return nil
+}
+
+// items sends one frame, unless there are none. Its data begins with a number.
+func (s *subscriber) items(name, cursor string, number uint64, bodies iter.Seq[item.Body]) error {
 	size := 0
-	for body := range wanted {
+	for body := range bodies {
 		size += len(body)
 	}
-	if err := s.charge(size + e.bytes/scanDiscount); err != nil || size == 0 {
+	if err := s.charge(size); err != nil || size == 0 {
 		return err
 	}
-	s.piece = binary.BigEndian.AppendUint64(s.header("bodies", e.cursor(), 8+size), uint64(e.at))
-	for body := range wanted {
+	s.piece = binary.BigEndian.AppendUint64(s.header(name, cursor, 8+size), number)
+	for body := range bodies {
 		if len(s.piece)+len(body) > pieceBytes {
 			if err := s.write(s.piece); err != nil {
 				return err
@@ -68,51 +110,16 @@ func (s *subscriber) event(e *event) error {
 	return s.write(s.piece)
 }
 
-// A bodyFilter passes the items that meet all of its conditions. The zero value has none.
-type bodyFilter struct {
-	senders, recipients map[item.Hash]bool
-	kind                item.Kind
-	minFee              uint64
-	prefix              []byte
-}
-
-func (f *bodyFilter) passes(body item.Body) bool {
-	it := body.Decode()
-	return it.Fee >= f.minFee && (f.kind == 0 || it.Kind == f.kind) && bytes.HasPrefix(it.Payload, f.prefix) &&
-		(f.senders == nil || f.senders[it.Sender]) && (f.recipients == nil || f.recipients[it.Target])
-}
-
-func bodyFilterOf(query url.Values) (f bodyFilter, err error) {
-	if f.senders, err = accountsOf(query, "sender"); err != nil {
-		return f, err
-	}
-	if f.recipients, err = accountsOf(query, "recipient"); err != nil {
-		return f, err
-	}
-	if f.minFee, err = numberOf("min_fee", query.Get("min_fee")); err != nil {
-		return f, err
-	}
-	if f.prefix, err = hex.DecodeString(query.Get("payload_prefix")); err != nil {
-		return f, core.Reject(codeBadRequest, "payload_prefix: want hexadecimal bytes: %v", err)
-	}
-	if f.kind = map[string]item.Kind{"1": item.Transaction, "2": item.BlobRoot}[query.Get("kind")]; f.kind == 0 && query.Has("kind") {
-		return f, core.Reject(codeBadRequest, "kind: want 1 for transactions or 2 for blob roots, got %.40q", query.Get("kind"))
-	}
-	return f, nil
-}
-
-// accountsOf reads a parameter that lists accounts, which the bound on headers keeps to about a hundred. It is nil if it is left out.
-func accountsOf(query url.Values, name string) (map[item.Hash]bool, error) {
-	if !query.Has(name) {
-		return nil, nil
-	}
-	accounts := map[item.Hash]bool{}
-	for text := range strings.SplitSeq(query.Get(name), ",") {
-		var account item.Hash
-		if err := account.UnmarshalText([]byte(text)); err != nil {
-			return nil, core.Reject(codeBadRequest, "%s: %v", name, err)
+// inFrames is items for any number of them.
+func (s *subscriber) inFrames(name, cursor string, number uint64, bodies iter.Seq[item.Body]) error {
+	var frame []item.Body
+	for body := range bodies {
+		if frame = append(frame, body); len(frame) == chunkItems {
+			if err := s.items(name, cursor, number, slices.Values(frame)); err != nil {
+				return err
+			}
+			frame = frame[:0]
 		}
-		accounts[account] = true
 	}
-	return accounts, nil
+	return s.items(name, cursor, number, slices.Values(frame))
 }

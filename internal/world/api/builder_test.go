@@ -255,12 +255,12 @@ func (p pruning) Certificate(ctx context.Context, height uint64) ([]byte, error)
 	if _, err := p.BatchFile(height); err != nil {
 		return nil, core.Refuse(core.CodeNotReady, "it has lost the commit")
 	}
-	return certifying{}.Certificate(ctx, height)
+	return p.Builder.Certificate(ctx, height)
 }
 
 func TestEvidenceFromAPrunedBatchIsNotFoundThoughItsTreeIsKept(t *testing.T) {
-	r := newRig(t, func(s *Server) { s.Builder = pruning{s.Builder} })
-	path := "/v1/batches/11/items/" + r.segments[0].IDs()[0].String()
+	r, a := newArchivedRig(t, func(s *Server) { s.Builder = pruning{s.Builder} })
+	path := "/v1/batches/11/items/" + a.batch.Ordered()[0].ID.String()
 	resp, answer := r.send("GET", path, nil)
 	wantAnswer(t, resp, answer, 200, "")
 	delete(r.files, 11)

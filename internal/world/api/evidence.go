@@ -1,58 +1,17 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"net/http"
-	"slices"
-	"sync"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/index"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// keptTrees batches have their IDs in memory, at 6.4 MB each at rated load.
-// Wallets ask about the newest few, and each miss reads a whole batch.
-const keptTrees = 4
-
 var errNoChain = core.Reject(codeNotFound, "this network has no chain, so nothing on it is included")
-
-// trees is the batches that evidence was last given from.
-type trees struct {
-	mu     sync.Mutex
-	recent []heightTree // newest first
-}
-
-type heightTree struct {
-	height uint64
-	*chain.Included
-}
-
-func (t *trees) get(height uint64, read func(uint64) (*batch.Batch, error)) (*chain.Included, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if i := slices.IndexFunc(t.recent, func(h heightTree) bool { return h.height == height }); i >= 0 {
-		return t.recent[i].Included, nil
-	}
-	b, err := read(height)
-	if err != nil {
-		return nil, err
-	}
-	t.recent = slices.Insert(t.recent[:min(len(t.recent), keptTrees-1)], 0, heightTree{height, chain.IncludedIn(b)})
-	return t.recent[0].Included, nil
-}
-
-func (s *Server) readBatch(height uint64) (*batch.Batch, error) {
-	file, err := s.Builder.BatchFile(height)
-	if err != nil {
-		return nil, noBatch(err, height)
-	}
-	b := new(batch.Batch)
-	return b, b.UnmarshalBinary(file)
-}
 
 func noBatch(err error, height uint64) error {
 	return notFound(err, "no batch is kept at height %d: it is yet to come, or has been pruned; /v1/batches lists those that are kept", height)
@@ -88,20 +47,40 @@ func (s *Server) evidence(ctx context.Context, height uint64, id item.ID) ([]byt
 	if err := s.vouch(math.MaxUint64); err != nil {
 		return nil, err
 	}
-	included, err := s.trees.get(height, s.readBatch)
+	file, err := s.Builder.Peek(height)
 	if err != nil {
-		return nil, err
+		return nil, noBatch(err, height)
 	}
+	defer file.Close()
 	certificate, err := s.Builder.Certificate(ctx, height)
 	if err != nil {
-		_, gone := s.Builder.BatchFile(height) // its tree may have outlived it
-		return nil, noBatch(cmp.Or(gone, err), height)
+		return nil, noBatch(err, height)
 	}
-	evidence, ok := included.Evidence(certificate, id)
-	if !ok {
-		return nil, notIn(run{height, height}.searched(inBatches), ErrNotFound, "batch %d does not include item %v; the item's story has its height", height, id)
+	offset, err := s.offsetOf(ctx, height, id)
+	if err != nil {
+		return nil, notIn(run{height, height}.searched(inBatches), err, "batch %d does not include item %v; the item's story has its height", height, id)
 	}
-	return evidence, nil
+	return s.opening(file, height, offset, certificate, id)
+}
+
+// offsetOf finds an item in a batch's file. The index finds it quickly, but only the whole file shows that it is not there.
+func (s *Server) offsetOf(ctx context.Context, height uint64, id item.ID) (offset uint32, _ error) {
+	head, _ := s.Builder.Head(height) // without one, the search may have more batches to index first
+	hits, _ := s.Index.Find(ctx, index.Query{Field: index.ID, Value: id, Since: head.Date()}, 1)
+	if len(hits) > 0 && hits[0].Height == height {
+		return hits[0].Offset, nil
+	}
+	b, _, err := s.readBatch(height)
+	if err != nil {
+		return 0, err
+	}
+	err = ErrNotFound
+	b.Locate(func(e batch.Entry, at int) {
+		if e.ID == id {
+			offset, err = uint32(at), nil
+		}
+	})
+	return offset, err
 }
 
 // pageHeads bounds the commits that one request has checked as they are read.

@@ -59,11 +59,13 @@ type Feed struct {
 	// working is when the builder last covered a segment, or was found ready.
 	working atomic.Pointer[time.Time]
 
-	mu      sync.Mutex
-	events  []*event // events[i] has the number dropped+1+i
-	dropped uint64
-	bytes   int
-	grown   chan struct{} // closed and replaced by each publication
+	mu       sync.RWMutex
+	events   []*event // events[i] has the number dropped+1+i
+	dropped  uint64
+	bytes    int
+	closings []closing
+	grown    chan struct{} // closed and replaced by each publication
+	pulse    pulse
 
 	expired item.Time // items that expire up to this may have been left out. It belongs to the caller of Covered
 }
@@ -76,8 +78,12 @@ type event struct {
 	born   time.Time
 	json   func([]byte) []byte // appends its data
 
-	at      item.Time      // when its segments were covered
-	covered []*set.Segment // nil unless that is its name
+	at      item.Time // when its segments were covered
+	covered *pooled   // nil unless that is its name
+	items   *listing  // those of the segments; or with a batch those that it is closing, if any
+
+	batch      client.Batch
+	incomplete bool // as its closing
 
 	encode  sync.Once
 	encoded []byte
@@ -89,6 +95,8 @@ func plainEvent(name string, data any) *event {
 
 func (e *event) cursor() string { return e.feed.cursor(e.number) }
 
+func (e *event) cursorBefore() string { return e.feed.cursor(e.number - 1) }
+
 // serverSent encodes the event once, on the goroutine of the first reader who wants it.
 func (e *event) serverSent() []byte {
 	e.encode.Do(func() {
@@ -99,7 +107,7 @@ func (e *event) serverSent() []byte {
 
 // NewFeed returns an empty feed.
 func NewFeed() *Feed {
-	f := &Feed{run: strings.ToLower(rand.Text()[:10]), grown: make(chan struct{})}
+	f := &Feed{run: strings.ToLower(rand.Text()[:10]), grown: make(chan struct{}), pulse: pulse{next: make(chan struct{})}}
 	f.working.Store(new(time.Time))
 	f.Rate(new(genesis.Genesis))
 	return f
@@ -109,6 +117,7 @@ func NewFeed() *Feed {
 func (f *Feed) Rate(g *genesis.Genesis) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.pulse.every = g.Tick().Of(pulseEvery)
 	f.limit = chain.ForRating(g, feedBytes)
 	f.turns.Store(edge.NewTurns(chain.ForRating(g, subscriberTurns), math.MaxInt))
 }
@@ -121,9 +130,9 @@ func (f *Feed) Covered(at item.Time, segments []*set.Segment) {
 		for ; n < len(rest) && encoded+bodies < eventBytes; n++ {
 			encoded, bodies = encoded+segmentBytes+idBytes*rest[n].Len(), bodies+len(rest[n].Bodies())
 		}
-		part := rest[:n]
+		part, covered := rest[:n], pooledOf(rest[:n])
 		f.working.Store(new(time.Now()))
-		f.publish(&event{name: "covered", bytes: encoded + bodies, at: at, covered: part, json: func(b []byte) []byte {
+		f.publish(&event{name: "covered", bytes: encoded + bodies + listingBytes*covered.items.count, at: at, covered: covered, items: covered.items, json: func(b []byte) []byte {
 			return appendCovered(slices.Grow(b, encoded), at, part)
 		}})
 		rest = rest[n:]
@@ -189,7 +198,12 @@ func (f *Feed) Decided(b client.Batch) { f.publish(plainEvent("decided", b)) }
 // Batch announces a batch whose file can now be fetched.
 func (f *Feed) Batch(b client.Batch) {
 	f.announced.put(b)
-	f.publish(plainEvent("batch", b))
+	e, closed := plainEvent("batch", b), f.closedBy(b.Height)
+	if e.batch, e.incomplete = b, closed.incomplete; len(closed.bodies) > 0 {
+		e.items = newListing(slices.Values(closed.bodies), len(closed.bodies), len(closed.bodies)*item.TypicalSize)
+		e.bytes += e.items.bytes + listingBytes*e.items.count
+	}
+	f.publish(e)
 }
 
 // Skipped announces that so many heights, before the next batch's, get no event.
@@ -216,6 +230,7 @@ func (f *Feed) publish(e *event) {
 	}
 	close(f.grown)
 	f.grown = make(chan struct{})
+	f.beat()
 }
 
 func (f *Feed) newest() uint64 { return f.dropped + uint64(len(f.events)) }
@@ -225,6 +240,7 @@ func (f *Feed) cursor(after uint64) string { return f.run + "-" + strconv.Format
 // A place is where one reader stands in a feed.
 type place struct {
 	after     uint64 // the number of the last event that it has
+	sparse    bool   // it is woken by the pulse
 	restarted bool   // its cursor was from another run, and it has not been told yet
 }
 
@@ -261,8 +277,8 @@ func (f *Feed) owes(p place) bool {
 // read returns the next events after p, and moves p past them. If there are
 // none, the channel is closed when there are.
 func (f *Feed) read(p *place) ([]*event, <-chan struct{}) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.mu.RLock()
+	defer f.mu.RUnlock()
 	var out []*event
 	if p.restarted || p.after < f.dropped {
 		gap := client.Gap{Reason: "slow", Missed: f.dropped - p.after}
@@ -271,7 +287,7 @@ func (f *Feed) read(p *place) ([]*event, <-chan struct{}) {
 			gap = client.Gap{Reason: "restart"}
 			stale = sort.Search(len(f.events), func(i int) bool { return time.Since(f.events[i].born) <= feedAge })
 		}
-		*p = place{after: f.dropped + uint64(stale)}
+		p.after, p.restarted = f.dropped+uint64(stale), false
 		e := plainEvent("gap", gap)
 		e.feed, e.number = f, p.after
 		out = append(out, e)
@@ -280,6 +296,9 @@ func (f *Feed) read(p *place) ([]*event, <-chan struct{}) {
 		e := f.events[p.after-f.dropped]
 		out = append(out, e)
 		size += e.bytes
+	}
+	if p.sparse {
+		return out, f.pulse.next
 	}
 	return out, f.grown
 }

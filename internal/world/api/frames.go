@@ -19,6 +19,7 @@ type frames struct {
 	pay   func() error // for readBytes
 	owed  int          // bytes' worth of work that it has not paid for
 	piece []byte
+	sent  int // frames
 }
 
 // frames gives a follower's subscribers a builder's bytes for each of its cores.
@@ -29,6 +30,7 @@ func (s *Server) frames(r *http.Request, write func([]byte) error) *frames {
 
 // header begins a frame whose data has so many bytes.
 func (f *frames) header(name, cursor string, data int) []byte {
+	f.sent++
 	b := binary.BigEndian.AppendUint32(f.piece[:0], uint32(2+len(name)+len(cursor)+data))
 	b = append(append(b, byte(len(name))), name...)
 	return append(append(b, byte(len(cursor))), cursor...)

@@ -114,8 +114,8 @@ func (s *Server) findPending(ctx context.Context, id item.ID) (fullStory, error)
 		if err != nil {
 			return fullStory{}, err
 		}
-		for _, body := range segment.Items() {
-			if body.ID() == id {
+		for position, body := range segment.Items() {
+			if segment.ID(position, body) == id {
 				return fullStory{story, client.ContentsOf(body)}, nil
 			}
 		}
@@ -248,22 +248,9 @@ func (s *Server) getBatchItems(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.search(w, r, "application/json", func(context.Context) ([]byte, error) {
-		b, err := s.readBatch(height)
+		page, err := s.batchItems(height, from, limit)
 		if err != nil {
 			return nil, err
-		}
-		page := client.BatchContents{
-			Batch: client.Batch{Height: height, Time: b.Time, Items: b.Len(), Final: s.Final}, Builder: b.Builder, Items: []client.BatchItem{},
-		}
-		position := uint64(0)
-		for _, e := range b.Ordered() {
-			if len(page.Items) == limit {
-				page.Next = position
-				break
-			}
-			if position++; position > from {
-				page.Items = append(page.Items, client.BatchItem{ID: e.ID, Expiry: e.Body.Expiry(), Item: client.ContentsOf(e.Body)})
-			}
 		}
 		return jsonLine(page)
 	})

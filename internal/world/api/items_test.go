@@ -119,9 +119,9 @@ func TestSearchesRestForLongerThanTheyWork(t *testing.T) {
 	reads := make(chan [2]time.Time, clients)
 	r := newRig(t, func(s *Server) { s.Builder = slowFiles{s.Builder, reads} })
 	var asking sync.WaitGroup
-	for range clients {
+	for i := range uint64(clients) {
 		asking.Go(func() {
-			if _, err := r.client.BatchContents(t.Context(), 11, 0, 0); err != nil {
+			if _, err := r.client.BatchContents(t.Context(), 11+i, 0, 0); err != nil {
 				t.Error(err)
 			}
 		})

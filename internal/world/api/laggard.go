@@ -29,7 +29,7 @@ func (h *helping) release() {
 }
 
 func (f *Feed) keeps(e *event) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.mu.RLock()
+	defer f.mu.RUnlock()
 	return e.number > f.dropped
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"net/http"
 	"path"
 	"strconv"
@@ -80,12 +81,12 @@ func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	answer := s.lookup
+	answer, list := s.lookup, func(ctx context.Context) (client.PoolPage, error) { return s.poolPage(ctx, from, limit) }
 	if filter != nil {
-		answer = s.search
+		answer, list = s.search, func(ctx context.Context) (client.PoolPage, error) { return s.accountsPage(ctx, from, filter, limit) }
 	}
 	return answer(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
-		page, err := s.poolPage(ctx, from, filter, limit)
+		page, err := list(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -105,7 +106,7 @@ func (c poolCursor) String() string { return fmt.Sprintf("%v/%d.%v", c.segment, 
 // passed reports whether an earlier page has dealt with an item.
 func (c poolCursor) passed(s *set.Segment, position int) bool {
 	digest := s.Digest()
-	return s.Name() == c.segment && cmp.Or(bytes.Compare(digest[:], c.digest[:]), cmp.Compare(position, c.position)) < 0
+	return cmp.Or(s.Name().Compare(c.segment), bytes.Compare(digest[:], c.digest[:]), cmp.Compare(position, c.position)) < 0
 }
 
 func poolCursorOf(text string) (c poolCursor, err error) {
@@ -122,44 +123,91 @@ func poolCursorOf(text string) (c poolCursor, err error) {
 	return c, nil
 }
 
-// poolPage lists up to limit items. The loop only hands segments over: the filter runs here.
-func (s *Server) poolPage(ctx context.Context, from poolCursor, filter *index.Query, limit int) (client.PoolPage, error) {
-	page, step := client.PoolPage{Items: []client.PoolItem{}, Searched: searchedIn(inPool)}, limit
-	var passed []item.Body
-	settled := func() error { return nil }
-	if filter != nil {
-		step, settled = maxPage, func() error { return s.Builder.Settled(ctx, filter.Matches, passed) }
+// A poolPart is some of the pool's segments, as one call to the builder gave them.
+type poolPart struct {
+	segments []*set.Segment
+	pending  Pending
+}
+
+// poolParts yields the pool from a name on, about so many items at a time, so that the loop is never held for long. It ends with an error.
+func (s *Server) poolParts(ctx context.Context, from set.Name, items int) iter.Seq2[poolPart, error] {
+	return func(yield func(poolPart, error) bool) {
+		for from.Origin--; ; {
+			segments, pending, err := s.Builder.Pool(ctx, from, items)
+			if len(segments) == 0 && err == nil || !yield(poolPart{segments, pending}, err) || err != nil {
+				return
+			}
+			from = segments[len(segments)-1].Name()
+		}
 	}
-	after := from.segment
-	for after.Origin--; ; {
-		segments, pending, err := s.Builder.Pool(ctx, after, step)
+}
+
+// poolPage lists up to limit items.
+func (s *Server) poolPage(ctx context.Context, from poolCursor, limit int) (client.PoolPage, error) {
+	page := newPoolPage(from, limit)
+	for part, err := range s.poolParts(ctx, from.segment, limit) {
 		if err != nil {
-			return page, err
+			return page.PoolPage, err
 		}
-		if len(segments) == 0 {
-			return page, settled()
-		}
-		for _, segment := range segments {
-			after = segment.Name()
+		for _, segment := range part.segments {
 			for position, body := range segment.Items() {
-				if from.passed(segment, position) || filter != nil && !filter.Matches(body) {
-					continue
-				}
-				switch listed, err := pending(body); {
-				case err != nil:
-					return page, err
-				case listed:
-					page.Items = append(page.Items, describePending(segment.ID(position, body), body, after))
-				case filter != nil:
-					passed = append(passed, body)
-				}
-				if len(page.Items) == limit {
-					page.Next = poolCursor{after, position + 1, segment.Digest()}.String()
-					return page, settled()
+				if _, err := page.offer(segment, position, body, part.pending); err != nil || page.Next != "" {
+					return page.PoolPage, err
 				}
 			}
 		}
 	}
+	return page.PoolPage, nil
+}
+
+// accountsPage is poolPage for one account. Of the loop it asks only how to tell what is still pending.
+func (s *Server) accountsPage(ctx context.Context, from poolCursor, account *index.Query, limit int) (client.PoolPage, error) {
+	page := newPoolPage(from, limit)
+	_, pending, err := s.Builder.Pool(ctx, set.Name{}, 0)
+	if err != nil {
+		return page.PoolPage, err
+	}
+	matches, err := s.matches(ctx, account)
+	var passed []item.Body
+	for _, m := range matches {
+		for i := 0; i < len(m.places) && err == nil && page.Next == ""; i++ {
+			var gone bool
+			if body := m.items.bodies()[m.places[i]]; account.Matches(body) {
+				if gone, err = page.offer(m.segment, int(m.places[i]-m.first), body, pending); gone {
+					passed = append(passed, body)
+				}
+			}
+		}
+	}
+	if err != nil {
+		return page.PoolPage, err
+	}
+	return page.PoolPage, s.Builder.Settled(ctx, account.Matches, passed)
+}
+
+type poolPage struct {
+	client.PoolPage
+	from  poolCursor
+	limit int
+}
+
+func newPoolPage(from poolCursor, limit int) *poolPage {
+	return &poolPage{client.PoolPage{Items: []client.PoolItem{}, Searched: searchedIn(inPool)}, from, limit}
+}
+
+// offer lists an item unless an earlier page has, or it is gone: no longer pending. The page has a Next once it is full.
+func (p *poolPage) offer(segment *set.Segment, position int, body item.Body, pending Pending) (gone bool, _ error) {
+	if p.from.passed(segment, position) {
+		return false, nil
+	}
+	id := segment.ID(position, body)
+	if listed, err := pending(id, body.Expiry()); err != nil || !listed {
+		return true, err
+	}
+	if p.Items = append(p.Items, describePending(id, body, segment.Name())); len(p.Items) == p.limit {
+		p.Next = poolCursor{segment.Name(), position + 1, segment.Digest()}.String()
+	}
+	return false, nil
 }
 
 func describePending(id item.ID, body item.Body, segment set.Name) client.PoolItem {

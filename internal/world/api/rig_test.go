@@ -130,13 +130,13 @@ func (f *fake) Coverage(_ context.Context, id item.ID) (*batch.Coverage, error) 
 // builderTime is before the expiry of an item that was given none.
 const builderTime item.Time = -1
 
-func (f *fake) Pool(_ context.Context, after set.Name, limit int) (page []*set.Segment, _ func(item.Body) (bool, error), _ error) {
+func (f *fake) Pool(_ context.Context, after set.Name, limit int) (page []*set.Segment, _ Pending, _ error) {
 	for _, s := range f.segments {
 		if s.Name().Compare(after) > 0 && limit > 0 {
 			page, limit = append(page, s), limit-s.Len()
 		}
 	}
-	return page, func(body item.Body) (bool, error) { return body.Expiry() > builderTime, nil }, nil
+	return page, func(_ item.ID, expiry item.Time) (bool, error) { return expiry > builderTime, nil }, nil
 }
 
 func (f *fake) Seal(_ context.Context, choice core.Choice) (*batch.Batch, error) {
@@ -177,6 +177,15 @@ func (memoryFile) Close() error { return nil }
 func (f *fake) OpenBatch(height uint64) (File, error) {
 	file, err := f.BatchFile(height)
 	return memoryFile{bytes.NewReader(file)}, err
+}
+
+type memoryPeek struct{ *bytes.Reader }
+
+func (memoryPeek) Close() {}
+
+func (f *fake) Peek(height uint64) (Peek, error) {
+	file, err := f.BatchFile(height)
+	return memoryPeek{bytes.NewReader(file)}, err
 }
 
 func (f *fake) FinalHead(height uint64) (chain.Head, error) {

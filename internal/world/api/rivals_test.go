@@ -14,7 +14,7 @@ import (
 // unsplit lists the whole pool at once, since a builder ends no page among the segments of one name.
 type unsplit struct{ *fake }
 
-func (u unsplit) Pool(ctx context.Context, after set.Name, _ int) ([]*set.Segment, func(item.Body) (bool, error), error) {
+func (u unsplit) Pool(ctx context.Context, after set.Name, _ int) ([]*set.Segment, Pending, error) {
 	return u.fake.Pool(ctx, after, math.MaxInt)
 }
 

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"net/http"
@@ -35,21 +34,18 @@ type copier struct {
 func (c *copier) open(cursor string) error {
 	s := c.server
 	status, err := s.status(c.request)
-	for after := (set.Name{}); err == nil; {
-		var page []*set.Segment
-		err = s.inTurn(c.request, func(ctx context.Context) (err error) {
-			page, _, err = s.Builder.Pool(ctx, after, maxPage)
-			return err
-		})
-		if len(page) == 0 || err != nil {
-			break
-		}
-		after, err = page[len(page)-1].Name(), c.segments(cursor, status.Time, page)
-	}
-	if err == nil {
-		status, err = s.status(c.request) // after the pool, since a batch takes segments out of that
-	}
 	if err != nil {
+		return err
+	}
+	for part, err := range s.poolParts(c.request.Context(), set.Name{}, maxPage) {
+		if err == nil {
+			err = c.segments(cursor, status.Time, part.segments)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if status, err = s.status(c.request); err != nil { // after the pool, since a batch takes segments out of that
 		return err
 	}
 	data, _ := json.Marshal(client.Listed{Decided: status.Height, Final: s.Builder.Witnessed()}) // plain data, which always encodes
@@ -60,7 +56,7 @@ func (c *copier) event(e *event) error {
 	if e.covered == nil {
 		return c.plain(e)
 	}
-	return c.segments(e.cursor(), e.at, e.covered)
+	return c.segments(e.cursor(), e.at, e.covered.segments)
 }
 
 // segments sends frames of about a piece each, so that a reader holds no more than that, or than one segment.

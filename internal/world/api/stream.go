@@ -45,6 +45,8 @@ func cursorOf(r *http.Request) string {
 type reading struct {
 	cursor, contentType string
 	heartbeat           time.Duration
+	sparse              bool // few events concern it
+	extra               int  // streams that it counts as, beside its own
 	frame               func(write func([]byte) error) framing
 }
 
@@ -62,7 +64,7 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, how reading) 
 	if err != nil {
 		return core.Reject(codeBadRequest, "%v", err)
 	}
-	if !s.Feed.owes(at) && r.Header.Get("Last-Event-ID") == "" { // a browser that is refused never reconnects
+	if at.sparse = how.sparse; !s.Feed.owes(at) && r.Header.Get("Last-Event-ID") == "" { // a browser that is refused never reconnects
 		if err := s.stalled(r); err != nil {
 			return err
 		}
@@ -71,7 +73,7 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, how reading) 
 		return nil
 	}
 	c := callerOf(r)
-	slot := s.streams.Enter(c.address, 1, s.hangUp(c, "stream"))
+	slot := s.streams.Enter(c.address, min(1+how.extra, s.Limits.Streams), s.hangUp(c, "stream"))
 	defer slot.Leave()
 	var sending helping
 	out := how.frame(func(piece []byte) error {

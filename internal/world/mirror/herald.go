@@ -51,5 +51,6 @@ func (h *herald) final(b client.Batch, s settled) {
 		h.waiting = h.waiting[1:]
 	}
 	b.Final, h.told = true, b.Height
+	h.feed.Closing(b.Height, s.closed, s.forgot)
 	h.feed.Batch(b)
 }

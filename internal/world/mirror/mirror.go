@@ -80,9 +80,11 @@ func Open(cfg Config) (*Mirror, error) {
 	return m, nil
 }
 
-// Expose makes the mirror the node behind an API.
+// Expose makes the mirror the node behind an API. It comes before Run.
 func (m *Mirror) Expose(cfg *api.Config) {
 	cfg.Node, cfg.Builder, cfg.Final, cfg.Feed, cfg.Index = m, m, true, m.herald.feed, m.archive.index
+	cfg.Outlines = api.NewOutlines()
+	m.archive.index.Indexed = cfg.Outlines.Note
 	cfg.Roster, cfg.Attester, cfg.Endings = rosterAPI{m}, m.anchor, &m.endings
 	if len(m.Relays) > 0 {
 		cfg.Passer = newPasser(m)

@@ -76,22 +76,21 @@ func (m *Mirror) Coverage(ctx context.Context, id item.ID) (*batch.Coverage, err
 }
 
 // Pool implements api.Builder.
-func (m *Mirror) Pool(ctx context.Context, after set.Name, limit int) ([]*set.Segment, func(item.Body) (bool, error), error) {
+func (m *Mirror) Pool(ctx context.Context, after set.Name, limit int) ([]*set.Segment, api.Pending, error) {
 	return m.pool.page(after, limit), m.pendingTest(ctx), m.unready()
 }
 
-func (m *Mirror) pendingTest(ctx context.Context) func(item.Body) (bool, error) {
+func (m *Mirror) pendingTest(ctx context.Context) api.Pending {
 	now := m.now()
-	return func(body item.Body) (bool, error) {
-		id := body.ID()
-		if body.Expiry() <= now || m.pool.find(id).in == nil {
+	return func(id item.ID, expiry item.Time) (bool, error) {
+		if expiry <= now || m.pool.find(id).in == nil {
 			return false, nil
 		}
 		hits, err := m.archive.index.Locate(ctx, []item.ID{id})
 		if len(hits) > 0 || err != nil {
 			return false, err
 		}
-		return true, m.WholeFor(id, body.Expiry())
+		return true, m.WholeFor(id, expiry)
 	}
 }
 
@@ -207,15 +206,23 @@ func (m *Mirror) Certificate(_ context.Context, height uint64) ([]byte, error) {
 
 // OpenBatch implements api.Builder.
 func (m *Mirror) OpenBatch(height uint64) (api.File, error) {
-	if err := m.withheld(height); err != nil {
-		return nil, err
+	return openStored(m, height, m.archive.batches.Open)
+}
+
+// Peek implements api.Builder.
+func (m *Mirror) Peek(height uint64) (api.Peek, error) {
+	return openStored(m, height, m.archive.batches.Peek)
+}
+
+func openStored[F any](m *Mirror, height uint64, open func(uint64) (F, error)) (file F, err error) {
+	if err = m.withheld(height); err != nil {
+		return file, err
 	}
-	file, err := m.archive.batches.Open(height)
-	if err == nil {
+	if file, err = open(height); err == nil {
 		return file, nil
 	}
 	_, err = m.BatchFile(height) // which reports damage
-	return nil, cmp.Or(err, errLacks(height))
+	return file, cmp.Or(err, errLacks(height))
 }
 
 // rosterAPI implements api.Roster.
