@@ -254,3 +254,39 @@ func TestRefusedCrowdsAreBoundedAndForgotten(t *testing.T) {
 		t.Errorf("%d accounts are left", shares.accounts)
 	}
 }
+
+// One operation is what a request does to the pool of connections.
+func BenchmarkQueue(b *testing.B) {
+	for name, source := range map[string]func(int) Source{
+		"one host": func(int) Source { return Source{} }, "many networks": func(i int) Source { return Source{0, uint32(i)} },
+	} {
+		b.Run(name, func(b *testing.B) {
+			q, entries := NewQueue[int](1<<20), make([]*Entry[int], 10_000)
+			for i := range entries {
+				entries[i], _ = q.Push(source(i), 1, i)
+			}
+			for i := 0; b.Loop(); i = (i + 7919) % len(entries) {
+				entries[i].Touch()
+				entries[i].Remove()
+				entries[i], _ = q.Push(source(i), 1, i)
+			}
+		})
+	}
+}
+
+func TestAHostAmongManyHasOneGroup(t *testing.T) {
+	const hosts = 3 * scannedGroups
+	q := NewQueue[int](1 << 20)
+	first, _ := q.Push(Source{0, 0}, 1, 0)
+	for i := 1; i < hosts; i++ {
+		q.Push(Source{0, uint32(i)}, 1, i)
+		q.Push(Source{0, uint32(i)}, 1, i)
+	}
+	first.Remove() // its group goes, and comes again behind the rest
+	q.Push(Source{0, 0}, 1, 0)
+	for turn := 1; turn < 2*hosts; turn++ {
+		if host, _ := q.Pop(); host != turn%hosts {
+			t.Fatalf("turn %d is host %d's", turn, host)
+		}
+	}
+}

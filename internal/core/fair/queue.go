@@ -1,10 +1,5 @@
 package fair
 
-import (
-	"cmp"
-	"slices"
-)
-
 // A Queue holds entries up to a total size. Turning newcomers away when it is full would
 // hand it to whoever sits longest, so it takes every entry, and evicts to make room.
 //
@@ -12,7 +7,7 @@ import (
 // more than its group; and it is then the stalest of its host. Between two entries that
 // Pop takes from one group, it takes one from every sibling that had any all the while.
 //
-// An operation scans the groups beside its path, which suits a few thousand entries.
+// Only an eviction takes longer as the queue grows: it scans the groups beside its path.
 type Queue[T any] struct {
 	limit int
 	root  Entry[T]
@@ -20,12 +15,18 @@ type Queue[T any] struct {
 
 // An Entry is a value in a Queue. The groups above it in the tree are of the same type.
 type Entry[T any] struct {
-	value    T
-	key      uint32
-	size     int
-	parent   *Entry[T]   // nil once it has left
-	children []*Entry[T] // next to be served first, which is also stalest first
+	value  T
+	key    uint32
+	size   int
+	parent *Entry[T] // nil once it has left
+
+	first, last *Entry[T]            // of its children: next to be served first, which is also stalest first
+	prev, next  *Entry[T]            // among its siblings
+	groups      map[uint32]*Entry[T] // its children by key, once it has had over scannedGroups
 }
+
+// scannedGroups are found sooner by a scan than a map can be made.
+const scannedGroups = 16
 
 // NewQueue returns an empty queue.
 func NewQueue[T any](limit int) *Queue[T] { return &Queue[T]{limit: limit} }
@@ -40,7 +41,7 @@ func (q *Queue[T]) Push(from Source, size int, value T) (e *Entry[T], evicted []
 		host = host.group(key)
 	}
 	e = &Entry[T]{value: value, parent: host}
-	host.children = append(host.children, e)
+	e.link()
 	e.grow(size)
 	for q.root.size > q.limit {
 		victim := q.victim()
@@ -53,9 +54,15 @@ func (q *Queue[T]) Push(from Source, size int, value T) (e *Entry[T], evicted []
 func (q *Queue[T]) victim() *Entry[T] {
 	host := &q.root
 	for range len(Source{}) {
-		host = slices.MaxFunc(host.children, func(a, b *Entry[T]) int { return cmp.Compare(a.size, b.size) })
+		largest := host.first
+		for other := largest.next; other != nil; other = other.next {
+			if other.size > largest.size {
+				largest = other
+			}
+		}
+		host = largest
 	}
-	return host.children[0]
+	return host.first
 }
 
 // Pop removes the value whose turn it is, if there is any.
@@ -64,8 +71,8 @@ func (q *Queue[T]) Pop() (value T, ok bool) {
 		return value, false
 	}
 	e := &q.root
-	for len(e.children) > 0 {
-		e = e.children[0]
+	for e.first != nil {
+		e = e.first
 	}
 	e.Touch()
 	e.Remove()
@@ -75,7 +82,8 @@ func (q *Queue[T]) Pop() (value T, ok bool) {
 // Touch records progress: the entry and its groups go behind their siblings.
 func (e *Entry[T]) Touch() {
 	for ; e.parent != nil; e = e.parent {
-		e.parent.children = append(e.siblings(), e)
+		e.unlink()
+		e.link()
 	}
 }
 
@@ -86,17 +94,35 @@ func (e *Entry[T]) Remove() bool {
 	}
 	e.grow(-e.size)
 	for e.parent != nil && e.size == 0 {
-		parent := e.parent
-		parent.children, e.parent = e.siblings(), nil
-		e = parent
+		e.unlink()
+		delete(e.parent.groups, e.key) // a host has no such map
+		e.parent, e = nil, e.parent
 	}
 	return true
 }
 
-// siblings takes e out of its parent's list, and returns the rest.
-func (e *Entry[T]) siblings() []*Entry[T] {
-	i := slices.Index(e.parent.children, e)
-	return slices.Delete(e.parent.children, i, i+1)
+// link puts e last among its parent's children.
+func (e *Entry[T]) link() {
+	if e.prev = e.parent.last; e.prev == nil {
+		e.parent.first = e
+	} else {
+		e.prev.next = e
+	}
+	e.parent.last = e
+}
+
+func (e *Entry[T]) unlink() {
+	if e.prev == nil {
+		e.parent.first = e.next
+	} else {
+		e.prev.next = e.next
+	}
+	if e.next == nil {
+		e.parent.last = e.prev
+	} else {
+		e.next.prev = e.prev
+	}
+	e.prev, e.next = nil, nil
 }
 
 func (e *Entry[T]) grow(by int) {
@@ -106,12 +132,23 @@ func (e *Entry[T]) grow(by int) {
 }
 
 func (e *Entry[T]) group(key uint32) *Entry[T] {
-	for _, child := range e.children {
-		if child.key == key {
-			return child
+	child, scanned := e.groups[key], 0
+	for other := e.first; e.groups == nil && child == nil && other != nil; other, scanned = other.next, scanned+1 {
+		if other.key == key {
+			child = other
 		}
 	}
-	child := &Entry[T]{key: key, parent: e}
-	e.children = append(e.children, child)
+	if child == nil {
+		child = &Entry[T]{key: key, parent: e}
+		child.link()
+	}
+	if scanned > scannedGroups {
+		e.groups = map[uint32]*Entry[T]{}
+		for other := e.first; other != nil; other = other.next {
+			e.groups[other.key] = other
+		}
+	} else if e.groups != nil {
+		e.groups[key] = child
+	}
 	return child
 }
