@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,8 @@ type Index struct {
 	Recent func(height uint64) *batch.Batch
 	// Withheld, if set, says why nothing of a stored batch may be shown, or returns nil.
 	Withheld func(height uint64) error
+	// Served, if set, is the height above which no query needs a batch. So none waits while Add indexes the next.
+	Served func() uint64
 	// Indexed, if set, is shown each batch as that is indexed. It must not keep the batch.
 	Indexed func(*batch.Batch)
 
@@ -115,6 +118,16 @@ func (x *Index) Run(ctx context.Context) {
 			savedAt = time.Now()
 		}
 	}
+}
+
+// Add indexes a stored batch now, and not when Run or a query comes to it.
+func (x *Index) Add(ctx context.Context, height uint64) error {
+	return x.write(ctx, func(v *view) error {
+		if !slices.ContainsFunc(v.missing, func(g gap) bool { return g.height == height }) {
+			return nil
+		}
+		return x.add(v.db, height)
+	})
 }
 
 // Save drops the batches that are gone, and begins to write what is only in memory. Run calls it.
@@ -267,16 +280,27 @@ func (x *Index) add(db *database, height uint64) error {
 
 // catchUp returns a view that has every stored batch, but for those below one that is dated before a time.
 func (x *Index) catchUp(ctx context.Context, since item.Time) (whole *view, err error) {
-	suffices := func(v *view) bool { return len(v.missing) == 0 || v.missing[0].earliest < since }
-	if v := x.current(); v != nil && suffices(v) {
-		return v, nil
+	served := uint64(math.MaxUint64)
+	if x.Served != nil {
+		served = x.Served()
+	}
+	needed := func(v *view) (height uint64, some bool) {
+		if i := slices.IndexFunc(v.missing, func(g gap) bool { return g.height <= served }); i >= 0 {
+			return v.missing[i].height, v.missing[i].earliest >= since
+		}
+		return 0, false
+	}
+	if v := x.current(); v != nil {
+		if _, some := needed(v); !some {
+			return v, nil
+		}
 	}
 	for whole == nil && err == nil {
 		err = x.write(ctx, func(v *view) error {
-			if suffices(v) {
+			if height, some := needed(v); !some {
 				whole = v
-			} else if err := x.add(v.db, v.missing[0].height); err != nil && x.batches.Has(v.missing[0].height) {
-				return fmt.Errorf("batch %d: %w", v.missing[0].height, err)
+			} else if err := x.add(v.db, height); err != nil && x.batches.Has(height) {
+				return fmt.Errorf("batch %d: %w", height, err)
 			}
 			return nil
 		})

@@ -272,3 +272,23 @@ func TestPruningFreesTheIndexToo(t *testing.T) {
 		t.Errorf("one batch is stored. An account has %d entries, and the pages take %d bytes", len(entries), page)
 	}
 }
+
+func TestAQueryDoesNotWaitForABatchAboveThoseThatAreServed(t *testing.T) {
+	x, served := open(vfs.NewMem(), ""), uint64(1)
+	defer x.Close()
+	x.Served = func() uint64 { return served }
+	count := func() int { return len(fixture.Must(x.Find(t.Context(), Query{Field: Sender, Value: account(0)}, 9))) }
+	x.finalize(1, 1, 1)
+	count()
+	x.finalize(2, 1, 1)
+	x.Indexed = func(*batch.Batch) { // so it is in the middle of a write
+		if n := count(); n != 1 {
+			t.Errorf("meanwhile it finds %d items", n)
+		}
+	}
+	fixture.Must(0, x.Add(t.Context(), 2))
+	x.Indexed, served = nil, 3
+	if x.finalize(3, 1, 1); count() != 3 {
+		t.Error("it passes over a batch that is served")
+	}
+}

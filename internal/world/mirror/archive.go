@@ -50,6 +50,7 @@ func openArchive(cfg Config) (a *archive, err error) {
 		return nil, errors.Join(err, a.batches.Close(), a.certificates.Close())
 	}
 	a.index = index.New(a.batches, cfg.FS, filepath.Join(cfg.Dir, "lookups"), a.file, cfg.Log)
+	a.index.Served = func() uint64 { return a.tip.Load().Height() }
 	a.index.Recent = func(height uint64) *batch.Batch {
 		if b := a.recent.Load(); b != nil && b.Height == height {
 			return b
@@ -151,7 +152,7 @@ func (a *archive) keep(ctx context.Context, n *chain.Notice, b *batch.Batch) err
 		err = a.batches.Put(b.Height, file)
 	}
 	if err == nil {
-		_, _ = a.index.Find(ctx, index.Query{Since: b.Time}, 1) // so that no client's query has to; Trouble says why that fails
+		_ = a.index.Add(ctx, b.Height) // or else a query has to, and fails if it can't
 	}
 	a.recent.CompareAndSwap(b, nil)
 	return a.noteWrite(err)
