@@ -1,0 +1,130 @@
+// Readers measures a follower on real processes: streams that each watch one account, and a steady mix of reads, while the network
+// carries its rated load. See journal/followers.md. It forges its proofs, and the network's prover is free, since a follower proves nothing.
+//
+// It prints one line of JSON last, and exits with 1 if an answer is wrong or a bound is missed. Linux only.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"log"
+	"os"
+	"os/signal"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+var (
+	binary   = flag.String("binary", "bin/tidewater", "the build to measure")
+	cores    = flag.Int("cores", 8, "the follower's own; the network and the clients share the rest")
+	builders = flag.Int("builders", 4, "each keeps 6 MB a second on the disk, as the follower does")
+	interval = flag.Duration("block-interval", time.Second, "")
+	rate     = flag.Int("rate", 20_000, "items a second")
+	streams  = flag.Int("streams", 10_000, "each on another sender, from the busiest down")
+	events   = flag.String("events", "bodies,decided,batch", "that each stream asks for")
+	reads    = flag.Int("reads", 5000, "a second: equal parts fates, items, accounts and evidence")
+	history  = flag.Duration("history", 10*time.Minute, "load before the readers begin, over which reads are drawn")
+	length   = flag.Duration("for", time.Minute, "how long the readers are measured")
+	// It is off since the target is a follower's. Give it, with fewer streams and reads, to see what a builder spares its readers.
+	atBuilder = flag.Bool("at-builder", false, "read from a builder instead")
+	profile   = flag.String("profile", "", "a file for the follower's CPU profile")
+)
+
+// The bounds, at p99.
+const streamBound, readBound = set.DefaultTick, 100 * time.Millisecond
+
+type result struct {
+	Cores         int                `json:"cores"`
+	OtherCores    int                `json:"other_cores"`
+	ItemsPerS     float64            `json:"items_per_s"`
+	Streams       int                `json:"streams"`
+	Lag           spread             `json:"lag_ms"` // of each item, from its builder's covering
+	Missed        int                `json:"items_missed"`
+	Gaps          int                `json:"gaps"`
+	Reads         map[string]*spread `json:"reads_ms"`        // from when each was due; one that failed counts as an hour
+	Late          spread             `json:"clients_late_ms"` // the part of that before each was sent
+	FailedReads   map[string]int     `json:"failed_reads"`
+	Behind        int                `json:"answers_not_yet_final"`
+	Wrong         int                `json:"wrong_answers"`
+	CoresUsed     float64            `json:"cores_used"`
+	ResidentBytes float64            `json:"resident_bytes"`
+	BuilderCores  float64            `json:"builder_cores_used"`
+}
+
+type spread struct {
+	N   int     `json:"n"`
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+}
+
+func spreadOf(times []time.Duration) spread {
+	if slices.Sort(times); len(times) == 0 {
+		return spread{}
+	}
+	at := func(percent int) float64 { return float64(times[(len(times)-1)*percent/100].Microseconds()) / 1000 }
+	return spread{len(times), at(50), at(99), at(100)}
+}
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	r, err := measure(ctx)
+	if err != nil {
+		log.Fatal(err)
+	}
+	_ = json.NewEncoder(os.Stdout).Encode(r)
+	met := r.Wrong+r.Missed == 0 && r.ItemsPerS >= 0.99*float64(*rate) && r.Lag.P99 <= float64(streamBound.Milliseconds())
+	if !met || r.Reads["all"].P99 > float64(readBound.Milliseconds()) {
+		os.Exit(1)
+	}
+}
+
+func measure(ctx context.Context) (*result, error) {
+	n, err := startNetwork(ctx)
+	if n != nil {
+		defer n.stop()
+	}
+	if err != nil {
+		return nil, err
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l, err := newLoad(n)
+	if err != nil {
+		return nil, err
+	}
+	running.Go(func() { l.send(ctx) })
+	log.Printf("%d items a second for %v, and then the readers", *rate, *history)
+	wait.For(ctx, *history)
+	w, err := watch(ctx, n.read, &running)
+	if err != nil {
+		return nil, err
+	}
+	wait.For(ctx, 2*time.Second) // for the streams' first burst
+
+	r := &result{Cores: *cores, OtherCores: n.otherCores, Streams: *streams}
+	if *profile != "" {
+		running.Go(func() { n.profile(ctx, *profile) })
+	}
+	before, builderBefore, first, began := usageOf(ctx, n.read), usageOf(ctx, n.builder), l.sent(), time.Now()
+	w.count(first)
+	askAll(ctx, n, l, r)
+	after, builderAfter, last, took := usageOf(ctx, n.read), usageOf(ctx, n.builder), l.sent(), time.Since(began).Seconds()
+	r.CoresUsed, r.ResidentBytes, r.BuilderCores = (after.cpu-before.cpu)/took, after.resident, (builderAfter.cpu-builderBefore.cpu)/took
+	wait.For(ctx, 5*time.Second) // for the last items
+	r.ItemsPerS = float64(w.report(l, first, last, r)) / took
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
