@@ -2,6 +2,8 @@ package batch
 
 import (
 	"io"
+	"slices"
+	"sync"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
@@ -12,8 +14,9 @@ import (
 type Stretch struct {
 	Start, End uint32 // from the first item's body to the end of the last one's
 
-	tick set.Tick // of the first item's part
-	left uint32   // how many entries of that part follow the first item
+	tick  set.Tick // of the first item's part
+	left  uint32   // how many entries of that part follow the first item
+	items uint32
 }
 
 // StretchBytes is what one takes in memory.
@@ -31,18 +34,24 @@ func (b *Batch) Stretches(items int) (all []Stretch) {
 			if count%items == 0 {
 				all = append(all, Stretch{Start: uint32(offset), tick: p.Name.Tick, left: uint32(len(p.Entries) - position - 1)})
 			}
-			all[len(all)-1].End, count = uint32(offset+len(e.Body)), count+1
+			last := &all[len(all)-1]
+			last.End, last.items, count = uint32(offset+len(e.Body)), last.items+1, count+1
 		})
 	}
 	return all
 }
 
+var stretchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // IDs reads and hashes the stretch's items. If the file is damaged they are wrong or too few, so the caller must check them.
 func (s Stretch) IDs(file io.ReaderAt) (ids []item.ID) {
-	piece := make([]byte, s.End-s.Start)
+	buffer := stretchBuffers.Get().(*[]byte)
+	defer stretchBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], int(s.End-s.Start))
+	piece := (*buffer)[:s.End-s.Start]
 	n, _ := file.ReadAt(piece, int64(s.Start))
 	r := codec.NewReader(piece[:n])
-	ids = append(ids, r.SharedBody().ID())
+	ids = append(make([]item.ID, 0, s.items), r.SharedBody().ID())
 	for left := int(s.left); r.OK() && r.More(); left-- {
 		for ; left == 0 && r.OK(); left = r.Index("entries", anyNetwork.Items+1) {
 			r.Name(&s.tick, anyNetwork.Origins)

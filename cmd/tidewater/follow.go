@@ -39,5 +39,6 @@ func (c *followCmd) options(log *slog.Logger) (node.Options, error) {
 	}
 	opts, err := c.servingOptions(log)
 	opts.Cores, opts.KeepBatches, opts.Limits.Streams = int(c.Cores), int(c.KeepBatches), int(c.MaxStreams)
+	opts.TuneFollower()
 	return opts, err
 }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -24,7 +26,7 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// A follower's default limits take about 1 GB with every stream open.
+// A follower's default limits take about 2 GB at rated load, with every stream open.
 const (
 	followersStreams     = 16 << 10
 	followersConnections = 24 << 10
@@ -92,6 +94,17 @@ func RunFollower(ctx context.Context, opts Options, upstreams Upstreams) (err er
 	defer stop()
 	isProxy := func(host netip.Prefix) bool { return slices.ContainsFunc(opts.Gateway.Proxies, host.Overlaps) }
 	return api.New(served).Serve(ctx, edge.Guard(clients, opts.Cores, isProxy, opts.Log))
+}
+
+// TuneFollower sets the Go runtime up for a process that runs a follower and nothing else. Each collection scans every
+// stream's stack, and holds readers up meanwhile, so the heap may grow to three times what is live, unless the operator has set GOGC.
+func (o *Options) TuneFollower() {
+	if o.Cores > 0 {
+		runtime.GOMAXPROCS(o.Cores)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
+	}
 }
 
 // openMirror takes no member's folder, whose batches need not be final.

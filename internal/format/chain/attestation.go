@@ -97,7 +97,7 @@ func (a Attestation) Check(head Head) error {
 
 // Bytes is the inverse of ParseAttestation.
 func (a Attestation) Bytes() []byte {
-	var w codec.Writer
+	w := codec.AppendTo(make([]byte, 0, 8+HeadBytes*len(a.Heads)+(AttestingBytes+2)*len(a.Signatures)))
 	w.Count(len(a.Heads))
 	for _, head := range a.Heads {
 		w.Bytes(head.Append(nil))

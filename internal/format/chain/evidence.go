@@ -95,7 +95,8 @@ func (f Found) Evidence(i int) []byte {
 }
 
 func (o opened) evidence(certificate []byte, id item.ID) []byte {
-	w := codec.AppendTo([]byte(batch.InclusionMagic))
+	w := codec.AppendTo(make([]byte, 0, len(certificate)+len(o.leaf)+len(o.path)+2*hashBytes))
+	w.Bytes([]byte(batch.InclusionMagic))
 	w.Count(len(certificate))
 	w.Bytes(certificate)
 	w.Bytes(id[:])

@@ -48,7 +48,7 @@ func (s *Server) downloadCertified(w http.ResponseWriter, r *http.Request, heigh
 		a, err := s.Attester.Get(r.Context(), callerOf(r).address, height)
 		if a, reaches := a.DownTo(height); err == nil && reaches {
 			w.Header().Set("Preference-Applied", preferAttestation)
-			p.data = append(batch.Attest(a.Bytes()), p.data...)
+			p.prefix = batch.Attest(a.Bytes())
 		} else {
 			s.Log.Debug("serving a file without an attestation", "err", err)
 		}

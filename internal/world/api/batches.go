@@ -125,7 +125,7 @@ func (s *Server) awaitWitnesses(r *http.Request, height uint64) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), s.Genesis.Tick().Of(witnessedWithin))
 	defer cancel()
-	if status, err := s.status(r); err == nil && height <= status.Height {
+	if status, err := s.status(r.Context()); err == nil && height <= status.Height {
 		for endings := s.Endings.Next(); height > s.Builder.Witnessed() && ctx.Err() == nil; endings = s.Endings.Next() {
 			select {
 			case <-endings:
@@ -144,7 +144,7 @@ func (s *Server) heightOf(r *http.Request) (uint64, error) {
 		}
 		return height, err
 	}
-	status, err := s.status(r)
+	status, err := s.status(r.Context())
 	if err != nil {
 		return 0, err
 	}

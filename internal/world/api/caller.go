@@ -86,6 +86,8 @@ type caller struct {
 	slot    *edge.Slot
 	control *http.ResponseController
 	cut     func() // ends the request, and does not block
+
+	progressed time.Time // when that was last noted of its answer
 }
 
 // source returns where the request counts.

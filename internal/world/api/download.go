@@ -1,10 +1,10 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,10 +15,13 @@ import (
 // pieceBytes of a long answer are written at a time.
 const pieceBytes = 64 << 10
 
+// progressEvery is how often an answer's progress is noted at most. That takes two locks which all clients share.
+const progressEvery = 100 * time.Millisecond
+
 // A payload is a success that may be large: bytes in memory, and then perhaps a file.
 type payload struct {
-	data []byte
-	file File
+	prefix, data []byte
+	file         File
 }
 
 // lookup makes a costly answer, when there is a turn for it, and sends it.
@@ -48,7 +51,7 @@ func (s *Server) inTurn(r *http.Request, read func(context.Context) error) error
 // download sends a payload, which counts against its client's share of the memory for answers.
 func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType string, p payload) {
 	c := callerOf(r)
-	slot := s.downloads.Enter(c.address, pieceBytes+len(p.data), s.hangUp(c, "download"))
+	slot := s.downloads.Enter(c.address, pieceBytes+len(p.prefix)+len(p.data), s.hangUp(c, "download"))
 	defer slot.Leave()
 	c.send(w, r, slot, contentType, p)
 }
@@ -56,17 +59,24 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType st
 // send gives the client more time for as long as it keeps reading. If either
 // end fails, the answer is shorter than its header says, which the client sees.
 func (c *caller) send(w http.ResponseWriter, r *http.Request, held *edge.Slot, contentType string, p payload) {
-	content, size := io.Reader(bytes.NewReader(p.data)), int64(len(p.data))
+	rest := int64(0)
 	if p.file != nil {
-		content, size = io.MultiReader(content, p.file), size+p.file.Size()
+		rest = p.file.Size()
 	}
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	w.Header().Set("Content-Length", strconv.FormatInt(int64(len(p.prefix)+len(p.data))+rest, 10))
 	if r.Method == http.MethodHead {
 		return
 	}
-	for piece := make([]byte, min(size, pieceBytes)); size > 0; size -= pieceBytes {
-		n, err := io.ReadFull(content, piece[:min(size, pieceBytes)])
+	for _, part := range [][]byte{p.prefix, p.data} {
+		for piece := range slices.Chunk(part, pieceBytes) {
+			if c.write(w, held, piece) != nil {
+				return
+			}
+		}
+	}
+	for piece := make([]byte, min(rest, pieceBytes)); rest > 0; rest -= pieceBytes {
+		n, err := io.ReadFull(p.file, piece[:min(rest, pieceBytes)])
 		if err != nil || c.write(w, held, piece[:n]) != nil {
 			return
 		}
@@ -75,10 +85,13 @@ func (c *caller) send(w http.ResponseWriter, r *http.Request, held *edge.Slot, c
 
 // write sends one piece of a long answer, and counts that as progress.
 func (c *caller) write(w http.ResponseWriter, held *edge.Slot, piece []byte) error {
-	held.Touch()
-	c.slot.Touch()
-	if err := c.control.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return err
+	if now := time.Now(); now.Sub(c.progressed) >= progressEvery {
+		c.progressed = now
+		held.Touch()
+		c.slot.Touch()
+		if err := c.control.SetWriteDeadline(now.Add(writeTimeout + progressEvery)); err != nil {
+			return err
+		}
 	}
 	_, err := w.Write(piece)
 	return err

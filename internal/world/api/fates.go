@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -70,14 +71,21 @@ func parseQuestion(entry []byte, network item.Network) (chain.Question, error) {
 	return chain.Question{ID: *q.ID, Expiry: q.Expiry}, nil
 }
 
+// A questionList has an array, since a slice would grow with every two bytes of a hostile list.
+type questionList struct {
+	Items [chain.MaxQuestions + 1]json.RawMessage `json:"items"`
+}
+
+var questionLists = sync.Pool{New: func() any { return new(questionList) }}
+
 // readQuestions counts a request among the uploads, as so many proofs as it may be long.
 func (s *Server) readQuestions(w http.ResponseWriter, r *http.Request) ([]chain.Question, error) {
 	c, size := callerOf(r), int(min(uint64(r.ContentLength), maxQuestionsBytes))
 	defer s.uploads.Enter(c.source(), 1+size/proof.Size, s.hangUp(c, "upload")).Leave()
-	var request struct {
-		Items [chain.MaxQuestions + 1]json.RawMessage `json:"items"` // a slice would grow with every two bytes of a hostile list
-	}
-	if err := readJSON(http.MaxBytesReader(w, r.Body, maxQuestionsBytes), &request); err != nil {
+	request := questionLists.Get().(*questionList)
+	defer questionLists.Put(request)
+	defer clear(request.Items[:])
+	if err := readJSON(http.MaxBytesReader(w, r.Body, maxQuestionsBytes), request); err != nil {
 		return nil, core.Reject(codeBadRequest, `want {"items": [{"id": …, "expiry_ms": …}, …]}: %.200v`, err)
 	}
 	n := slices.IndexFunc(request.Items[:], func(entry json.RawMessage) bool { return entry == nil })

@@ -85,8 +85,8 @@ type event struct {
 	batch      client.Batch
 	incomplete bool // as its closing
 
-	encode  sync.Once
-	encoded []byte
+	encode, frame   sync.Once
+	encoded, framed []byte
 }
 
 func plainEvent(name string, data any) *event {
@@ -107,7 +107,7 @@ func (e *event) serverSent() []byte {
 
 // NewFeed returns an empty feed.
 func NewFeed() *Feed {
-	f := &Feed{run: strings.ToLower(rand.Text()[:10]), grown: make(chan struct{}), pulse: pulse{next: make(chan struct{})}}
+	f := &Feed{run: strings.ToLower(rand.Text()[:10]), grown: make(chan struct{})}
 	f.working.Store(new(time.Time))
 	f.Rate(new(genesis.Genesis))
 	return f
@@ -117,7 +117,7 @@ func NewFeed() *Feed {
 func (f *Feed) Rate(g *genesis.Genesis) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.pulse.every = g.Tick().Of(pulseEvery)
+	f.pulse.pace(g.Tick().Of(pulseEvery))
 	f.limit = chain.ForRating(g, feedBytes)
 	f.turns.Store(edge.NewTurns(chain.ForRating(g, subscriberTurns), math.MaxInt))
 }
@@ -230,7 +230,7 @@ func (f *Feed) publish(e *event) {
 	}
 	close(f.grown)
 	f.grown = make(chan struct{})
-	f.beat()
+	f.pulse.beat()
 }
 
 func (f *Feed) newest() uint64 { return f.dropped + uint64(len(f.events)) }
@@ -297,8 +297,8 @@ func (f *Feed) read(p *place) ([]*event, <-chan struct{}) {
 		out = append(out, e)
 		size += e.bytes
 	}
-	if p.sparse {
-		return out, f.pulse.next
+	if p.sparse && len(out) == 0 {
+		return nil, f.pulse.next()
 	}
 	return out, f.grown
 }

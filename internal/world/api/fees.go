@@ -7,7 +7,7 @@ import (
 )
 
 func (s *Server) getFees(w http.ResponseWriter, r *http.Request) error {
-	status, err := s.status(r)
+	status, err := s.status(r.Context())
 	if s.Passer != nil {
 		status.Fees, err = s.Passer.Fees(r.Context(), callerOf(r).address)
 	}

@@ -40,8 +40,11 @@ func (f *frames) alive(cursor string) error { return f.write(f.header("alive", c
 
 // plain sends an event's JSON.
 func (f *frames) plain(e *event) error {
-	data := e.json(nil)
-	return f.write(append(f.header(e.name, e.cursor(), len(data)), data...))
+	e.frame.Do(func() {
+		data := e.json(nil)
+		e.framed = append(new(frames).header(e.name, e.cursor(), len(data)), data...)
+	})
+	return f.write(e.framed)
 }
 
 // charge waits until the reader may have so many bytes' worth of work.

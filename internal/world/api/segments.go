@@ -33,7 +33,7 @@ type copier struct {
 
 func (c *copier) open(cursor string) error {
 	s := c.server
-	status, err := s.status(c.request)
+	status, err := s.status(c.request.Context())
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *copier) open(cursor string) error {
 			return err
 		}
 	}
-	if status, err = s.status(c.request); err != nil { // after the pool, since a batch takes segments out of that
+	if status, err = s.status(c.request.Context()); err != nil { // after the pool, since a batch takes segments out of that
 		return err
 	}
 	data, _ := json.Marshal(client.Listed{Decided: status.Height, Final: s.Builder.Witnessed()}) // plain data, which always encodes

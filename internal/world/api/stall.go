@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -16,12 +16,12 @@ const (
 )
 
 // stalled fails if the builder is not ready, and has lately neither been ready nor covered anything. Its readers should then go to another.
-func (s *Server) stalled(r *http.Request) error {
+func (s *Server) stalled(ctx context.Context) error {
 	idle := time.Since(*s.Feed.working.Load())
 	if idle < stallCheck {
 		return nil
 	}
-	err := s.ready(r)
+	err := s.ready(ctx)
 	if err == nil {
 		s.Feed.working.Store(new(time.Now()))
 	}
@@ -31,13 +31,24 @@ func (s *Server) stalled(r *http.Request) error {
 	return err
 }
 
-// untilStalled ends with a request, or once the builder is stalled. It checks aside, so that a busy loop holds up no event.
-func (s *Server) untilStalled(r *http.Request) context.Context {
-	ctx, cancel := context.WithCancel(r.Context())
-	go func() {
-		defer cancel()
-		for wait.For(ctx, stallCheck) && s.stalled(r) == nil {
+// watchForStalls returns a function that gives the context of streams. That ends with ctx, or once the builder is stalled, and there is then another.
+// It checks aside, so that a busy loop holds up no event.
+func (s *Server) watchForStalls(ctx context.Context) (serving func() context.Context) {
+	var current atomic.Pointer[context.Context]
+	renew := func() context.CancelFunc {
+		next, end := context.WithCancel(ctx)
+		current.Store(&next)
+		return end
+	}
+	go func(end context.CancelFunc) {
+		for wait.For(ctx, stallCheck) {
+			if s.streams.Size() > 0 && s.stalled(ctx) != nil {
+				last := end
+				end = renew()
+				last()
+			}
 		}
-	}()
-	return ctx
+		end()
+	}(renew())
+	return func() context.Context { return *current.Load() }
 }

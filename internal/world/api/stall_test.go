@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +9,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -38,8 +39,9 @@ func TestAStalledBuilderGivesAReaderWhatItOwesAndNoMore(t *testing.T) {
 func TestStreamsEndOnlyOnceABuilderIsNeitherReadyNorCovering(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := new(fake)
-		s := &Server{Config: Config{Node: node, Feed: NewFeed()}}
-		serving := s.untilStalled(httptest.NewRequestWithContext(t.Context(), "GET", "/v1/stream", nil))
+		s := &Server{Config: Config{Node: node, Feed: NewFeed()}, streams: edge.NewPool(1)}
+		s.streams.Enter(fair.Source{}, 1, nil)
+		serving := s.watchForStalls(t.Context())()
 		time.Sleep(time.Minute)
 		node.mu.Lock()
 		node.notReady = "it is catching up"

@@ -44,14 +44,14 @@ func idOf(r *http.Request) (id item.ID, err error) {
 }
 
 // status doesn't wait for long, so that a node whose loop is stuck is reported as not ready.
-func (s *Server) status(r *http.Request) (core.Status, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), AnswerTimeout)
+func (s *Server) status(ctx context.Context) (core.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, AnswerTimeout)
 	defer cancel()
 	return s.Node.Status(ctx)
 }
 
 func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
-	status, err := s.status(r)
+	status, err := s.status(r.Context())
 	if err != nil {
 		return err
 	}
@@ -75,14 +75,14 @@ type versionedStatus struct {
 }
 
 func (s *Server) getReady(w http.ResponseWriter, r *http.Request) error {
-	if err := s.ready(r); err != nil {
+	if err := s.ready(r.Context()); err != nil {
 		return err
 	}
 	return writeJSON(w, healthy)
 }
 
-func (s *Server) ready(r *http.Request) error {
-	status, err := s.status(r)
+func (s *Server) ready(ctx context.Context) error {
+	status, err := s.status(ctx)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (s *Server) getSynced(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	behind := s.vouch(0)
-	status, err := s.status(r)
+	status, err := s.status(r.Context())
 	switch chain := status.Chain; {
 	case err != nil:
 		return err

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"time"
@@ -65,7 +66,7 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, how reading) 
 		return core.Reject(codeBadRequest, "%v", err)
 	}
 	if at.sparse = how.sparse; !s.Feed.owes(at) && r.Header.Get("Last-Event-ID") == "" { // a browser that is refused never reconnects
-		if err := s.stalled(r); err != nil {
+		if err := s.stalled(r.Context()); err != nil {
 			return err
 		}
 	}
@@ -76,12 +77,17 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, how reading) 
 	slot := s.streams.Enter(c.address, min(1+how.extra, s.Limits.Streams), s.hangUp(c, "stream"))
 	defer slot.Leave()
 	var sending helping
+	unflushed := true // the headers
 	out := how.frame(func(piece []byte) error {
 		sending.charge(s, c)
+		unflushed = true
 		return c.write(w, slot, piece)
 	})
 
-	quiet, serving := time.NewTicker(how.heartbeat), s.untilStalled(r)
+	serving, end := context.WithCancel(r.Context()) // so that a stream waits on one channel that others share, and not on three
+	defer end()
+	defer context.AfterFunc(s.serving(), end)()
+	quiet := time.NewTicker(how.heartbeat)
 	defer quiet.Stop()
 	controller := http.NewResponseController(w)
 	var gone error
@@ -97,16 +103,16 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, how reading) 
 		if sending.release(); len(events) > 0 || gone != nil {
 			continue
 		}
-		if gone = controller.Flush(); gone != nil {
-			break
+		if unflushed {
+			if gone, unflushed = controller.Flush(), false; gone != nil {
+				break
+			}
 		}
 		select {
 		case <-grown:
 		case <-quiet.C:
 			gone = out.alive(s.Feed.cursor(at.after))
 		case <-serving.Done():
-			return nil
-		case <-s.stopping:
 			return nil
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -150,7 +149,7 @@ func (a *anchor) Get(ctx context.Context, from fair.Source, height uint64) (chai
 
 // extend adds heads to an attestation down to a height, as far as they are at hand and it has room.
 func (a *anchor) extend(attestation chain.Attestation, height uint64) chain.Attestation {
-	heads := slices.Clip(attestation.Heads)
+	heads := append(make([]chain.Head, 0, chain.MaxAttested), attestation.Heads...)
 	for last := heads[len(heads)-1].Height; last > height && len(heads) < chain.MaxAttested; last-- {
 		head, ok := a.m.archive.heads.Get(last - 1)
 		if !ok {
