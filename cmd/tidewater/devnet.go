@@ -27,7 +27,7 @@ type devnetCmd struct {
 	Traffic       float64       `default:"40" placeholder:"N" help:"Items a second to send, or 0 for none (${default})."`
 	Rating        int           `default:"200" placeholder:"N" help:"Items a second that the network is to carry (${default})."`
 	Prover        string        `default:"rated" enum:"free,rated,laptop,core" help:"The stand-in prover's cost profile: ${enum}."`
-	BlockInterval time.Duration `default:"2s" placeholder:"DURATION" help:"Time between blocks, or 0s for no chain (${default})."`
+	BlockInterval time.Duration `default:"1s" placeholder:"DURATION" help:"Time between blocks, or 0s for no chain (${default})."`
 }
 
 func (c *devnetCmd) Validate() error {

@@ -38,7 +38,7 @@ type genesisCmd struct {
 	MinProofBytes int           `placeholder:"N" help:"The size of its smallest, if they vary."`
 	Rating        int           `default:"1000" help:"Items a second that the whole network is to carry."`
 	Tick          time.Duration `default:"500ms" help:"The period at which every node folds and sends, from 500ms to 3s. A slow prover needs a long one."`
-	BlockInterval time.Duration `default:"2s" help:"Time between blocks; 0s for no chain."`
+	BlockInterval time.Duration `default:"1s" help:"Time between blocks; 0s for no chain."`
 	Engine        string        `placeholder:"NAME" help:"The chain's engine, if it is not CometBFT. Its nodes are then run by a program of your own, and the roster never changes. See docs/adopting.md."`
 	// FeeMarket, Shards, FanIn, Lockstep and Fold are off by default. genesis.Genesis says why, and when to set each.
 	FeeMarket bool          `help:"In an overload, admit the items that offer the highest fees. Set it only if each relay's application checks that senders can pay."`

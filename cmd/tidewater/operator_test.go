@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -160,6 +161,16 @@ func TestTheDefaultDevnetsChainOutlivesAnyOneBuilder(t *testing.T) {
 	fixture.Must(parser.Parse([]string{"devnet"}))
 	if builders := parser.Model.Target.Interface().(cli).Devnet.Builders; roster.Quorum(builders) == builders {
 		t.Errorf("it needs all of its %d", builders)
+	}
+}
+
+func TestNewNetworksHaveABlockEverySecond(t *testing.T) {
+	dir, parser := t.TempDir(), newParser(t.Context())
+	mustExecute(t, "genesis", "--relays", "1", "--dir", dir)
+	fixture.Must(parser.Parse([]string{"devnet"}))
+	made := fixture.Must(genesis.Load(filepath.Join(dir, "genesis.json"))).BlockInterval()
+	if devnet := parser.Model.Target.Interface().(cli).Devnet.BlockInterval; made != time.Second || devnet != time.Second {
+		t.Errorf("genesis has %v, and the devnet %v", made, devnet)
 	}
 }
 
