@@ -32,6 +32,28 @@ Losing rounds is now a poor tactic for 13 of 40, since it spends the turn of a c
 `TestNoChoiceOfSeatsKeepsHonestProposersAwayForADefaultLife` searches for the worst, on the real budget and the real order: every choice of seats, and of which rounds to lose, from three heights.
 It finds 106 to 108 s for 22 and 40 builders at every interval from 500 ms to 10 s. That is close to 110 s by design, since whatever is spare is slack for slow networks.
 
+Each part was also left out, in the same test:
+
+| left out | 7 of 22, late and losing rounds | 13 of 40, late |
+| --- | --- | --- |
+| nothing | 102 s | 97 s |
+| part 1, and so part 2 | **160 s** | not run |
+| part 2 | **124 s** | not run |
+| part 3 | 104 s | **143 s** |
+
+Without part 4, a builder that is passed over makes honest proposers lose their rounds.
+
+**On real processes,** all on 4 cores of a busy machine, with round trips of 20 to 200 ms and the `free` prover:
+
+| | before | now |
+| --- | --- | --- |
+| `first-turns-in-a-row` with lives of 110 s: items that expired, of 190 | 18 | 0, and the censors' blocks came 5.2 s apart |
+| 1 of 7 builders is killed, 1 s blocks, 300 items/s: `final` at p99, three runs each, alternately | 4.89, 4.82, 4.87 s | 3.54, 3.42, 3.15 s |
+| the same at the median | 2.65, 2.55, 2.60 s | 2.80, 2.75, 2.46 s |
+| the builder is paused, so its streams stay open: p99, one run | 4.92 s | 3.61 s |
+
+The first row was played twice with the new code. In the first of those runs no batch was final by the start of the load, with builders that said they were short of time, and the lab ended the run. The cause was not traced further.
+
 ## Options that lost, on paper
 
 - **A shorter interval for all.** Any 14 turns must fit 107 s, so 40 builders could have no blocks over 7.6 s apart. A healthy network can keep 10 s only if builders can tell it from a censored one, and only their pools can.
@@ -44,6 +66,7 @@ It finds 106 to 108 s for 22 and 40 builders at every interval from 500 ms to 10
 
 ## Wrong guesses
 
+- At first every interval could be cut. That moved the blocks of networks that never needed it, and let a hostile builder do so.
 - The bug's page said that the end of a pause can't be each voter's own timer, and needs a quorum's word. That holds only if the proposer doesn't hear of the timer.
 - A block that has everything seemed to end a streak. But it can be decided a minute after its date, so the turns after its date still count.
 - The first runs showed 162 and 254 s. The test's item lived for 60 s, and an expired item is rightly not waited for.
