@@ -52,7 +52,9 @@ The uploads are the same bytes, and no node ever saw a signature. Signing was a 
 
 Only the first row compares well, since the hosts stole more from the parent. Two later runs, of the alarm and of long slices, overlapped with the runs before them, and show nothing.
 
-**The aim of 0.015 is missed.** Without its loop a relay is at about 0.024 there. What is left is flat: links 0.007, the log 0.003, and about 0.002 each for the API, the lab's delays and the scheduler.
+**At full size,** with all of this and that day's changes to the protocol, the mean relay took 0.0367 core without its prover, where it had taken 0.0445. Each is one run of `sharded-10s.toml`, on other machines, and both are void.
+
+**The aim of 0.015 is missed.** Without its loop a relay is at 0.027 there. What is left is flat. By the samples from before these changes, links take 0.007, the log 0.003, and about 0.002 each for the API, the lab's delays and the scheduler.
 No copy or allocation that we could remove is over 3% of it. Fewer proofs on the links, and fewer in the log, would gain more.
 
 ## Priority
@@ -80,7 +82,8 @@ Links have no priority in the kernel. It would act only where the machine's own 
 ## A builder's garbage
 
 By the profiles at full size, a builder allocated 115 MB/s apart from blocks. Pledges were appended one by one, in encoding and in decoding, which was 11% of that. Replicas' records were 5%, and the lab's delays 4%: each beat took a buffer of 64 KB.
-Those are now sized once, or come from a pool. We have not measured the sum at full size.
+Those are now sized once, or come from a pool. In the next run at full size, three builders allocated 0.9 GB for those things, where they had allocated 3.1. With the cuts to a block's work, their whole garbage fell from 27 GB to 18.
+A builder's CPU time outside its prover and loop did not fall: 0.67 core, from 0.69. Of the slow waits for its loop between blocks, 58% were still in a collection, all at robbed machines.
 Proofs and bodies are over a third, and stay: the loop, the provers and the links share them without locks, so nobody knows when one is free.
 
 ## Wrong guesses
