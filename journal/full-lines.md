@@ -38,7 +38,7 @@ Trusted feeds that answer old pulls slowly, but not late, shrink the window for 
 
 ## A pause of three ticks
 
-A queue that all builders have is no reason to pause for one of them, but a builder's hundred feeds [outvoted that guard](where-the-time-goes.md#why-segments-miss-their-export). It now counts only builders.
+A queue that all builders have is no reason to pause for one of them, but a builder's hundred feeds [outvoted that guard](where-the-time-goes.md#why-segments-miss-their-export). We first had it count only builders.
 That one line made two pairs late on seed 2 of `a-builder-too-thin-for-the-exports`, and the trace shows an older fault. A pause lasts up to three ticks, and builder 5 left out its exports of 8.9, 9.4 and 9.9 s.
 But only the newest two were joined to the next. The oldest, which was the most urgent, waited for a patch behind them, and came at 11.8 s. The guard had only changed which beats met the queue.
 Now as many exports are made up as a pause can leave out.
@@ -47,4 +47,8 @@ Now as many exports are made up as a pause can leave out.
 | --- | --- | --- |
 | before | 9; 3 | 0 |
 | the guard counts only builders | 8; 2 | 0 |
-| **and three exports are made up** | **1; 1** | 0 |
+| and three exports are made up | 1; 1 | 0 |
+| **and the guard also counts all links, as it did** | **1; 1** | 0 |
+
+The last row mends what the first change broke in `seed-3020051-all-builders-shed`. As a delay of all builders begins, their beats are late with the news of it, and only the feeds' beats show that the queue is this builder's own.
+So a builder pauses only if most of its links to builders show no queue, and most of all its links too.

@@ -230,7 +230,7 @@ The p99 did not move with the pauses (1.65 ticks with them, 1.67 without). So sm
 | [only after two late beats, or one that waited a tick](results/pause-after-two-beats.patch); not run at full size | 4, 2, 1, 0 | 0, 0, 0, 0 |
 | a builder's guard counts only builders | 0, 2, 1, 0 | 0, 0, 0, 0 |
 
-So send a block once: that removes the pauses, and nearly all of the simulated rise. The guard's one line gains a third as much, and [is in the product](full-lines.md#a-pause-of-three-ticks) with the cure for its failure on seed 2.
+So send a block once: that removes the pauses, and nearly all of the simulated rise. The guard's one line gains a third as much, and [is in the product](full-lines.md#a-pause-of-three-ticks) with the cures for two failures.
 
 ### What a block computes and allocates
 

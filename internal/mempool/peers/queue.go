@@ -55,27 +55,32 @@ func (p *Peer) Unread() time.Duration {
 // Pause is how much longer than a tick to leave between two proofs for a peer whose line is full. A proof is as large for
 // several ticks' items as for one's, so the items arrive sooner if they wait here for a later proof than if they join that queue.
 // If most links show a queue, it is this node's own, and to single out a peer would not help.
-// A builder counts only its links to builders, or its hundred feeds would outvote a queue that all builders have.
+// So it is if most of a builder's links to builders do: its hundred feeds must not outvote a queue that all builders have.
 func (p *Peer) Pause() time.Duration {
 	tick := p.table.cadence
 	if !p.Heard() || !p.ahead().Full(tick) {
 		return 0
 	}
+	if !p.standsOut(func(*Peer) bool { return true }) || !p.table.g.IsRelay(p.table.self) && !p.standsOut(func(q *Peer) bool { return !q.IsRelay() }) {
+		return 0
+	}
+	return min(tick.Length()+p.ahead().Wait, tick.Of(LongestPause))
+}
+
+// standsOut reports whether most of some other links show no queue.
+func (p *Peer) standsOut(among func(*Peer) bool) bool {
 	free := 0 // less the others
 	for _, other := range p.table.linked {
-		if other == p || !other.Heard() || other.IsRelay() && !p.table.g.IsRelay(p.table.self) {
+		if other == p || !other.Heard() || !among(other) {
 			continue
 		}
-		if other.ahead().Wait > tick.Of(LongestWait) {
+		if other.ahead().Wait > p.table.cadence.Of(LongestWait) {
 			free--
 		} else {
 			free++
 		}
 	}
-	if free <= 0 {
-		return 0
-	}
-	return min(tick.Length()+p.ahead().Wait, tick.Of(LongestPause))
+	return free > 0
 }
 
 // Distance is the round trip to a linked peer, less the queues on the way.

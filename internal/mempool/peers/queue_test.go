@@ -12,9 +12,10 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-func TestFeedsDoNotOutvoteAQueueThatAllBuildersHave(t *testing.T) {
+func TestABuilderPausesOnlyForAQueueThatNeitherMostBuildersNorMostLinksShow(t *testing.T) {
 	const ms = time.Millisecond
-	for queued, pauses := range map[int]bool{1: true, builders - 1: false} {
+	type queues struct{ feeds, builders int }
+	for queued, pauses := range map[queues]bool{{0, 1}: true, {0, builders - 1}: false, {relays, 1}: false} {
 		n := &node{g: newNode().g}
 		n.Table = peers.NewTable(n.g, overlay.NewLayout(n.g), relays, func(core.Effect) {}, func(*peers.Peer) {})
 		for peer := range relays + builders {
@@ -28,14 +29,14 @@ func TestFeedsDoNotOutvoteAQueueThatAllBuildersHave(t *testing.T) {
 			now := fixture.Now.Add(n.now)
 			for _, p := range n.Linked() {
 				beat := &wire.Beat{Wanted: true, Sure: true, Time: now.Add(-20 * ms), Echo: now.Add(-40 * ms)}
-				if relays < p.Node && p.Node <= relays+queued {
+				if p.Node < queued.feeds || relays < p.Node && p.Node <= relays+queued.builders {
 					beat.Echo = beat.Echo.Add(-wait)
 				}
 				n.beat(p, beat)
 			}
 		}
 		if pause := n.Find(relays + 1).Pause(); pause > 0 != pauses {
-			t.Errorf("with queues on the way to %d builders, the pause is %v", queued, pause)
+			t.Errorf("with queues on the way to %+v, the pause is %v", queued, pause)
 		}
 	}
 }
