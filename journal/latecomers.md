@@ -53,6 +53,8 @@ That copy gets the latecomers too, and the other builder forwards them. Its own 
 | that, and the cut waits 0.03 tick, and a third as long for busy feeds | 1.5% | 136 | 2.14 | 1.38% |
 | until 0.3 to 0.5, and the cut waits 0.06; 0.15 | 1.0%; 0.7% | 144; 162 | 2.12; 2.13 | 1.31%; 1.33% |
 
+At full size, with one builder that loses 60%, forwarding and [leaving that builder](leaving-a-slow-builder.md) together take the p99 from 2.50 to 2.29.
+
 So forwarding gains what a cut of 0.3 tick would, without that cut's 50 ms in the mean. It costs 0.02 core. None of its times is delicate.
 A second held copy, at 0.65 tick, was not built: by our count its own pairs would lose what its latecomers gain.
 

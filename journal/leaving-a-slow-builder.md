@@ -1,0 +1,49 @@
+# Feeds leave a slow builder
+
+**The problem.** [On real machines](where-the-time-goes.md), one builder whose host stole 49% had 15% of all slow pairs. An export's folds are [bound by work](latecomers.md#the-folds-are-bound-by-work), so no tree helps such a builder. It needs fewer feeds.
+What it had was `relief`, which halves its feeds once its queues grow, and leaves their segments to the mesh. That keeps six ticks, and not two.
+
+## The design
+
+[The protocol](../docs/protocol/mempool.md#leaving-a-slow-builder) has the steps. They add three flags to a beat, and use the relay's second place, the strangers' places at builders, and the rule that a relay aligns with a stranger who wants it.
+
+| question | answer | why not the other |
+| --- | --- | --- |
+| What shows that a builder is slow? | The wall time of its export's folds, over its workers | How late its export leaves depends on when feeds land, which a hostile feed chooses. A feed can add only its two inputs to the folds. |
+| Who says that a feed has moved? | The feed, to both builders | If the first builder went by the others' exports, any liar could list the feed as its own, and show its segments to that builder alone. And the second would begin two ticks late. |
+| Does the feed unlink? | No | A proof that is only checked costs 1 ms, and not 7. The first builder takes over as soon as the second is silent, or the feed is a stray. |
+| What if all are slow? | Nobody is asked unless half of the builders have room | Second links would add bytes and checks to a network that has no time. |
+| Where does it go? | To the layout's next choice | So a hostile builder gains nothing that it could not by dying. |
+
+A feed whose next builder is hostile is as well off as that builder's own feeds, and tries another as they do. A feed whose next builder has no room stays where it is, with a link that it does not use.
+
+## What it gains
+
+These are [heats](latecomers.md) in the simulator, one run each, with nothing apart. One builder's host takes the given share of the time in which it wants to run. They include the seconds in which the feeds are still leaving.
+
+| a quarter, 20 s | p99 | pairs over 2 ticks | of those, blamed on the slow builder | the median through it | feeds that left |
+| --- | --- | --- | --- | --- | --- |
+| 55%: feeds stay | 2.08 | 1.32% | 0.22% | 1.39 | |
+| 4 leave in a tick | 2.04 | 1.11% | 0.08% | 1.29 | 44 |
+| 8 leave in a tick | 2.06 | 1.20% | 0.09% | 1.27 | |
+| 70%: feeds stay | 2.89 | 7.06% | 5.73% | 2.15 | |
+| 4 in a tick, up to half | 2.43 | 2.66% | 1.41% | 1.58 | 50 |
+| up to three quarters | 2.42 | 2.47% | 1.17% | 1.48 | |
+| and 8 in a tick | 2.37 | 2.30% | 1.05% | 1.44 | |
+
+A move costs its feed two or three ticks at the wrong phase, so haste pays only where the builder is very slow. The number that are asked in a tick therefore grows with the load.
+
+| with forwarding too, and 4 in a tick | neither | both |
+| --- | --- | --- |
+| full size, 12 s, one builder at 60%: p99; pairs over 2 ticks | 2.50; 3.07% | 2.29; 2.03% |
+| there, blamed on the slow builder | 1.27% | 0.58% |
+| there, a builder's cores; its most feeds; its most MB/s in | 2.15; 100; 25.6 | 2.17; 115; 27.3 |
+| `sharded-hostile-builders` at half size, 9 s: p99; the worst judged pair | 3.27; 6.07 | 3.20; 5.82 |
+
+At full size seven more builders, which lose 30 to 40%, each sent away 4 to 39 feeds.
+
+## Not built: cumulative exports
+
+If each export took in the last one, builders would need no aggregate, and a proposer would fold 40 proofs. The aggregate costs 0.16 core of a builder's 2.2, where 4 are allowed, and an aligned builder folds it while no export needs the cores.
+Leaving it out altogether gained 0.04 tick in an earlier heat, which bounds the gain. With 1 s blocks a proposer would fold 40 inputs for 80, which is about 30 ms on 8 cores.
+Against that, each export would have to name the heads of up to 400 older rows, and a builder that had missed one export could open none of the later ones' older rows. So latecomers and slow builders came first.
