@@ -95,9 +95,17 @@ func (db *database) listingsOf(b *batch.Batch) []listing {
 }
 
 // layOut returns a batch's pages and entries, ready to commit. Adding to a batch of Pebble's that is not indexed never fails.
+// Pebble sorts a large batch, which costs little if the keys are in order already. So all the pages come first.
 func (db *database) layOut(s serial, b *batch.Batch) *pebble.Batch {
 	all := db.listingsOf(b)
 	w := db.NewBatchWithSize(len(all)*(entryBytes+listingBytes) + pageBytes)
+	cut(s, all, func(number uint32, page []byte) { _ = w.Set(pageKey(s, number), page, nil) }, func([4]byte, []byte) {})
+	cut(s, all, func(uint32, []byte) {}, func(key [4]byte, bucket []byte) { _ = w.Merge(key[:], bucket, nil) })
+	return w
+}
+
+// cut makes sorted listings into pages and buckets, each of which is valid during its call.
+func cut(s serial, all []listing, takePage func(number uint32, page []byte), takeBucket func(key [4]byte, bucket []byte)) {
 	var bucket, page []byte
 	var pages uint32
 	for i, l := range all {
@@ -110,15 +118,14 @@ func (db *database) layOut(s serial, b *batch.Batch) *pebble.Batch {
 			bucket = be.AppendUint32(be.AppendUint32(be.AppendUint32(bucket, uint32(l.print)), uint32(s)), offset)
 		}
 		if last || ends && len(page) >= pageBytes {
-			_ = w.Set(pageKey(s, pages), page, nil)
+			takePage(pages, page)
 			page, pages = page[:0], pages+1
 		}
 		if key := l.print.bucketKey(); last || all[i+1].print.bucketKey() != key {
-			_ = w.Merge(key[:], bucket, nil)
+			takeBucket(key, bucket)
 			bucket = bucket[:0]
 		}
 	}
-	return w
 }
 
 // entries returns those that have a print, of stored batches and others.
