@@ -94,3 +94,15 @@ func TestABuilderThatIsKilledAsItPrunesDoesNotMissThoseBatches(t *testing.T) {
 		}
 	})
 }
+
+func TestAReviewHoldsLittleOfASoundFile(t *testing.T) {
+	const size = 16 << 20
+	v := newRuin().v
+	if err := v.Batches.Put(1, make([]byte, size)); err != nil {
+		t.Fatal(err)
+	}
+	before := readMeters()["-MB"]
+	if err := v.reader(v.Batches)(1); err != nil || readMeters()["-MB"]-before > size/4e6 {
+		t.Errorf("it allocated %.0f MB: %v", readMeters()["-MB"]-before, err)
+	}
+}
