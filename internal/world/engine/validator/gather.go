@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
@@ -103,29 +104,34 @@ func (v *Validator) complete(ctx context.Context, p chain.Proposal, g *gathering
 	return err
 }
 
-// rebuild derives a decided block that this builder has not, so that it need not fetch the whole batch. It is the keeper's, and does nothing if it can't.
-// It gives others the time of one answer, since they keep a proposal's segments only until the next.
-func (v *Validator) rebuild(ctx context.Context, block *chain.Block) {
-	height := block.Head.Height
-	if _, known := v.proposals.candidate(block.Head.Hash()); known || v.ledger.Tip().Height+1 != height {
-		return
+// rebuild derives a decided block that this builder has not, so that it need not fetch the whole batch. It is the keeper's, and reports whether the batch is in memory.
+// Others keep a proposal's segments only until the next. So it asks only for the tip's, and gives them the time of one answer.
+func (v *Validator) rebuild(ctx context.Context, head chain.Head) bool {
+	block := v.proposals.takeDecided(head)
+	if _, known := v.proposals.candidate(head.Hash()); known || block == nil || v.ledger.Tip().Height+1 != head.Height {
+		return known
 	}
-	if staged, err := v.Batches.OpenStaged(height, block.Head.Hash()); err == nil { // by an earlier life
+	if staged, err := v.Batches.OpenStaged(head.Height, head.Hash()); err == nil { // by an earlier life
 		_ = staged.Close()
-		return
+		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, v.Tick.Of(graceTicks)+answerTime)
+	var patience time.Duration
+	if v.Tip().Height() == head.Height {
+		patience = v.Tick.Of(graceTicks) + answerTime
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	segments, err := v.gather(ctx, chain.Proposal{Block: *block, Endorsed: true})
 	if err == nil {
-		err = v.Prover.Verify(block.Head.Statement(), block.Proof) // no commit need bind it
+		err = v.Prover.Verify(head.Statement(), block.Proof) // no commit need bind it
 	}
 	if err == nil {
 		_, err = v.redraft(v.ledger, *block, segments)
 	}
 	if err != nil {
-		v.Log.Debug("cannot make a batch from the pool", "height", height, "err", err)
+		v.Log.Debug("cannot make a batch from the pool", "height", head.Height, "err", err)
 	}
+	return err == nil
 }
 
 // gathering is a block's segments, as far as they have been found. It is safe for concurrent use.

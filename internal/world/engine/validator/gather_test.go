@@ -52,3 +52,18 @@ func TestAVoterTakesASegmentWhicheverWayItComesFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeeperThatIsSomeBlocksBehindMakesThemAllFromItsPool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.v.Pool = heldPool{held: []*set.Segment{r.Segment(fixture.Tick, 0, included)}}
+		for _, d := range r.chain[1 : spread+1] {
+			if err := r.v.Finalize(r.notice(d).With(&d.Block)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := r.v.catchUp(t.Context(), r.v.Tip()); err != nil || len(r.v.Batches.Heights()) != spread { // no other builder has any
+			t.Errorf("it has the batches %v: %v", r.v.Batches.Heights(), err)
+		}
+	})
+}

@@ -144,12 +144,12 @@ func (v *Validator) startAbove(height uint64) {
 }
 
 func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*chain.Notice) error {
-	for group := range slices.Chunk(notices, spread) {
-		for _, n := range group {
-			if block := n.TakeBlock(); block != nil {
-				v.rebuild(ctx, block)
-			}
+	for len(notices) > 0 {
+		group := notices[:min(spread, len(notices))]
+		if v.rebuild(ctx, group[0].Head) { // the next may be rebuilt too, once this one is applied
+			group = group[:1]
 		}
+		notices = notices[len(group):]
 		batches, errs := v.keepAll(ctx, group)
 		above := len(group) // the highest that is lost, since only the tags of those below it matter
 		for above > 0 && !errors.Is(errs[above-1], ErrLost) {

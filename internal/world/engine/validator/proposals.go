@@ -23,7 +23,8 @@ type proposals struct {
 	coverings atomic.Pointer[chan []*set.Segment] // nil unless a gathering is under way
 
 	mu         sync.Mutex
-	candidates []candidate // newest last
+	candidates []candidate    // newest last
+	decided    []*chain.Block // likewise, until the keeper comes to them. One that is over spread heights behind fetches every batch.
 }
 
 // candidate is a block that this builder has derived, and the segments that it did so from.
@@ -37,6 +38,28 @@ func (p *proposals) remember(c candidate) {
 	defer p.mu.Unlock()
 	p.candidates = append(slices.DeleteFunc(p.candidates, func(old candidate) bool { return old.Head.Height < c.Head.Height }), c)
 	p.candidates = slices.Delete(p.candidates, 0, max(0, len(p.candidates)-keptCandidates))
+}
+
+// noteDecided takes a block, or nil.
+func (p *proposals) noteDecided(block *chain.Block) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if block != nil {
+		p.decided = append(slices.Delete(p.decided, 0, max(0, len(p.decided)+1-spread)), block)
+	}
+}
+
+// takeDecided returns a head's block, or nil, and forgets those up to its height.
+func (p *proposals) takeDecided(head chain.Head) (block *chain.Block) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.decided = slices.DeleteFunc(p.decided, func(b *chain.Block) bool {
+		if b.Head == head {
+			block = b
+		}
+		return b.Head.Height <= head.Height
+	})
+	return block
 }
 
 // Undecided returns the batches of the blocks that this builder has derived, at heights that it has not applied.
