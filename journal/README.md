@@ -144,6 +144,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [prompt-refusal](prompt-refusal.md) | How can a starved relay answer in time, and refuse at once what it can't deliver? |
 | [a-block-once](a-block-once.md) | How can a block and its votes reach each builder once, and not 40 times? |
+| [a-cheap-block](a-cheap-block.md) | How can a builder vet and apply a block without taking the cores that its folds need, or fetching what it nearly has? |
 | [checks-at-3ba6743](checks-at-3ba6743.md) | Did the fixes of the losses cost the main job anything, and was an announced item really lost? |
 | [where-the-time-goes](where-the-time-goes.md) | Which hop loses a tick around each block, and how little time could each phase take? |
 | [a-relays-machine](a-relays-machine.md) | What takes the time of a rented machine with 33 relays, and why do threads wait beside idle cores? |
