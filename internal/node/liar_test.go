@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -192,26 +193,67 @@ func TestAFollowerCallsNoBatchFinalOnItsCommit(t *testing.T) {
 	}
 }
 
+// framing sends a stream whose frames are a name and some JSON, one every 50 ms.
+func framing(frame func(i int) (name, data string)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", client.FramesType)
+		for i := 0; r.Context().Err() == nil; i++ {
+			name, data := frame(i)
+			_, _ = fmt.Fprintf(w, "\x00\x00\x00%c%c%s\x00%s", 2+len(name)+len(data), len(name), name, data)
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+}
+
 func TestAFollowerLeavesAnUpstreamThatHoldsTheChainBack(t *testing.T) {
 	f := newFollowed(t)
-	l := newLiar(t, f.builder)
 	old := f.finalHead(f.builder)
-	listed := fmt.Sprintf("\x06listed\x00{\"decided\":%d,\"final\":%[1]d}", old.Height)
-	l.answer("/attestation$|/segments$", func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "attestation") {
-			sending(f.attestation(old, theBuilder).Bytes())(w, r)
-			return
-		}
-		w.Header().Set("Content-Type", client.FramesType)
-		for frame := listed; r.Context().Err() == nil; frame = "\x05alive\x00" {
-			_, _ = w.Write(append([]byte{0, 0, 0, byte(len(frame))}, frame...))
-			_ = http.NewResponseController(w).Flush()
-			time.Sleep(100 * time.Millisecond)
-		}
-	})
-	follower, _ := f.startFollower(vfs.NewMem(), from(l.Node, f.builder))
-	f.awaitFate(follower, f.sendLiving(f.relay, 1, time.Minute), client.StateIncluded)
-	f.awaitStatus("the honest upstream", follower, func(s client.Status) bool { return s.Ready && s.Upstream == f.builder.URL() })
+	listed := func(height uint64) string { return fmt.Sprintf(`{"decided":%d,"final":%[1]d}`, height) }
+	for lie, tell := range map[string]func(*liar){
+		"it shows an old tip": func(l *liar) {
+			l.answer("/attestation$|/segments$", func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, "attestation") {
+					sending(f.attestation(old, theBuilder).Bytes())(w, r)
+					return
+				}
+				framing(func(i int) (string, string) { return []string{"listed", "alive"}[min(i, 1)], listed(old.Height) })(w, r)
+			})
+		},
+		"its pool never ends": func(l *liar) { l.answer("/segments$", framing(func(int) (string, string) { return "alive", "" })) },
+		"it lists its pool again and again": func(l *liar) {
+			l.answer("/segments$", framing(func(int) (string, string) { return "listed", listed(old.Height) }))
+		},
+		"it sends batches slowly": func(l *liar) {
+			l.lie.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+				if strings.Count(r.URL.Path, "/") == 3 && strings.Contains(r.URL.Path, "batches") {
+					wait.For(r.Context(), 4*time.Second)
+				}
+				return false
+			}))
+		},
+	} {
+		l := newLiar(t, f.builder)
+		tell(l)
+		follower, stop := f.startFollower(vfs.NewMem(), from(l.Node, f.builder))
+		f.awaitStatus(lie, follower, func(s client.Status) bool { return s.Ready && s.Upstream == f.builder.URL() })
+		f.awaitFate(follower, f.sendLiving(f.relay, 1, time.Minute), client.StateIncluded)
+		stop()
+	}
+}
+
+func TestAnArchiveKeepsTheBatchesThatAnUpstreamFirstDenied(t *testing.T) {
+	f := newFollowed(t)
+	f.awaitHeight(f.builder, f.height+150)
+	l := newLiar(t, f.builder)
+	l.answer(fmt.Sprintf("^/v1/batches/%d$", f.height+5), problem(404, "not_found"))
+	follower, _ := f.startFollower(vfs.NewMem(), from(l.Node))
+	f.awaitFate(follower, f.body, client.StatePruned)
+	f.awaitSynced(follower)
+	l.refuse(fmt.Sprintf("^/v1/batches/%d$", fixture.Must(f.builder.Status(t.Context())).Height+5)) // a hole has it search again
+	f.awaitFate(follower, f.body, client.StateIncluded)
+	time.Sleep(2 * time.Second)
+	f.awaitFile(follower, 1)
 }
 
 // Only builders beyond the fault model attest two batches at one height.

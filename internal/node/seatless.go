@@ -68,7 +68,7 @@ func RunFollower(ctx context.Context, opts Options, upstreams Upstreams) (err er
 		defer remote.Close()
 	}
 	metrics := newMetrics(g, cfg.Prover)
-	cfg.Metrics = metrics.with
+	cfg.Metrics, cfg.DiskErrors = metrics.with, metrics.diskErrors
 	m, err := openMirror(cfg)
 	if err != nil {
 		return fmt.Errorf("open %s: %w", opts.Dir, err)

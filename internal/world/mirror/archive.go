@@ -10,6 +10,8 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -25,6 +27,7 @@ type archive struct {
 	heads                 *store.Heads
 	index                 *index.Index
 	log                   *slog.Logger
+	diskErrors            prometheus.Counter
 
 	tip    atomic.Pointer[chain.Notice] // the highest batch that is served, with no settlement; nil before the first
 	recent atomic.Pointer[batch.Batch]  // one that is being indexed
@@ -39,7 +42,7 @@ type archive struct {
 }
 
 func openArchive(cfg Config) (a *archive, err error) {
-	a = &archive{log: cfg.Log}
+	a = &archive{log: cfg.Log, diskErrors: cfg.DiskErrors}
 	if a.batches, err = store.OpenBatches(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
@@ -136,7 +139,7 @@ func twoHeads(height uint64, one, other item.Hash) error {
 func (a *archive) noteWrite(err error) error {
 	if err == nil {
 		a.unfit.Store(nil)
-	} else if a.unfit.Swap(&err) == nil {
+	} else if a.diskErrors.Inc(); a.unfit.Swap(&err) == nil {
 		a.log.Error("cannot write to the disk", "err", err)
 	}
 	return err

@@ -74,6 +74,8 @@ func (m *Mirror) search(ctx context.Context) (whole, heard bool) {
 				wait.For(ctx, missPause)
 			case err != nil || a.keep(ctx, n, b) != nil:
 				return false, false
+			default:
+				a.floor.Store(min(a.floor.Load(), head.Height)) // an upstream that was down, or lied, has it after all
 			}
 		}
 		if !m.keepsBelow(tip.Head, head) {
@@ -85,7 +87,7 @@ func (m *Mirror) search(ctx context.Context) (whole, heard bool) {
 }
 
 // prunedEverywhere reports whether some upstream says that it keeps no such batch, and none that it has yet to get it.
-// Those that are down may have it, and are asked again after the next start.
+// Those that are down may have it, and are asked again at the next search.
 func prunedEverywhere(err error) bool {
 	all, _ := errors.AsType[failures](err)
 	says := func(status int) bool {

@@ -38,11 +38,14 @@ func (m *Mirror) keepUp(ctx context.Context) {
 		var err error
 		if m.hearsay.claimed() > m.anchor.roster.Trust().Height {
 			err = m.upstreams.ask(ctx, request{askPatience, askBytes, true, m.climbToClaim})
-		} else if m.overdue() && time.Since(surveyed) >= tick.Of(surveyEvery) {
+		}
+		if m.overdue() && time.Since(surveyed) >= tick.Of(surveyEvery) {
 			m.survey(ctx)
 			surveyed = time.Now()
 		}
-		if err = m.hearsay.noteTrouble(errors.Join(err, m.advance(ctx))); err != nil {
+		if err = m.hearsay.noteTrouble(errors.Join(err, m.advance(ctx))); m.archive.unfit.Load() != nil {
+			wait.For(ctx, tick.Of(surveyEvery)) // each try costs an upstream a batch
+		} else if err != nil {
 			news = nil // or an upstream could set the pace of its own failures
 		} else if !m.overdue() || !surveyed.IsZero() {
 			m.caughtUp.Store(true)

@@ -13,8 +13,12 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// silentAfter is how long the source may say nothing. It speaks in every tick.
-const silentAfter set.Ticks = 6
+const (
+	// silentAfter is how long the source may say nothing. It speaks in every tick.
+	silentAfter set.Ticks = 6
+	// listedWithin is for the source's pool. At rated load its feed lasts half as long, so a slower line would get a gap anyway.
+	listedWithin = 30 * time.Second
+)
 
 var errSilent = errors.New("it has gone silent")
 
@@ -49,6 +53,8 @@ func (m *Mirror) hear(ctx, session context.Context, node *client.Node) error {
 	if err == nil {
 		defer stream.Close()
 	}
+	unlisted := time.AfterFunc(listedWithin, func() { hangUp(fmt.Errorf("it has not sent its whole pool in %v", listedWithin)) })
+	defer unlisted.Stop()
 	for last := time.Now(); err == nil; last = time.Now() {
 		silence.Reset(patience)
 		var event client.Event
@@ -56,6 +62,9 @@ func (m *Mirror) hear(ctx, session context.Context, node *client.Node) error {
 			return errSilent
 		} else if err == nil {
 			err = m.take(node, event)
+		}
+		if event.Listed != nil {
+			unlisted.Stop()
 		}
 	}
 	if ctx.Err() != nil {
@@ -71,8 +80,10 @@ func (m *Mirror) take(node *client.Node, event client.Event) error {
 			return err
 		}
 	case event.Listed != nil:
+		if !m.hearsay.begin(*event.Listed) {
+			return falsely(errors.New("it has listed its pool twice"))
+		}
 		m.Log.Info("following", "upstream", node.URL(), "height", event.Listed.Final)
-		m.hearsay.begin(*event.Listed)
 		m.news.Raise()
 	case event.Decided != nil:
 		m.hearsay.decide(event.Decided.Height)
@@ -83,9 +94,8 @@ func (m *Mirror) take(node *client.Node, event client.Event) error {
 	case event.Gap != nil && event.Gap.Reason != client.GapInBatches && event.Gap.Reason != client.GapInItems: // those two show in the batches
 		return fmt.Errorf("its stream has a gap: %.40s", event.Gap.Reason)
 	}
-	owed, since := m.hearsay.note(m.Witnessed())
-	if owed > m.anchor.roster.Trust().Height && since > 2*(askPatience+m.Genesis.BlockInterval()) {
-		return fmt.Errorf("it told of batch %d, and no upstream has shown that to be final", owed)
+	if owed, since := m.hearsay.note(m.Witnessed()); since > 2*(askPatience+m.Genesis.BlockInterval()) {
+		return fmt.Errorf("it told of batch %d, which has not come as final in %v", owed, since.Round(time.Second))
 	}
 	return nil
 }
@@ -119,11 +129,16 @@ type hearsay struct {
 	lost, trouble error // why there is no stream, and why the tip does not rise
 }
 
-func (h *hearsay) begin(listed client.Listed) {
+// begin reports false, and changes nothing, if the source has begun already. It could otherwise put off what is due for ever.
+func (h *hearsay) begin(listed client.Listed) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.listed {
+		return false
+	}
 	h.listed, h.lost, h.final, h.newest = true, nil, listed.Final, listed.Decided
 	h.due, h.dueSince, h.graced = max(listed.Decided, listed.Final), time.Now(), false
+	return true
 }
 
 // lose forgets what a source has claimed, and reports whether it had got as far as that.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -42,7 +43,9 @@ type Config struct {
 	Keep    int
 	Wall    func() time.Time
 	Metrics promauto.Factory
-	Log     *slog.Logger
+	// DiskErrors counts the writes that fail.
+	DiskErrors prometheus.Counter
+	Log        *slog.Logger
 }
 
 // A Mirror is safe for concurrent use.

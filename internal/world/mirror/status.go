@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Role is a follower's in its status.
@@ -35,7 +36,7 @@ func (m *Mirror) notReady() string {
 	switch {
 	case !m.caughtUp.Load():
 		return m.hearsay.because("it is catching up with the chain")
-	case tip != nil && a.filling() && m.Whole() != nil && m.WholeFor([32]byte{}, tip.Head.Cleared()+1) != nil:
+	case tip != nil && a.filling() && m.Whole() != nil && m.WholeFor(item.ID{}, tip.Head.Cleared()+1) != nil:
 		return "it is fetching the batches that may have live items"
 	}
 	return ""
@@ -48,11 +49,11 @@ func (m *Mirror) decided() uint64 {
 
 // Status implements api.Node.
 func (m *Mirror) Status(context.Context) (core.Status, error) {
-	a, trust, now := m.archive, m.anchor.roster.Trust(), m.now()
+	a, trust, now, tick := m.archive, m.anchor.roster.Trust(), m.now(), m.Genesis.Tick()
 	source, _ := m.upstreams.current()
 	s := core.Status{
-		Role: Role, Network: m.network, NotReady: m.notReady(), Clock: "unconfirmed", Time: now, Height: m.decided(), Roster: trust.Amendments,
-		Rating: trust.Roster.Rated(m.Genesis.Tick().At(now)).RatedItemsPerS, Damage: int(a.damage.Load()), Upstream: m.upstreams.nodes[source].URL(),
+		Role: Role, Network: m.network, NotReady: m.notReady(), Clock: "ok", Time: now, Height: m.decided(), Roster: trust.Amendments,
+		Rating: trust.Roster.Rated(tick.At(now)).RatedItemsPerS, Damage: int(a.damage.Load()), Upstream: m.upstreams.nodes[source].URL(),
 	}
 	s.Items, s.Segments, s.Bytes, _ = m.pool.size()
 	if unfit := a.unfit.Load(); unfit != nil {
@@ -73,8 +74,9 @@ func (m *Mirror) Status(context.Context) (core.Status, error) {
 	}
 	if m.overdue() {
 		s.Chain.NotFinal = fmt.Sprintf("no upstream has shown a final batch since %v ago, by this follower's clock", now.Sub(trust.AsOf).Round(time.Second))
-	} else {
-		s.Clock = "ok"
+	}
+	if trust.AsOf.Sub(now) > tick.Of(lateBy) { // a clock that is fast can't be told from a halt
+		s.Clock = "disputed"
 	}
 	return s, nil
 }
