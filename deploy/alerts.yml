@@ -186,6 +186,12 @@ groups:
         annotations:
           summary: A peer provably broke the protocol.
 
+      - alert: TidewaterUpstreamLies
+        expr: increase(tidewater_upstream_failures_total{cause="false"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A follower's upstream gave a false answer.
+
       - alert: TidewaterBanned
         expr: tidewater_banned_by_peers > 1
         labels: {severity: ticket}

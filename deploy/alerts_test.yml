@@ -270,6 +270,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidewater_upstream_failures_total{cause="false",job="tidewater"}', values: 0x10 1x20}
+      - {series: 'tidewater_upstream_failures_total{cause="refused",job="tidewater"}', values: 0+1x30}
+    alert_rule_test:
+      - {alertname: TidewaterUpstreamLies, eval_time: 9m}
+      - alertname: TidewaterUpstreamLies
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater, cause: "false"}
+            exp_annotations:
+              summary: A follower's upstream gave a false answer.
+
+  - interval: 1m
+    input_series:
       - {series: 'tidewater_api_evictions_total{held="upload",job="tidewater"}', values: 0x10 600+600x19}
     alert_rule_test:
       - {alertname: TidewaterClientsCutOff, eval_time: 9m}

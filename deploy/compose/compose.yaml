@@ -1,6 +1,6 @@
-# Four relays and four builders, with traffic, Prometheus and Grafana. For trying things out: all the keys share a volume.
+# Four relays and four builders, with a follower, traffic, Prometheus and Grafana. For trying things out: all the keys share a volume.
 #
-#   docker compose up --build        relay0 is at :7400, builder0 at :7401, Prometheus at :9090, Grafana at :3000
+#   docker compose up --build        relay0 is at :7400, builder0 at :7401, the follower at :7402, Prometheus at :9090, Grafana at :3000
 #   docker compose kill builder3     the chain goes on
 #   docker compose down --volumes
 name: tidewater
@@ -39,6 +39,11 @@ services:
   builder1: {<<: *builder, command: builder --key /etc/tidewater/builder1.key}
   builder2: {<<: *builder, command: builder --key /etc/tidewater/builder2.key}
   builder3: {<<: *builder, command: builder --key /etc/tidewater/builder3.key}
+
+  follower:
+    <<: *node
+    command: follow --from builder0:7400,builder1:7400,builder2:7400,builder3:7400 --relay relay0:7400,relay1:7400,relay2:7400,relay3:7400
+    ports: ["127.0.0.1:7402:7400"]
 
   traffic:
     <<: *node

@@ -7,3 +7,4 @@ scrape_configs:
     static_configs:
       - targets: ["relay0:7400", "relay1:7400", "relay2:7400", "relay3:7400"]
       - targets: ["builder0:7400", "builder1:7400", "builder2:7400", "builder3:7400"]
+      - targets: ["follower:7400"]

@@ -19,7 +19,7 @@ from types import SimpleNamespace
 import httpx
 import pytest
 import tidewater
-from tidewater import CommandProver, Node, Payment, Record, Wallet
+from tidewater import CommandProver, Endings, Filter, Node, Payment, Record, Wallet
 
 HERE = Path(__file__).parent
 REPO = HERE.parent.parent
@@ -52,11 +52,11 @@ def running(*command, **options):
 @pytest.fixture(scope="session")
 def net(tmp_path_factory):
     folder = tmp_path_factory.mktemp("net")
-    flags = ["--dir=.", "--relays=4", "--builders=4", "--rating=20000", "--prover=free", "--traffic=100", "--block-interval=1s"]
+    flags = ["--dir=.", "--relays=4", "--builders=4", "--followers=1", "--rating=20000", "--prover=free", "--traffic=100", "--block-interval=1s"]
     with (folder / "log").open("w") as log, running("tidewater", "devnet", *flags, cwd=folder, stdout=log, env=os.environ | {"TIDEWATER_TRUSTED_PROXY": "127.0.0.1"}):
         page = until(lambda: re.search(r"Watch it live.*(http://\S+?)/?\n", (folder / "log").read_text()))[1]
         endpoints = json.loads((folder / "endpoints.json").read_text())
-        yield SimpleNamespace(folder=folder, page=page, nodes=[Node(url) for url in endpoints["relays"] + endpoints["builders"]])
+        yield SimpleNamespace(folder=folder, page=page, nodes=[Node(url) for url in endpoints["relays"] + endpoints["builders"]], follower=endpoints["followers"][0])
 
 
 @pytest.fixture(params=PROXIES)
@@ -107,6 +107,25 @@ def chain(net, recipient):
 
 
 def test_the_commands_of_the_page(net, proxy):
+    run_the_page(net, proxy)
+
+
+def test_the_commands_of_the_page_need_only_a_follower(net, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    shutil.copy(net.folder / "genesis.json", ".")
+    until(lambda: Node(net.follower).download("/readyz"))
+    run_the_page(net, SimpleNamespace(relay=net.follower, builder=net.follower))
+
+
+def test_endings_come_through_a_proxy_with_a_large_filter(net, proxy):
+    accounts = [os.urandom(32).hex() for _ in range(50_000)]
+    events = tidewater.subscribe(proxy.builder, Filter(recipients=accounts, events=["included"]), heartbeats=True)
+    next(events)
+    [story] = Wallet(proxy.relay).submit(CommandProver("genesis.json").prove(Payment(target=accounts[-1])))
+    assert [body.id for body in next(event for event in events if isinstance(event, Endings)).items] == [story.id]
+
+
+def run_the_page(net, proxy):
     commands = "".join(re.findall(r"^```sh\n(.*?)^```", (REPO / "docs/recipes.md").read_text(), re.MULTILINE | re.DOTALL))
     env = os.environ | {"REPO": str(REPO), "RELAY": proxy.relay, "BUILDER": proxy.builder}
     said = subprocess.check_output(["bash", "-euc", f"trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n{commands}echo $SHOP"], env=env, text=True, timeout=PATIENCE_S)
