@@ -87,6 +87,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [votes](votes.md) | What must a builder check before it votes, and what can a hostile one do with its own vote? |
 | [sharded-notices](sharded-notices.md) | How little of a block can a relay in a shard get by with? |
 | [one-question](one-question.md) | How does a relay learn whether an item is new, with no searches? |
+| [followers](followers.md) | How can anybody run a node that no upstream can deceive, and how do 10,000 readers cost it two or three cores? |
 | [fates](fates.md), [one-index](one-index.md) | How does any node tell any item's fate, and a builder find it as fast at any height? |
 | [evidence](evidence.md), [lookups](lookups.md) | How does a client check an inclusion, and find an item among 200 million? |
 | [answers-that-say-what-is-known](answers-that-say-what-is-known.md) | When may a node say 404, `included` or `expired`? |

@@ -546,3 +546,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1310](bugs/bug-1310-a-stall-takes-the-stretched-round.md) | one stalling proposer takes the round that a slow network needs | open |
 | [1330](bugs/bug-1330-own-questions-wait-in-a-flood.md) | a relay's own questions wait in a flood of fates | open |
 | [1340](bugs/bug-1340-a-start-writes-the-whole-heap.md) | a builder's start sometimes wrote to its whole heap budget | closed |
+| [1480](bugs/bug-1480-watchers-starve-subscribers.md) | watchers of quiet accounts starved every other subscriber | closed |

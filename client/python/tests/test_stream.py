@@ -3,7 +3,17 @@ from itertools import islice
 from urllib.parse import parse_qsl
 
 import pytest
-from tidewater import Batch, Bodies, Body, Endings, Filter, Gap, Kind, Problem, subscribe
+from tidewater import (
+    Batch,
+    Bodies,
+    Body,
+    Endings,
+    Filter,
+    Gap,
+    Kind,
+    Problem,
+    subscribe,
+)
 
 BODY = struct.pack(">B8xQ32sQQ32sQH", 2, 99, b"\1" * 32, 2**64 - 1, 3, b"\2" * 32, 250, 300) + b"p" * 300
 
