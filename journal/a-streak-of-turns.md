@@ -7,13 +7,13 @@ Thirteen builders of 40 kept an item out for 281 s. Beside that, each turn of a 
 
 Nothing in it needs agreement, so it has no new message, and changes neither the order of turns nor anything that is stored.
 
-1. **The budget goes on from height to height,** until a block has passed over nothing that the builder holds. Those heights are a *streak*. `chain.Budget` has the arithmetic, for the engine and the simulator alike.
+1. **The budget goes on from height to height,** from the last block of which nothing that it owed is still in the builder's pool. Those heights are a *streak*. `chain.Budget` has the arithmetic, for the engine and the simulator alike.
 2. **Each builder has one round set aside in a streak.** A second turn is paid from the slack, and is skipped once that is spent. So it no longer matters that the order repeats builders.
-3. **A block that has passed over something earns no whole interval.** The next height begins one least round after the last began: 5.2 s, where the interval is 10 s.
+3. **The second block in a row that passes over an item earns no whole interval,** and the first earns one only out of the slack. The next height begins one least round after the last began: 5.2 s, where the interval is 10 s.
 4. **Once one builder has begun a height, all do.** CometBFT already announces each step. That is what lets part 3 be each builder's own timer: an honest proposer hears that a voter has begun, and proposes.
 5. **A builder that is away is skipped** in the same way as a second turn. It is away if its vote for the last block came by no way at all, and it has no stream or is heights behind. It has its turns again as soon as it is linked and has caught up.
 
-A wrong judgement is cheap. If a block is wrongly found to pass something over, the next comes sooner, and slow rounds share one slack. So the test has no exceptions for full blocks, rivals or links.
+A wrong judgement is cheap. If two blocks are wrongly found to pass something over, the next comes sooner, and slow rounds share one slack. So the test has no exceptions for full blocks, rivals or links.
 
 ## What it gains
 
@@ -66,6 +66,9 @@ The first row was played twice with the new code. In the first of those runs no 
 
 ## Wrong guesses
 
+- At first any block that passed something over was followed early. Small networks kept their interval. But at full size on real machines, every block of 10 s came after about 5.3 s.
+  Probably that is because a proposer insists only on rows that are six ticks old when it begins, its block is dated later, and one builder of 40 is enough. The promise is two blocks, so now the rule is too.
+  The simulator showed no early block with 640 relays and 7 builders, so that cause is not confirmed.
 - At first every interval could be cut. That moved the blocks of networks that never needed it, and let a hostile builder do so.
 - The bug's page said that the end of a pause can't be each voter's own timer, and needs a quorum's word. That holds only if the proposer doesn't hear of the timer.
 - A block that has everything seemed to end a streak. But it can be decided a minute after its date, so the turns after its date still count.

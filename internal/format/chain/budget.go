@@ -22,7 +22,7 @@ const (
 
 // A Budget is the time that a builder allows a streak of turns, which may all be hostile builders'. Such a builder can look just like
 // a slow one, can use up every timeout of its round, and can leave any item out of its block. So a streak goes on from height to height,
-// until a block has passed over nothing that the builder holds. Each builder keeps its own budget, and they need not agree.
+// for as long as the builder holds something that its first block owed. Each builder keeps its own budget, and they need not agree.
 //
 // Invariant: while a quorum is near, each proposer has one round of the least length in a streak, and all else comes out of the streak's slack.
 // So an honest proposer has its turn within [LongestWait]. Once more rounds of one height have failed than a minority has, nothing is limited.
@@ -73,13 +73,33 @@ func (b Budget) Next(builders int, decided Head, round int, took, age time.Durat
 		b.Spend(round, took)
 		b.spent = max(b.spent, before) // an honest turn that only saw a hostile block through has no time to give back
 	}
+	last := stint{height: decided.Height, sealer: int(decided.Builder), turns: b.turns, debt: max(0, b.spent), age: age}
+	if !b.repeat {
+		last.unused = max(0, leastRound(b.g)-took)
+	}
 	next := NewBudget(b.g, builders)
-	next.streak = b.streak.with(b.g, stint{height: decided.Height, sealer: int(decided.Builder), turns: b.turns, debt: max(0, b.spent), age: age}, next.minority)
+	next.streak = b.streak.with(b.g, last, next.minority)
 	next.tight = runsOut(next)
 	return next
 }
 
-// Clear begins a new streak at the date of a block that has passed over nothing.
+// Rest charges the pause after the last block to that block's turn. It comes before any [Budget.Clear] of that height.
+func (b *Budget) Rest(pause time.Duration) {
+	if last := len(b.streak) - 1; last >= 0 {
+		b.streak = slices.Clone(b.streak)
+		b.streak[last].debt += max(0, min(pause, b.g.BlockInterval()+b.g.Tick().Of(MaxAge))-b.streak[last].unused)
+	}
+}
+
+// MayRest reports whether the slack could pay for a pause after the block at a height, if the streak began with the block before.
+// An honest block often lacks something that was only just owed, and a healthy chain must keep its interval.
+func (b Budget) MayRest(height uint64, pause time.Duration) bool {
+	b.Rest(pause)
+	b.Clear(height - 1)
+	return b.left() >= 0
+}
+
+// Clear begins a new streak at the date of a block, once all that it owed is in some block.
 func (b *Budget) Clear(height uint64) {
 	if cleared, changed := b.streak.since(b.g, height); changed {
 		fresh := Budget{g: b.g, minority: b.minority, slack: b.slack, streak: cleared}
@@ -137,7 +157,7 @@ func aftermath(g *genesis.Genesis) time.Duration {
 	return Leeway(g) + max(votingTime, ProposeTimeout(g, 0)+g.Tick().Of(MaxAge)+LeastPause(g)-leastRound(g))
 }
 
-// Hurried is how long after a height began the next begins at the latest, if its block has passed over something.
+// Hurried is how long after a height began the next begins at the latest, if its block earns no whole pause.
 func Hurried(g *genesis.Genesis) time.Duration { return leastRound(g) }
 
 // LeastPause is how long after a block's date a builder can be made to begin the next height. Any one builder can do that to all.
@@ -152,7 +172,7 @@ func LeastPause(g *genesis.Genesis) time.Duration {
 // SoonestAfter is the earliest that a builder can be made to begin the height after a head's.
 // The head's own height had a least pause before it, and may take until it is [Hurried]. So two blocks in a row can't both be close.
 func SoonestAfter(g *genesis.Genesis, h Head) item.Time {
-	return max(h.Date(), min(h.Previous, h.Date()).Add(Hurried(g))).Add(LeastPause(g))
+	return max(h.Date(), h.DateBefore().Add(Hurried(g))).Add(LeastPause(g))
 }
 
 // MayBeHostile reports whether a round and all before it may be hostile builders' turns.

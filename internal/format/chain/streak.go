@@ -5,17 +5,21 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// LastOwed is the newest row that every builder had by the head's date.
-func (h Head) LastOwed(tick set.Cadence) set.Tick {
-	return tick.At(h.Date()) - set.Tick(genesis.Delivery)
+// LastOwed is the newest row that every builder had by a date.
+func LastOwed(tick set.Cadence, date item.Time) set.Tick {
+	return tick.At(date) - set.Tick(genesis.Delivery)
 }
 
-// PassesOver reports whether a block lacks a live segment that it owed. That accuses nobody: an honest block may be full, or the segment late.
-func (n *Notice) PassesOver(s *set.Segment, tick set.Cadence) bool {
-	return s.Name().Tick <= n.Head.LastOwed(tick) && s.Expiry() > n.Head.Date() && !n.Settlement.Has(s)
+// DateBefore is about that of the block before: it differs only after a leap.
+func (h Head) DateBefore() item.Time { return min(h.Previous, h.Date()) }
+
+// PassesOver reports whether a block lacks a live segment that was owed by a date. That accuses nobody: an honest block may be full, or the segment late.
+func (n *Notice) PassesOver(s *set.Segment, tick set.Cadence, owedBy item.Time) bool {
+	return s.Name().Tick <= LastOwed(tick, owedBy) && s.Expiry() > n.Head.Date() && !n.Settlement.Has(s)
 }
 
 // A streak is the heights through which some item may have waited for an honest block, oldest first. See [Budget].
@@ -24,9 +28,10 @@ type streak []stint
 // A stint is what one height has cost.
 type stint struct {
 	height uint64
-	sealer int // or nobody, once the block is known to have passed over nothing
+	sealer int // or nobody, once nothing that the block owed is left
 	turns  []turn
 	debt   time.Duration // to the slack
+	unused time.Duration // of what was set aside for the last turn
 	age    time.Duration // of the block, when it was decided
 }
 

@@ -41,7 +41,12 @@ func (a attacker) longest(b chain.Budget, height, round int, picked uint64) time
 	if !a.lazy {
 		dated := min(chain.ProposeTimeout(a.g, round)+a.g.Tick().Of(chain.MaxAge), limit+a.g.Tick().Length()) // voters hold their votes for no later one
 		paused := max(took, dated+chain.LeastPause(a.g), chain.Hurried(a.g))
-		return max(took+most, paused+a.longest(b.Next(builders, head, round, paused, 0), height+1, 0, picked))
+		next := b.Next(builders, head, round, took, 0)
+		if whole := dated + a.g.BlockInterval(); height == 0 && next.MayRest(head.Height, whole-took) {
+			paused = max(paused, whole)
+		}
+		next.Rest(paused - took)
+		return max(took+most, paused+a.longest(next, height+1, 0, picked))
 	}
 	lost.Begin(a.turns[height][round+1])
 	const again = twoVotes * 3 / 2 // with the proposal's way

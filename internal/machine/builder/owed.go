@@ -5,19 +5,20 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/pool"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// PassedOver returns a test of whether the builder holds a segment that a block owed, and lacks. It may run off the loop.
+// PassedOver returns a test of whether the builder holds a segment that was owed by a date, and that a block lacks. It may run off the loop.
 // The builder need not have been told of the block yet.
-func (b *Builder) PassedOver(n *chain.Notice) func() bool {
+func (b *Builder) PassedOver(n *chain.Notice, owedBy item.Time) func() bool {
 	tick := b.cfg.Genesis.Tick()
 	named := map[set.RowID]set.Bitmap{}
 	for _, row := range n.Settlement.Rows() {
 		named[row.RowID] = row.Origins
 	}
 	left := b.snapshot(func(r *pool.Row) set.Bitmap {
-		if r.ID.Tick > n.Head.LastOwed(tick) {
+		if r.ID.Tick > chain.LastOwed(tick, owedBy) {
 			return nil
 		}
 		return r.Live.Minus(named[r.ID])
@@ -25,7 +26,7 @@ func (b *Builder) PassedOver(n *chain.Notice) func() bool {
 	left = append(left, snapshotRow{segments: b.orphans.Segments()})
 	return func() bool {
 		return slices.ContainsFunc(left, func(r snapshotRow) bool {
-			return slices.ContainsFunc(r.segments, func(s *set.Segment) bool { return n.PassesOver(s, tick) })
+			return slices.ContainsFunc(r.segments, func(s *set.Segment) bool { return n.PassesOver(s, tick, owedBy) })
 		})
 	}
 }

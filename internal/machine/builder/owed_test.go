@@ -28,7 +28,7 @@ func TestABlockPassesOverOnlyALiveSegmentThatItOwedAndLacks(t *testing.T) {
 		a := s.Aggregate(c.has...)
 		a.Cutoff = began.Add(c.after)
 		draft := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, a))
-		if got := s.Builder().PassedOver(chaintest.Commits{}.Sign(&draft.Block))(); got != c.want {
+		if got := s.Builder().PassedOver(chaintest.Commits{}.Sign(&draft.Block), a.Cutoff)(); got != c.want {
 			t.Errorf("a segment that is %s is passed over: %v", name, got)
 		}
 	}

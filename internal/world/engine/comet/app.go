@@ -141,7 +141,8 @@ func (a application) Commit(context.Context, *abci.RequestCommit) (*abci.Respons
 	}
 	opened, pause := a.endHeight(tip.Head), a.untilFirstRound()
 	a.config.TimeoutCommit = pause
-	a.spawn(func() { a.watchPause(tip, opened, pause) })
+	mayRest := a.budget.MayRest(tip.Height(), pause)
+	a.spawn(func() { a.watchPause(tip, opened, pause, mayRest) })
 	return &abci.ResponseCommit{RetainHeight: max(0, a.consensus.Height-keptBlocks)}, nil
 }
 

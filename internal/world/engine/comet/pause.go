@@ -11,22 +11,26 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
-// A block that has passed over an item earns no whole interval, or a row of such blocks would outlast the item.
+// The second block in a row that passes over an item earns no whole interval, or a streak of such blocks would outlast the item.
 // Builders' pools differ, so they can't agree on which blocks those are, and they don't have to.
 //
 // Invariant: once one builder has begun a height, all have within a round trip. So none gives up early on an honest proposer.
 
 // watchPause judges a block, and may end the pause after it. The block's height began at some time.
-func (s *session) watchPause(tip *chain.Notice, opened time.Time, pause time.Duration) {
+func (s *session) watchPause(tip *chain.Notice, opened time.Time, pause time.Duration, mayRest bool) {
 	ctx, cancel := context.WithTimeout(s.ctx, pause)
 	defer cancel()
-	passedOver := s.PassedOver(s.ctx, tip)
-	if !passedOver {
+	hurried := true
+	if !s.PassedOver(s.ctx, tip, tip.Head.Date()) {
+		hurried = false
 		s.cleared.Store(tip.Height())
+	} else if !s.PassedOver(s.ctx, tip, tip.Head.DateBefore()) {
+		hurried = !mayRest
+		s.cleared.Store(tip.Height() - 1)
 	}
 	next, earliest := int64(tip.Height()+1), chain.SoonestAfter(s.Genesis, tip.Head)
 	for look := max(0, earliest.Sub(s.Now())); wait.For(ctx, look); look = lookPause {
-		if passedOver && time.Since(opened) >= chain.Hurried(s.Genesis) || s.hasBegun(next) {
+		if hurried && time.Since(opened) >= chain.Hurried(s.Genesis) || s.hasBegun(next) {
 			timeOut(ctx, s.consensus, next, 0, cstypes.RoundStepNewHeight)
 			return
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func councilAt(t *testing.T, builders int, interval time.Duration) *council {
@@ -32,22 +33,27 @@ func (s *seat) firstAt(height uint64) int { return chain.Turns(s.roster.Current(
 // Every vote is needed here, so a round is lost if the one builder gives up on a proposer that is still pausing.
 func TestOneBuilderThatIsPassedOverEndsThePauseForAllAndLosesNoRound(t *testing.T) {
 	const interval = 10 * time.Second
-	for name, passedOver := range map[string]bool{"passed over": true, "not": false} {
+	for name, lacks := range map[string]time.Duration{"what the block before owed": 2 * interval, "only what is newly owed": time.Second, "nothing": -time.Second} {
 		t.Run(name, func(t *testing.T) {
-			c := councilAt(t, 3, interval)
+			c := councilAt(t, 4, interval)
 			s := c.seats[0]
-			s.tune = func(e *Engine) { e.PassedOver = func(context.Context, *chain.Notice) bool { return passedOver } }
+			s.tune = func(e *Engine) {
+				e.PassedOver = func(_ context.Context, n *chain.Notice, owedBy item.Time) bool {
+					return n.Head.Date().Sub(owedBy) < lacks
+				}
+			}
 			c.start()
-			c.advance(2, c.seats...)
-			want, heads := interval, s.nextHeads(6)
-			if passedOver {
+			c.seats[3].stop()
+			c.advance(2, s)
+			want, heads := interval, s.nextHeads(8)
+			if lacks > interval {
 				want = chain.Hurried(c.Genesis)
 			}
 			for i, h := range heads[1:] {
-				if gap := h.Date().Sub(heads[i].Date()); (gap - want).Abs() > interval/20 {
+				if gap := h.Date().Sub(heads[i].Date()); (gap - want).Abs() > interval/10 {
 					t.Errorf("block %d came after %v, want %v", h.Height, gap, want)
 				}
-				if int(h.Builder) != s.firstAt(h.Height) {
+				if first := s.firstAt(h.Height); int(h.Builder) != first && first != 3 {
 					t.Errorf("the first round of height %d was lost", h.Height)
 				}
 			}

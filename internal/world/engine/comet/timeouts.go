@@ -46,7 +46,7 @@ func (s *session) precommitWait() time.Duration {
 	return s.withinRound(wait, chain.Voting)
 }
 
-// timing is the round that is under way.
+// timing is the round that is under way, or with no height, the pause after a block.
 type timing struct {
 	height  int64
 	opened  time.Time // when the height's first round began
@@ -72,6 +72,9 @@ func (s *session) budgetRound() {
 	if t.height == 0 && s.decided == 0 { // the session's first
 		s.budget = chain.NewBudget(s.Genesis, len(turns))
 	}
+	if t.height == 0 && t.near {
+		s.budget.Rest(time.Since(t.began))
+	}
 	s.budget.Clear(s.cleared.Load())
 	if t.height != cs.Height {
 		if t.height, t.opened = cs.Height, time.Now(); cs.Round > 0 {
@@ -96,11 +99,10 @@ func (s *session) endHeight(decided chain.Head) (opened time.Time) {
 	t, first := s.timing, s.consensusConfig()
 	var took, age time.Duration
 	if t.near {
-		age = s.Now().Sub(decided.Date())
-		took = time.Since(t.began) + max(0, chain.LeastPause(s.Genesis)-age)
+		took, age = time.Since(t.began), s.Now().Sub(decided.Date())
 	}
 	s.decided, s.budget = t.height, s.budget.Next(len(chain.Turns(s.Verifier.roster(), decided.Height+1)), decided, t.round, took, age)
-	s.timing, s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = timing{}, first.TimeoutPropose, first.TimeoutPrevote, first.TimeoutPrecommit
+	s.timing, s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = timing{began: time.Now(), near: t.near}, first.TimeoutPropose, first.TimeoutPrevote, first.TimeoutPrecommit
 	return t.opened
 }
 

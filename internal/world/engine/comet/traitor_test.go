@@ -61,10 +61,10 @@ func (h *traitor) accept(from genesis.Node, c net.Conn) {
 	var stream *conn.MConnection
 	receive := func(channel byte, message []byte) {
 		h.received.Add(int64(len(message)))
-		// It claims the height before the builder's, or its turns would not be waited for.
+		// It claims the builder's height, or its turns would not be waited for.
 		var m cmtcons.Message
-		if channel == consensus.StateChannel && m.Unmarshal(message) == nil && m.GetNewRoundStep().GetHeight() > 2 {
-			at := cmtcons.NewRoundStep{Height: m.GetNewRoundStep().Height - 1, Step: uint32(cstypes.RoundStepNewHeight)}
+		if channel == consensus.StateChannel && m.Unmarshal(message) == nil && m.GetNewRoundStep().GetHeight() > 1 {
+			at := cmtcons.NewRoundStep{Height: m.GetNewRoundStep().Height, Step: uint32(cstypes.RoundStepNewHeight)}
 			stream.TrySend(channel, fixture.Must(proto.Marshal(at.Wrap())))
 		}
 	}
