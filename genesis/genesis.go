@@ -92,6 +92,10 @@ type Genesis struct {
 	// Each input fewer saves a relay 0.27 MB/s and 0.012 core (simulated, in shards). All are taken by default,
 	// since one mesh with 4 is about 0.4 tick slower at p99. Set 4 along with shards. See journal/shards.md.
 	FanIn int `json:"fan_in,omitempty"`
+	// QuietMesh has a relay in shards give its proof to one peer a tick, in turn, while builders vouch for its segments in time.
+	// That saves a relay a quarter of its CPU and half of its bytes (simulated). It is off because a censored item then reaches the other peers two ticks
+	// later, and each builder needs up to 0.3 core more. Turn it on if relays' cores or lines are dear, and builders align. See journal/quiet-mesh.md.
+	QuietMesh bool `json:"quiet_mesh,omitempty"`
 	// Lockstep has all relays tick together, which suits a prover whose folds take over half a tick.
 	// It keeps six ticks with 25 ms for each input, where the default keeps them up to 15 (simulated). It is off
 	// because a fast prover waits 1.5 ticks more at p99. Turn it on from 20 ms. See journal/slow-provers.md.
@@ -165,6 +169,8 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("shards: %d, want 1 to %d", g.Shards, min(relays, set.MaxShards))
 	case g.Inputs() < Rings || g.Inputs() > 2*Rings:
 		return fmt.Errorf("fan_in: %d, want %d to %d", g.FanIn, Rings, 2*Rings)
+	case g.QuietMesh && (g.ShardCount() == 1 || g.Inputs() != Rings || g.Lockstep):
+		return fmt.Errorf("quiet_mesh: needs 2 shards or more, a fan_in of %d, and no lockstep", Rings)
 	case g.TrustingPeriodMs != 0 && (g.TrustingPeriodMs < leastTrustedBlocks*g.BlockIntervalMs || g.TrustingPeriodMs > longestTrust.Milliseconds()):
 		return fmt.Errorf("trusting_period_ms: %d, want %d to %d, or 0 for ever", g.TrustingPeriodMs, leastTrustedBlocks*g.BlockIntervalMs, longestTrust.Milliseconds())
 	case g.TimeMs < 0 || g.TimeMs == 0 && g.TrustingPeriodMs != 0:
@@ -258,6 +264,9 @@ func (g *Genesis) Network() item.Network {
 	}
 	if g.NoExitQueue {
 		fmt.Fprint(h, "no_exit_queue\n")
+	}
+	if g.QuietMesh {
+		fmt.Fprint(h, "quiet_mesh\n")
 	}
 	for n := range g.Nodes() {
 		m := g.Member(n)

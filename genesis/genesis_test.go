@@ -105,6 +105,7 @@ func TestTheNetworkIsEverythingButAddresses(t *testing.T) {
 		"block interval":  func(g *genesis.Genesis) { g.BlockIntervalMs++ },
 		"fold":            func(g *genesis.Genesis) { g.FoldMs++ },
 		"tick":            func(g *genesis.Genesis) { g.TickMs = 501 },
+		"quiet_mesh":      func(g *genesis.Genesis) { g.QuietMesh = true },
 		"lockstep":        func(g *genesis.Genesis) { g.Lockstep = true },
 		"pool":            func(g *genesis.Genesis) { g.PoolItems++ },
 		"setup secret":    func(g *genesis.Genesis) { g.SetupSecret[31]++ },

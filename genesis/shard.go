@@ -18,6 +18,14 @@ func (g *Genesis) ShardCount() int { return cmp.Or(g.Shards, 1) }
 // Inputs is how many of its peers a relay takes proofs from.
 func (g *Genesis) Inputs() int { return cmp.Or(g.FanIn, 2*Rings) }
 
+// ProofEvery is how many ticks a healthy relay may take to give each of its subscribers a proof.
+func (g *Genesis) ProofEvery() int {
+	if g.QuietMesh {
+		return Rings
+	}
+	return 1
+}
+
 // Seat returns a relay's seat. The roster is dealt out like cards, one to each shard
 // in every round, and the seed cuts each round. So shards differ by one relay at most,
 // and no run of indexes, such as one operator's, falls into one of them.

@@ -40,10 +40,11 @@ type genesisCmd struct {
 	Tick          time.Duration `default:"500ms" help:"The period at which every node folds and sends, from 500ms to 3s. A slow prover needs a long one."`
 	BlockInterval time.Duration `default:"1s" help:"Time between blocks; 0s for no chain."`
 	Engine        string        `placeholder:"NAME" help:"The chain's engine, if it is not CometBFT. Its nodes are then run by a program of your own, and the roster never changes. See docs/adopting.md."`
-	// FeeMarket, Shards, FanIn, Lockstep and Fold are off by default. genesis.Genesis says why, and when to set each.
+	// FeeMarket, Shards, FanIn, QuietMesh, Lockstep and Fold are off by default. genesis.Genesis says why, and when to set each.
 	FeeMarket bool          `help:"In an overload, admit the items that offer the highest fees. Set it only if each relay's application checks that senders can pay."`
 	Shards    int           `default:"1" help:"How many meshes to split the relays into. A relay carries only its own shard's items."`
 	FanIn     int           `default:"8" help:"How many of its 8 peers a relay takes proofs from, 4 to 8. The others are standbys."`
+	QuietMesh bool          `help:"With shards and --fan-in 4, have a relay send its proof to one peer a tick while all is well. It saves relays CPU and bytes, and needs builders of 7 cores for 100 relays each."`
 	Lockstep  bool          `help:"Have all relays tick together: better for a prover over four times slower than rated, and worse for a faster one."`
 	Fold      time.Duration `help:"The longest that a relay plans its fold to take; 0s for the default. 170ms suits a prover three or four times slower than rated."`
 
@@ -96,7 +97,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	}
 	g := &genesis.Genesis{
 		Name: c.Name, Seed: mathrand.Uint64(), Ordered: true, FeeMarket: c.FeeMarket,
-		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
+		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep, QuietMesh: c.QuietMesh,
 		ProofSystem: c.ProofSystem, MaxProofBytes: cmp.Or(c.MaxProofBytes, profile.ProofBytes), MinProofBytes: c.MinProofBytes,
 		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn, Engine: c.Engine, NoExitQueue: c.NoExitQueue,
 	}

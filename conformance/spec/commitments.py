@@ -34,6 +34,8 @@ class Domain(NamedTuple):
             lines.append(f"segment_items {genesis['segment_items']}")
         if genesis.get("no_exit_queue"):
             lines.append("no_exit_queue")
+        if genesis.get("quiet_mesh"):
+            lines.append("quiet_mesh")
         data = "".join(f"{line}\n" for line in lines).encode()
         for node in genesis["relays"] + genesis["builders"]:
             data += bytes.fromhex(node.get("member_key") or "00" * 32)

@@ -68,7 +68,7 @@ class Speaker:
     def _beat(self, reader):
         reader.int(), reader.int(), reader.int()
         state = reader.uint()
-        require(state < 2048, "a clock has no such state")
+        require(state < 8192, "a clock has no such state")
         for field in (reader.int, reader.uint, reader.flag, reader.flag, reader.flag, reader.uint):
             field()
         if state & 8:

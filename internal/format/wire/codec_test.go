@@ -118,7 +118,7 @@ var messages = rapid.OneOf(
 			m.Report.Reached &= codec.MaxTick - 1
 			m.Report.Level, m.Report.Spare = min(m.Report.Level, wire.Unlimited), min(m.Report.Spare, wire.Unlimited)
 		}
-		m.Passed &= codec.MaxTick - 1
+		m.Passed, m.Hurry = m.Passed&(codec.MaxTick-1), m.Hurry&wire.MaxHurry
 		m.Feeds, m.Routes, m.Unvouched = []int{len(m.Feeds)}, every(1+len(m.Routes), 5), []wire.Unvouched{{Relay: len(m.Unvouched), Row: m.Passed, Earlier: uint8(m.Offers)}}
 		m.Express = every(1+len(m.Express), 7)
 		if m.Applied != nil && m.Applied.Height == 0 {

@@ -36,7 +36,8 @@ type Result struct {
 	Chain    bool        `json:"chain"` // without one nothing is included, and every item expires
 	Rated    int         `json:"rated_items_per_s"`
 
-	RosterChanges int `json:"roster_changes,omitempty"`
+	QuietMesh     bool `json:"quiet_mesh,omitempty"`
+	RosterChanges int  `json:"roster_changes,omitempty"`
 
 	Target     scenario.Target `json:"target,omitempty"`
 	Verdict    string          `json:"verdict"` // Pass, Fail or Void
@@ -225,7 +226,7 @@ func (a *audit) newResult() *Result {
 	plan, seen, n := a.plan, a.seen, a.plan.Network
 	r := &Result{
 		Scenario: plan.Name, Seed: plan.Seed, Commit: seen.Run.Commit, Mode: seen.Run.Mode, Measured: seen.Run.Measured, Machines: seen.Run.Machines,
-		Prover: n.Prover, TickMs: int(a.tick), Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Chain: n.HasChain(), Rated: n.RatedItemsPerS,
+		Prover: n.Prover, TickMs: int(a.tick), Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, QuietMesh: n.QuietMesh, Chain: n.HasChain(), Rated: n.RatedItemsPerS,
 		Target: plan.Expect.Target, RelayInBound: a.target.relayIn, Disturbances: a.disturbances(), KnownBug: plan.KnownBug, RosterChanges: len(plan.Changes),
 		Warnings: []string{}, Refusals: map[string]int{}, Excuses: map[string]int{}, Expiries: Expiries{},
 	}

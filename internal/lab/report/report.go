@@ -73,6 +73,9 @@ func setting(r *audit.Result) string {
 	if tick := time.Duration(r.TickMs) * time.Millisecond; tick > set.DefaultTick {
 		where += fmt.Sprint(", a tick of ", tick)
 	}
+	if r.QuietMesh {
+		where += ", with the quiet mesh"
+	}
 	if r.Target != "" {
 		where += fmt.Sprintf(", held to the %q target", r.Target)
 	}

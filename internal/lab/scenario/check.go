@@ -107,6 +107,7 @@ func (c *checker) checkNetwork(n Network) {
 	c.require(n.Builders <= 2*n.Relays, "network.builders", "is %d, but %d relays can feed only two each", n.Builders, n.Relays)
 	within(c, "network.shards", n.Shards, 1, min(n.Relays, set.MaxShards))
 	within(c, "network.fan_in", n.FanIn, genesis.Rings, 2*genesis.Rings)
+	c.require(!n.QuietMesh || n.Shards > 1 && n.FanIn == genesis.Rings && !n.Lockstep, "network.quiet_mesh", "needs 2 shards or more, a fan_in of %d, and no lockstep", genesis.Rings)
 	_, err := proof.ProfileNamed(n.Prover)
 	c.require(err == nil, "network.prover", "is unknown (%v)", err)
 	within(c, "network.rated_items_per_s", n.RatedItemsPerS, 1, maxSends)

@@ -11,7 +11,7 @@ import (
 func newSeating(s *Scenario) *genesis.Genesis {
 	n := s.Network
 	return &genesis.Genesis{
-		Seed: s.Seed, Shards: n.Shards, FanIn: n.FanIn, TickMs: n.Tick.Milliseconds(),
+		Seed: s.Seed, Shards: n.Shards, FanIn: n.FanIn, QuietMesh: n.QuietMesh, TickMs: n.Tick.Milliseconds(),
 		Relays: make([]genesis.Member, n.Relays), Builders: make([]genesis.Member, n.Builders),
 	}
 }
@@ -22,7 +22,7 @@ func (s *Scenario) Genesis(secret [32]byte, address func(genesis.Node) string) (
 	n := s.Network
 	g := &genesis.Genesis{
 		Name: s.Name, Seed: s.Seed, Prover: n.Prover, RatedItemsPerS: n.RatedItemsPerS,
-		Shards: n.Shards, FanIn: n.FanIn, TickMs: n.Tick.Milliseconds(),
+		Shards: n.Shards, FanIn: n.FanIn, QuietMesh: n.QuietMesh, TickMs: n.Tick.Milliseconds(),
 		BlockIntervalMs: n.BlockInterval.Milliseconds(), PoolItems: n.PoolItems, Lockstep: n.Lockstep, FoldMs: n.FoldMs, NoExitQueue: n.NoExitQueue,
 		MinProofBytes: s.ProofSizes().Least, MaxProofBytes: s.ProofSizes().Most,
 		Ordered: !n.Unordered, FeeMarket: s.HasFees(), SetupSecret: sha256.Sum256(fmt.Append(secret[:], "setup")),

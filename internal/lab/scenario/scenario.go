@@ -57,6 +57,7 @@ type Network struct {
 	// ProverSocket gives each node's prover a process of its own. The simulator has none.
 	ProverSocket      bool     `toml:"prover_socket"`
 	ProverKilledEvery Duration `toml:"prover_killed_every"` // on average; zero: never
+	QuietMesh         bool     `toml:"quiet_mesh"`
 	Lockstep          bool     `toml:"lockstep"`
 	FoldMs            int64    `toml:"fold_ms"`       // zero: the nodes' default
 	NoExitQueue       bool     `toml:"no_exit_queue"` // see genesis.Genesis

@@ -89,8 +89,11 @@ func (o *Outbox) peersHave() bool {
 	return having > 0 && 2*having >= subscribers
 }
 
-// Beat tells a peer how far its column has come, if the relay can be counted on to pass that on.
+// Beat tells a peer how far its column has come, if the relay can be counted on to pass that on; and whether the mesh is needed.
 func (o *Outbox) Beat(p *peers.Peer, beat *wire.Beat) {
+	if p.IsRelay() {
+		beat.Hurry = o.hurry()
+	}
 	if p.IsRelay() && o.fed {
 		beat.Passed = o.mesh.Reached(o.cfg.Genesis.Seat(p.Node))
 	}
