@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -55,6 +56,8 @@ type Verifier struct {
 	roster  func() *roster.Roster
 	// commitBytes bounds what is decoded: two bytes make a signature, and that takes 80.
 	commitBytes int
+	// known has the validators that were last asked for, by their keys. To expand a key takes several times as long as to check a signature.
+	known *atomic.Pointer[map[string]*types.Validator]
 }
 
 // NewVerifier returns one that knows the builders of genesis.
@@ -79,13 +82,14 @@ func NewVerifier(g *genesis.Genesis) (*Verifier, error) {
 		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: key, Power: 1})
 	}
 	state, err := sm.MakeGenesisState(doc)
-	first := roster.New(g)
-	return &Verifier{state, func() *roster.Roster { return first }, chain.LimitsOf(g).CommitBytes}, err
+	first, known := roster.New(g), new(atomic.Pointer[map[string]*types.Validator])
+	known.Store(new(map[string]*types.Validator))
+	return &Verifier{state, func() *roster.Roster { return first }, chain.LimitsOf(g).CommitBytes, known}, err
 }
 
 // Following returns a verifier that goes by whatever roster current returns, from any goroutine.
 func (v *Verifier) Following(current func() *roster.Roster) *Verifier {
-	return &Verifier{v.genesis, current, v.commitBytes}
+	return &Verifier{v.genesis, current, v.commitBytes, v.known}
 }
 
 // Under implements chain.Verifier.

@@ -60,12 +60,18 @@ func (v *Verifier) validatorsAt(r *roster.Roster, height uint64) *types.Validato
 		return v.genesis.Validators.Copy()
 	}
 	var validators []*types.Validator
+	known, asked := *v.known.Load(), map[string]*types.Validator{}
 	for _, m := range electorate(r, height-1) {
-		if validator, err := validatorOf(m, 1); err == nil {
-			validators = append(validators, validator)
+		validator := known[string(m.ValidatorKey)]
+		if validator == nil {
+			validator, _ = validatorOf(m, 1) // a vacant seat has none
+		}
+		if validator != nil {
+			validators, asked[string(m.ValidatorKey)] = append(validators, validator), validator
 		}
 	}
-	return types.NewValidatorSet(validators)
+	v.known.Store(&asked)
+	return types.NewValidatorSet(validators) // which copies them
 }
 
 // Vouched reports whether more than a third of the present builders signed a commit, which has been verified. That
