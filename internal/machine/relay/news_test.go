@@ -127,3 +127,15 @@ func TestARelayCountsPledgesAsSoonAsItHasTheirNotice(t *testing.T) {
 		t.Errorf("it has notice %d and a quorum's word of it, and takes %d as witnessed", height, s.Relay(0).Tally().Witnessed().Height())
 	}
 }
+
+func TestALyingBuilderCannotKeepAnotherCounting(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(4)
+	s.Ticks(1)
+	tally := s.Builder().Tally()
+	for lie := range uint64(100) {
+		if tally.HeardNews(sagaBuilder, wire.News{Witnessed: wire.Mark{Height: s.ledger.Tip().Height + lie%3}}); tally.Stirred() {
+			t.Fatalf("lie %d has the builder count its jury again", lie)
+		}
+	}
+}
