@@ -96,7 +96,9 @@ func (t *Tally) countRelays() {
 	t.raise(t.byOtherBuilders(t.oneIsHonest()))
 	r := t.chain.Roster()
 	t.draw(&t.latest, r.Number())
-	t.draw(&t.oldest, max(t.oldest.number, r.InForceAfter(max(t.recalled, t.witnessed.Height(), t.byJurors()))))
+	if t.oldest.keys == nil || t.oldest.number < r.Number() {
+		t.draw(&t.oldest, max(t.oldest.number, r.InForceAfter(max(t.recalled, t.witnessed.Height(), t.byJurors()))))
+	}
 	for range rostersInTick {
 		begins, ends := term(r, t.oldest.number)
 		if reached := t.reached(t.oldest, false); reached >= begins {

@@ -13,5 +13,8 @@ func (t *Tally) NoteDealt(height uint64) {
 
 // Dealt is the height that some honest builder has dealt. Former builders could overstate that to a builder which is cut off, but the batch is then pledged all the same.
 func (t *Tally) Dealt() uint64 {
+	if t.dealt >= t.chain.Tip().Height() { // as it is for most beats and pulls
+		return t.dealt
+	}
 	return max(t.dealt, t.recalled, t.witnessed.Height(), t.byOtherBuilders((t.chain.Roster().Builders()-1)/3+1))
 }
