@@ -91,6 +91,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [fates](fates.md), [one-index](one-index.md) | How does any node tell any item's fate, and a builder find it as fast at any height? |
 | [evidence](evidence.md), [lookups](lookups.md) | How does a client check an inclusion, and find an item among 200 million? |
 | [answers-that-say-what-is-known](answers-that-say-what-is-known.md) | When may a node say 404, `included` or `expired`? |
+| [time-to-final](time-to-final.md) | Where did the seconds between an item and `final` go, and what is the floor of each stage? |
 | [final-without-a-checkpoint](final-without-a-checkpoint.md) | How soon after the builders can a relay say `final`? |
 | [restored-builders](restored-builders.md) | How can builders that have forgotten their votes be kept from forking the chain? |
 | [heads](heads.md), [forgetting](forgetting.md) | Which batches may a builder serve, and when does a node that lost its disk count again? |

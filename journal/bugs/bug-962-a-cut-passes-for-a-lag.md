@@ -15,6 +15,8 @@ Waiting for the next block, however long the interval, still left 786. This bug 
 **Tried, and not kept.** Never counting such a block. On thin lines blocks are old when they come, so a true lag showed later: 52 items expired in 20 simulated runs, where 39 had.
 Ending a lag when a later segment is vouched for in time was not built.
 
+**A standing pull** brings such a block more often. A notice is now no sign while no peer hears the relay, which leaves the case of a builder on the relay's own side: see [the time to final](../time-to-final.md#news-at-once).
+
 **Seen meanwhile.** One run of `exit-queue-in-churn` failed row 14: the leaving builder did not cover 8 items in the seconds after its key had left the roster, before the script had noted that. The judge seems wrong there, [as it was for fates](bug-801-one-item-fails-a-call-for-fates.md), and was not changed.
 
 **Test.** `TestOldNewsInACutIsNoLag` is expected to fail. `exit-queue-in-churn` has no mark for this bug, and can fail by it.
