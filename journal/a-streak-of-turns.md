@@ -21,8 +21,8 @@ Real engines in virtual time, with round trips of 200 ms, one run each. The figu
 
 | `TestAnHonestBlockFollowsAMinoritysFirstTurnsWithinADefaultLife` | before | now |
 | --- | --- | --- |
-| 7 of 22, blocks 10 s apart, on time | 83 s | 49 s |
-| the same, late | 101 s | 74 s |
+| 7 of 22, blocks 10 s apart, on time | 83 s | 54 s |
+| the same, late | 101 s | 75 s |
 | the same, late and losing rounds | 143 s | 102 s |
 | 13 of 40, late | 176 s | 97 s |
 | the same, late and losing rounds | 281 s | 56 s |
@@ -30,9 +30,9 @@ Real engines in virtual time, with round trips of 200 ms, one run each. The figu
 
 Losing rounds is now a poor tactic for 13 of 40, since it spends the turn of a censor whose first turn is yet to come. So those censors are no worst case.
 `TestNoChoiceOfSeatsKeepsHonestProposersAwayForADefaultLife` searches for the worst, on the real budget and the real order: every choice of seats, and of which rounds to lose, from three heights.
-It finds 106 to 108 s for 22 and 40 builders at every interval from 500 ms to 10 s. That is close to 110 s by design, since whatever is spare is slack for slow networks.
+It finds 105 to 109 s for 22 and 40 builders at every interval from 500 ms to 10 s. That is close to 110 s by design, since whatever is spare is slack for slow networks.
 
-Each part was also left out, in the same test:
+Each part was also left out, in the same test, while the first censor's block was still followed early:
 
 | left out | 7 of 22, late and losing rounds | 13 of 40, late |
 | --- | --- | --- |
@@ -52,7 +52,7 @@ Without part 4, a builder that is passed over makes honest proposers lose their 
 | the same at the median | 2.65, 2.55, 2.60 s | 2.80, 2.75, 2.46 s |
 | the builder is paused, so its streams stay open: p99, one run | 4.92 s | 3.61 s |
 
-The first row was played twice with the new code. In the first of those runs no batch was final by the start of the load, with builders that said they were short of time, and the lab ended the run. The cause was not traced further.
+The first row was played three times with the new code, and passed twice. In the first of those runs no batch was final by the start of the load, with builders that said they were short of time, and the lab ended the run. The cause was not traced further.
 
 ## Options that lost, on paper
 
