@@ -44,7 +44,7 @@ The run with 10 s blocks made one every 5.2 s, by a fault in the turns that had 
 | copies at the worst builder | 43 | **4.7** | 52 | **4.4** |
 
 The worst builder had most of its time stolen, fell behind, and fetched batches. So **the aim of 4 copies and 4 MB/s is missed there.**
-With 1 s blocks, the largest costs that are left are Pebble's flushes and compactions (0.04 core), consensus and its streams (0.08), and the deal.
+With 1 s blocks, the largest costs that are left are consensus and its streams (0.08 core), the index with its compactions (0.06), vetting (0.05) and the deal (0.03).
 
 ## A voter that lacks segments
 
