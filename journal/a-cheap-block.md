@@ -22,6 +22,7 @@ These changes have tests or an argument, and no measure of their own:
 
 - **A block's loops leave the machine's tasks their cores** (`parallel.Urgently`). A loop's helpers come while cores are idle, and go within about a millisecond when a fold or a check needs one. The loop's caller always goes on, so a block is never starved.
 - **The loop no longer waits while announcements are settled.** It notes each covering under a lock that was held while a block's segments were hashed, which is about 25 ms for 200,000 items at full size.
+- **A voter looks up 4,096 cells in each turn of the loop,** and not one row. That is 20 turns for 350, each of which may wait for a step. This came after the run at full size.
 - **The disk's review reads through a small buffer,** and not a whole file at a time.
 - **A builder's start wrote to its whole heap budget** about once in fifty ([bug 1340](bugs/bug-1340-a-start-writes-the-whole-heap.md)).
 

@@ -190,7 +190,7 @@ The deal takes 2.0 s with 10 s blocks and 0.24 s with 1 s blocks, and relays now
 
 ## What a block costs
 
-Of the changes below, only the last is in the product. [One patch](results/block-cost-trials.patch) has the switches and the counters of these trials, chosen by the variable `TRIAL`. Each trial ran once.
+Of the trials below, only the last is in the product. [What a block costs now](a-cheap-block.md) has a page of its own. [One patch](results/block-cost-trials.patch) has the switches and the counters of these trials, chosen by the variable `TRIAL`. Each trial ran once.
 
 ### Why segments miss their export
 
