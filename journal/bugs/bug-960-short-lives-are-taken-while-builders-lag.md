@@ -10,6 +10,8 @@
 For the next 20 ticks the relay answers `relay_busy` to an item that would not outlive a shortage's 20 ticks and two blocks. Then none expired with those seeds. At 73a4f2b, 5 expire with seed 4, and 2 with seed 7 (bug 73).
 A network that keeps promise 3 shows no lag, and it takes two thirds of the builders to feign one. A cut should show none, but can: see [bug 962](bug-962-a-cut-passes-for-a-lag.md).
 
+A block that took the oldest segment also wiped the signs, so a relay could wait for 12 s amid blocks and see no lag. It now keeps them: see [the time to final](../time-to-final.md#news-at-once), and `TestALagShowsThoughBlocksKeepTakingTheOldestSegments`.
+
 **Tried first, and failed.** Counting from when the segment left refused items that were owed acceptance, in six of the regressions. Counting only while vouchers kept coming hardly ever refused, and 75 and 59 expired.
 
 **Cost.** Nearly all short-lived items are refused during a lag: about 600, to save those 20 to 81. With blocks of 10 s, a short life is one under 30 s.

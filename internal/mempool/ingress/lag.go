@@ -39,10 +39,12 @@ type lag struct {
 
 // note is for each tick, and is told the chain's height. A relay that refuses has no segments to measure by, so a lag is remembered for a shortage's delivery.
 func (l *lag) note(v Vouching, height uint64, now time.Duration, tick set.Cadence) {
-	if v.LateAt != l.lateAt || height != l.height {
-		l.lateAt, l.height, l.signs = v.LateAt, height, append(l.signs, now)
+	if (v.LateAt != l.lateAt || height != l.height) && v.Waited > tick.Of(signOnItsWay) {
+		l.signs = append(l.signs, now)
 	}
-	l.signs = slices.DeleteFunc(l.signs, func(at time.Duration) bool { return at <= now-v.Waited+tick.Of(signOnItsWay) })
+	l.lateAt, l.height = v.LateAt, height
+	// A sign that came too late to be from before a cut stays one, though a block takes the segment that showed that.
+	l.signs = slices.DeleteFunc(l.signs, func(at time.Duration) bool { return at <= now-v.Waited })
 	if len(l.signs) > 0 && now-l.signs[0] >= tick.Of(vouchedWithin) {
 		l.until = now + tick.Of(shortageDelivery)
 	}

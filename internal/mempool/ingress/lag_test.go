@@ -48,3 +48,16 @@ func TestOldNewsInACutIsNoLag(t *testing.T) {
 	}
 	knownbug.Expect(t, 962, l.until > 0, "short lives are refused until %v", l.until)
 }
+
+// A segment leaves in each tick, and none is vouched for. A block comes in every fourth tick, and takes those that have waited for seven.
+func TestALagShowsThoughBlocksKeepTakingTheOldestSegments(t *testing.T) {
+	const tick = set.Cadence(set.DefaultTick)
+	var l lag
+	for at := range 20 {
+		oldest := max(0, at/4*4-7)
+		l.note(Vouching{Waited: tick.Of(set.Ticks(at - oldest))}, uint64(at/4), tick.Of(set.Ticks(at)), tick)
+	}
+	if l.until == 0 {
+		t.Error("every segment waits for 7 to 11 ticks amid blocks, and the relay sees no lag")
+	}
+}
