@@ -29,6 +29,8 @@ Narrower parts throughout cost 0.06 core more and gained nothing. Only fewer inp
 | the smaller root | 123 | 1.63 |
 | and slots over 140 ms | 116 | 1.62 |
 
+Once relays' folds were shorter, we tried the window again at half size. Slots over 180, 140 and 110 ms gave p99s of 2.02, 2.05 and 2.05, and mean waits at the builder of 156, 148 and 149 ms. It stays at 180.
+
 ## A second chance
 
 | idea | why not |

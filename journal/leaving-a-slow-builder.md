@@ -31,7 +31,7 @@ These are [heats](latecomers.md) in the simulator, one run each, with nothing ap
 | up to three quarters | 2.42 | 2.47% | 1.17% | 1.48 | |
 | and 8 in a tick | 2.37 | 2.30% | 1.05% | 1.44 | |
 
-A move costs its feed two or three ticks at the wrong phase, so haste pays only where the builder is very slow. The number that are asked in a tick therefore grows with the load.
+A move costs its feed two or three ticks at the wrong phase, so haste pays only where the builder is very slow.
 
 | with forwarding too, and 4 in a tick | neither | both |
 | --- | --- | --- |
@@ -41,6 +41,30 @@ A move costs its feed two or three ticks at the wrong phase, so haste pays only 
 | `sharded-hostile-builders` at half size, 9 s: p99; the worst judged pair | 3.27; 6.07 | 3.20; 5.82 |
 
 At full size seven more builders, which lose 30 to 40%, each sent away 4 to 39 feeds.
+
+## A robbed builder loses nearly all
+
+Those rules stop when the folds fit again. But in a later run on real machines, which had none of them, builders that lost 41 and 71% stalled in their loops and on their links too, whatever they folded.
+The second of those had halved its feeds and left them to the mesh, and still read the others' exports too late. That probably explains the slow pairs that came by the mesh with no direct way: they came in one phase of the tick, and that builder exported a ninth of its share.
+So a builder whose folds take 1.9 times their price, or that sheds, sends away 16 feeds a tick until 4 are left, and stops taking their proofs. Those 4 go on showing how slow it is.
+
+| a quarter, 20 s, with the relays' shorter folds | p99 | pairs over 2 ticks | blamed on the slow builder | all but 4 had left after |
+| --- | --- | --- | --- | --- |
+| 55% | 1.96 | 0.85% | 0.03% | 6 s |
+| 70% | 2.32 | 1.85% | 0.84% | 5 s |
+| 80%: by the load alone, up to three quarters | 2.37 | 2.34% | | |
+| 80%: robbed too, by the learnt price | 2.22 | 1.64% | 0.45% | |
+
+What is left is from the seconds in which the feeds leave. **A wrong guess:** we first divided by the price that the builder learns. That price rises with what its host steals, so at 70% the folds seemed to take 1.07 times their price, and the feeds came back.
+
+| `sharded-hostile-builders` at half size, 9 s, with the relays' shorter folds | p99 | late pairs | the worst judged pair |
+| --- | --- | --- | --- |
+| no forwarding, and feeds stay | 3.27 | 185 | 6.42 |
+| as it is | 3.28 | 184 | 6.52 |
+| one builder at 65%: feeds stay | 3.36 | 171 | 8.78 |
+| as it is, at two commits | 3.30; 3.52 | 159; 182 | 6.42; 6.48 |
+
+All five break promise 3, each first with the same item of a busy relay, sent just before the attack began. That is not cured, and not traced.
 
 ## Not built: cumulative exports
 

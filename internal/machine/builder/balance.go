@@ -11,36 +11,53 @@ import (
 // Each feed is an input, so a builder whose host takes half of its time is late with the items of all its feeds. It asks some of
 // them to leave, and stops exporting a feed's segments once the feed says that it has moved. The feed stays linked, and comes back when it is no longer asked.
 //
-// Invariant: a builder goes by the time of its own folds. It asks three quarters of its feeds at most, and none more unless most builders have room.
+// Invariant: a builder goes by the time of its own folds and queues. It keeps keptFeeds, and asks no more unless most builders have room.
 const (
 	// The export's load is about a fifth of a tick on a machine with just the cores to align. Feeds are asked to leave
 	// above heavyLoad, and come back below lightLoad. Below roomyLoad, there is room for other builders'.
 	heavyLoad, roomyLoad, lightLoad set.Ticks = 0.34, 0.3, 0.26
-	// At heavyLoad, leaveAtOnce feeds are asked in a tick, and more in proportion to the load. One comes back in a tick.
-	leaveAtOnce = 4
+	// A builder is robbed from when its folds take robbedAt times their price, until they take under soundAt. Its loop and its
+	// links then stall too, however few its feeds, and it needs what time it has for the others' exports. So nearly all must leave.
+	robbedAt, soundAt = 1.9, 1.5
+	// In a tick, so many feeds are asked under a heavy load, and so many by a robbed builder. One comes back.
+	leaveAtOnce, fleeAtOnce = 4, 16
+	// keptFeeds go on showing how long the folds take.
+	keptFeeds = 4
 )
 
 // balance is for each tick.
 func (b *Builder) balance() {
-	s := &b.schedule
+	s, table := &b.schedule, b.mesh.Peers()
 	s.leavers = slices.DeleteFunc(s.leavers, func(p *peers.Peer) bool { return p.Link == nil })
-	switch load := b.exporter.Load(); {
-	case load < lightLoad && b.relief.shed == 0:
+	load, stretch := b.exporter.Load()
+	table.Robbed = b.relief.shed > 0 || stretch > robbedAt || table.Robbed && stretch > soundAt
+	switch {
+	case table.Robbed:
+		b.askToLeave(fleeAtOnce)
+	case load > heavyLoad:
+		b.askToLeave(leaveAtOnce)
+	case load < lightLoad:
 		s.leavers = s.leavers[:max(0, len(s.leavers)-1)]
-	case load > heavyLoad && s.aligned && 2*len(b.builders(isRoomy)) >= b.mesh.Roster().Builders():
-		own := slices.DeleteFunc(slices.Clone(b.mesh.Peers().Linked()), func(p *peers.Peer) bool { return !p.IsRelay() || p.Rank.Detour > 0 })
-		room := min(int(leaveAtOnce*load/heavyLoad), max(0, len(own)*3/4-len(s.leavers)))
-		staying := slices.DeleteFunc(own, s.leaves)
-		slices.SortStableFunc(staying, func(p, q *peers.Peer) int { return cmp.Compare(oneWay(q), oneWay(p)) }) // the next builder is likely to be nearer to those
-		s.leavers = append(s.leavers, staying[:room]...)
 	}
 }
 
-func (b *Builder) roomy() bool {
-	return b.schedule.aligned && b.exporting() && b.relief.shed == 0 && len(b.schedule.leavers) == 0 && b.exporter.Load() < roomyLoad
+// askToLeave asks up to so many more feeds. The farthest go first, since their next builders are likely to be nearer.
+func (b *Builder) askToLeave(feeds int) {
+	s := &b.schedule
+	if !s.aligned || 2*len(b.builders(isRoomy)) < b.mesh.Roster().Builders() {
+		return
+	}
+	staying := slices.DeleteFunc(slices.Clone(b.mesh.Peers().Linked()), func(p *peers.Peer) bool { return !p.IsRelay() || p.Rank.Detour > 0 || s.leaves(p) })
+	slices.SortStableFunc(staying, func(p, q *peers.Peer) int { return cmp.Compare(oneWay(q), oneWay(p)) })
+	s.leavers = append(s.leavers, staying[:min(feeds, max(0, len(staying)-keptFeeds))]...)
 }
 
-func isRoomy(p *peers.Peer) bool { return p.Live() && p.Beat.Roomy }
+func (b *Builder) roomy() bool {
+	load, _ := b.exporter.Load()
+	return b.schedule.aligned && b.exporting() && !b.mesh.Peers().Robbed && len(b.schedule.leavers) == 0 && load < roomyLoad
+}
+
+func isRoomy(p *peers.Peer) bool { return p.Heard() && p.Beat.Roomy }
 
 // leaves reports whether a peer is being asked to.
 func (s *schedule) leaves(p *peers.Peer) bool { return slices.Contains(s.leavers, p) }

@@ -27,7 +27,9 @@ type crowd struct {
 	feeds    []genesis.Node // of the first builder
 	sent     int
 	exporter map[genesis.Seat]genesis.Node // of each relay's latest segment
+	byFirst  map[item.ID]bool              // that the first builder has exported
 	asked    bool
+	proofs   int // from relays to the first builder
 }
 
 type slowFold struct {
@@ -41,7 +43,7 @@ const crowdRelays, firstBuilder = 160, 160
 func newCrowd(slow ...genesis.Node) *crowd {
 	n := fixture.NewChain(crowdRelays, 3, 0)
 	n.Genesis.Shards = 16
-	c := &crowd{Stage: stage.New(n), slow: slow, exporter: map[genesis.Seat]genesis.Node{}}
+	c := &crowd{Stage: stage.New(n), slow: slow, byFirst: map[item.ID]bool{}, exporter: map[genesis.Seat]genesis.Node{}}
 	layout := overlay.NewLayout(n.Genesis)
 	for relay := range crowdRelays {
 		if layout.Home(relay) == firstBuilder {
@@ -58,9 +60,16 @@ func (c *crowd) intercept(from int, effect core.Effect) core.Effect {
 		switch m := e.Message.(type) {
 		case *wire.Beat:
 			c.asked = c.asked || m.Leave
+		case *wire.Proof:
+			if from < crowdRelays && e.Peer == firstBuilder {
+				c.proofs++
+			}
 		case *wire.Export:
 			for s := range m.Set.Segments() {
 				c.exporter[genesis.SeatOf(s.Name())] = from
+				for _, id := range s.IDs() {
+					c.byFirst[id] = c.byFirst[id] || from == firstBuilder
+				}
 			}
 		}
 	case core.Task:
@@ -113,13 +122,22 @@ func TestFeedsLeaveASlowBuilderAndComeBack(t *testing.T) {
 	c := newCrowd(firstBuilder)
 	c.load(12, c.feeds)
 	away := c.away()
-	if away < 4 || away > len(c.feeds)*3/4 {
+	if away != len(c.feeds)-4 {
 		t.Fatalf("%d of its %d feeds have left", away, len(c.feeds))
 	}
+	c.proofs = 0
+	if c.load(1, c.feeds); c.proofs > 4+2*c.Genesis.Shards {
+		t.Errorf("%d feeds still send it their proofs", c.proofs)
+	}
 	c.slow = nil
-	c.load(len(c.feeds), nil)
-	if c.load(5, c.feeds); c.away() != 0 {
-		t.Errorf("%d of %d are still away", c.away(), away)
+	c.load(len(c.feeds)+16, nil)
+	bodies := c.load(1, c.feeds)
+	c.load(2, c.feeds)
+	if left := slices.DeleteFunc(bodies, func(b item.Body) bool { return c.byFirst[b.ID()] }); len(left) > 0 {
+		t.Errorf("the builder has recovered, and left out %d feeds' next items", len(left))
+	}
+	if c.load(7, c.feeds); c.away() != 0 { // they have aligned with it again
+		t.Errorf("other builders still export for %d of %d", c.away(), away)
 	}
 }
 

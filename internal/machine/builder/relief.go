@@ -27,8 +27,6 @@ const (
 	mutedTicks = 40
 	// Builders that were muted together try again in so many turns. Or each one's queue would hold up the news of the others' too.
 	returnTurns = 4
-	// leastFeeds in each shard are kept whatever happens: one may be dead.
-	leastFeeds = 2
 )
 
 // relief has a builder that is short of time take on less. First it stops what it does for others' faults: it declines strangers,
@@ -154,13 +152,13 @@ func (r *relief) felt() int {
 // places is how many feeds of a shard are taken, after so many steps.
 func (r *relief) places(steps int) int {
 	all := overlay.MaxFeeds(r.cfg.Genesis)
-	return max(all>>max(0, steps-1), min(all, leastFeeds))
+	return max(all>>max(0, steps-1), min(all, peers.LeastFeeds))
 }
 
 // lastStep stops the exports. It follows the last halving.
 func (r *relief) lastStep() int {
 	step := 1
-	for r.places(step) > leastFeeds {
+	for r.places(step) > peers.LeastFeeds {
 		step++
 	}
 	return step + 1

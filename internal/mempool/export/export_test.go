@@ -38,11 +38,14 @@ func newBuilder() *builder {
 	return b
 }
 
-func (b *builder) Emit(e core.Effect)                         { b.tasks = append(b.tasks, e.(core.Task)) }
-func (b *builder) Time() item.Time                            { return fixture.Now.Add(b.now) }
-func (b *builder) Steady() time.Duration                      { return b.now }
-func (b *builder) UntilTick() time.Duration                   { return 100 * time.Millisecond }
-func (b *builder) Within(d time.Duration) int                 { return int(d / (5 * time.Millisecond)) }
+func (b *builder) Emit(e core.Effect)         { b.tasks = append(b.tasks, e.(core.Task)) }
+func (b *builder) Time() item.Time            { return fixture.Now.Add(b.now) }
+func (b *builder) Steady() time.Duration      { return b.now }
+func (b *builder) UntilTick() time.Duration   { return 100 * time.Millisecond }
+func (b *builder) Within(d time.Duration) int { return int(d / (5 * time.Millisecond)) }
+func (b *builder) Price(inputs int) time.Duration {
+	return time.Duration(inputs) * 5 * time.Millisecond
+}
 func (b *builder) Urgent(*set.Segment) bool                   { return false }
 func (b *builder) Exported(a proof.Aggregate, _ []fold.Claim) { b.exports = append(b.exports, a) }
 

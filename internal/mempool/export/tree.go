@@ -1,8 +1,6 @@
 package export
 
 import (
-	"time"
-
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -20,8 +18,6 @@ const (
 	widestPart = 16
 	// keptCores are left to an aligned builder's loop and checks, unless it would have under two for its export.
 	keptCores = 1
-	// loadOver is the ticks over which the load is averaged.
-	loadOver = 4
 )
 
 // tree is the folds of the export that is being filled. Inputs are folded into parts as they come, and the root joins what is left at the cut.
@@ -31,9 +27,6 @@ type tree struct {
 	parts   []proof.Aggregate // that are proven
 	running int               // parts
 	late    int               // inputs that may yet be taken, once the cut is made
-
-	spent time.Duration // in folds since the last tick, by the wall clock
-	load  set.Ticks
 }
 
 func newTree(cores int, aligned bool) tree {
@@ -41,15 +34,6 @@ func newTree(cores int, aligned bool) tree {
 		return tree{workers: max(cores-keptCores, min(cores, 2))}
 	}
 	return tree{workers: max(1, cores/2)}
-}
-
-// Load is how long a tick's folds have lately kept all the workers busy.
-func (x *Exporter) Load() set.Ticks { return x.load }
-
-// measure is for each tick. No one stall counts for much.
-func (x *Exporter) measure() {
-	load := min(set.Ticks(x.spent)/set.Ticks(x.g.Tick().Length())/set.Ticks(x.workers), 1)
-	x.load, x.spent = x.load+(load-x.load)/loadOver, 0
 }
 
 // advance begins whatever folds are due.
@@ -72,7 +56,7 @@ func (x *Exporter) advance() {
 			break
 		}
 		x.running++
-		x.owner.Emit(x.gather(width).Task(core.LaneSpare, x.owner.Time(), func(a proof.Aggregate) core.Event { return Proven{a, nil, now} }))
+		x.owner.Emit(x.gather(width).Task(core.LaneSpare, x.owner.Time(), func(a proof.Aggregate) core.Event { return Proven{a, nil, now, width} }))
 	}
 	if x.stage == closing && x.running == 0 && !x.joining {
 		x.join(most)
@@ -147,7 +131,7 @@ func (x *Exporter) join(most int) {
 	default:
 		x.joining = true
 		now := x.owner.Steady()
-		x.owner.Emit(e.Task(core.LaneTick, x.owner.Time(), func(a proof.Aggregate) core.Event { return Proven{a, claims, now} }))
+		x.owner.Emit(e.Task(core.LaneTick, x.owner.Time(), func(a proof.Aggregate) core.Event { return Proven{a, claims, now, len(e.Inputs)} }))
 	}
 }
 

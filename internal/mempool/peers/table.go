@@ -39,6 +39,8 @@ type Table struct {
 	Secret int
 	// Short has a builder decline the proofs of the feeds that have a nearer builder, unless they need this one.
 	Short bool
+	// Robbed has a builder decline the proofs of the feeds that have left it.
+	Robbed bool
 
 	g        *genesis.Genesis
 	cadence  set.Cadence
@@ -319,7 +321,7 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		taken := 0
 		for _, p := range order {
 			take := taken < inputs || !ailing(p) && stranded(p) || taken < inputs+spare && ailing(p) && p.Subscribed
-			if take = take && !t.appealHasLine() && !(t.Short && !p.Needed() && !t.isHome(p)); take {
+			if take = take && !t.appealHasLine() && !t.spares(p, taken) && !(t.Short && !p.Needed() && !t.isHome(p)); take {
 				taken++
 			}
 			if take != p.Subscribed && p.mayChange() {
