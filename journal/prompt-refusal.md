@@ -73,3 +73,8 @@ Of 135 simulated scenarios about starvation, overload or shards, 134 end as thei
 
 **The price from CPU time took `seed-56016-a-gateway-returns` past its mark's cap,** and we did not trace why. Its 1,118 refusals for `no_credit` were gone, and 6.7% of its requests ended `unconfirmed`, where 3.9% did; it was 7.5% with all four changes.
 With seeds 1 and 2 that share goes from 2.6 to 1.9%, and from 1.5 to 1.8%, so it may be chance. That bug was mended before these changes went in, and the scenario now passes with no mark.
+
+## Stalls that follow each other
+
+At full size, 18 answers in two runs came just after their 2 s at relays whose hosts stole a fifth to a half of their time. The margin for the reply was capped at 400 ms, since one stall says nothing of the next. On such a host they come in rows.
+So each stall may now add 300 ms to the margin that is left from the last, up to 750 ms in all. One pause costs what it did. The twelve simulated scenarios with a shortage of cores keep their marks.

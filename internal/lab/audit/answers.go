@@ -24,7 +24,11 @@ func (a *audit) checkAnswers() {
 		}
 		lags.add(s.sent - s.meant(e))
 		if subject, what := a.judgeAnswer(s, e, firstAnswers); what != "" {
-			a.found.add(subject, what, "item %d (%v), sent to relay %d at %v: %v after %v", s.item, e.defect, s.relay, s.sent, s.toldAs, s.told-s.sent)
+			sent := "sent"
+			if s.retry { // from the machine of the first try's relay
+				sent = "sent again"
+			}
+			a.found.add(subject, what, "item %d (%v), %s to relay %d at %v: %v after %v", s.item, e.defect, sent, s.relay, s.sent, s.toldAs, s.told-s.sent)
 		}
 		if a.world.onShortMachine(int(s.relay), s.sent, s.told) {
 			continue

@@ -38,3 +38,10 @@ func TestARelayThatIsWokenLateWhileAClientWaitsLeavesMoreTimeForTheReply(t *test
 		t.Errorf("the client was answered after %v", took)
 	}
 }
+
+func TestARelayThatStallsAgainAndAgainLeavesStillMoreTimeForTheReply(t *testing.T) {
+	took := unconfirmedAfter(t, 0, func(s *stage.Stage) { pause(s, 1); s.Pass(50 * time.Millisecond); pause(s, 1) })
+	if took < 1250*time.Millisecond || took > 1400*time.Millisecond {
+		t.Errorf("the client was answered after %v", took)
+	}
+}

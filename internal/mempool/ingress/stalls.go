@@ -16,8 +16,10 @@ const (
 	clientClockError = 100 * time.Millisecond
 	// wakeSlack is how late a relay that has its cores may be woken.
 	wakeSlack = 50 * time.Millisecond
-	// A wake that is later than mostLateness was a stall, which says no more of the next.
+	// A wake that is later than mostLateness was a stall, which says no more of the next. But stalls that follow each other add up, as on a machine that its host robs.
 	mostLateness = 2 * wakeSlack
+	// mostReplyDelay leaves an item the time that vouchers take in a healthy network.
+	mostReplyDelay = 650 * time.Millisecond
 	// An answer that is due needs replyWakes threads to get a core, each after the last: the loop, the request's handler, and a client on the same machine.
 	replyWakes = 3
 )
@@ -36,7 +38,8 @@ type stalls struct {
 func (in *Ingress) NoteDelay(now core.Now) {
 	late := now.Steady - in.mesh.AlarmAt()
 	if late > 0 {
-		in.stalls.replyDelay.note(replyWakes*min(late, mostLateness), now.Steady)
+		delay := &in.stalls.replyDelay
+		delay.note(min(replyWakes*late, delay.read(now.Steady)+replyWakes*mostLateness, mostReplyDelay), now.Steady)
 	}
 	if late > wakeSlack {
 		in.stalls.slowUntil = now.Steady + core.ClientPatience
