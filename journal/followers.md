@@ -53,4 +53,10 @@ All on real processes, with the follower on 2 cores of a busy machine, at 20,000
 | With 10 s blocks every read waited while a batch was indexed | a query needs no batch above those that are served | not measured alone; a test shows that it no longer waits |
 | An evidence allocated about 200 KB, and each collection took 100 ms | a shared buffer for the leaf, no copy for the attestation, and a heap of three times what is live | no gain showed through the noise |
 
-[docs/performance.md](../docs/performance.md#a-follower) has the results.
+## What is left
+
+[docs/performance.md](../docs/performance.md#a-follower) has the results. The aim's 8 cores and 10 minutes of history were not at hand, so whether reads keep 100 ms at p99 is open. Three things may stand in the way:
+
+- With 10,000 streams a collection takes 230 ms of CPU, much of it for stacks, and reads make garbage quickly.
+- Each `decided` and `batch` frame is 10,000 writes. With `events=bodies,included` the streams took 0.83 core in place of 1.03, and reads beside them 164 ms at p99 in place of 259.
+- A read cost about 0.26 ms with 20 s of history, and 0.33 with 2 minutes, as the index's tables grew. A tenth of that is asking the index whether each pending item of an account is a second copy.
