@@ -42,6 +42,9 @@ A move costs its feed two or three ticks at the wrong phase, so haste pays only 
 
 At full size seven more builders, which lose 30 to 40%, each sent away 4 to 39 feeds.
 
+On 11 real machines, with 264 relays and one builder of three held to 3 cores, another builder went from 88 feeds to 106, and all five promises held. The p99 with nothing apart was 1.74 without leaving and 1.77 with it.
+Hosts stole more in the second run, which was void. So that pair shows that feeds move on real processes, and no gain.
+
 ## A robbed builder loses nearly all
 
 Those rules stop when the folds fit again. But in a later run on real machines, which had none of them, builders that lost 41 and 71% stalled in their loops and on their links too, whatever they folded.
