@@ -104,7 +104,7 @@ func TestALateSegmentEndsTheQuietOfItsRelayAndItsPeersForAWhile(t *testing.T) {
 	q.load(3) // the first closes, and is late
 	q.load(1)
 	for relay := range quietRelays {
-		near, far := relay == 0 || slices.Contains(q.inputs(relay), 0), q.Genesis.Seat(relay).Shard != q.Genesis.Seat(0).Shard
+		near, far := relay == 0 || q.Relay(0).Mesh().Peers().Find(relay) != nil, q.Genesis.Seat(relay).Shard != q.Genesis.Seat(0).Shard
 		if loud := q.gave(relay, 1); near && !loud || far && loud {
 			t.Errorf("in a tick, relay %d sent %v", relay, q.proofs[relay])
 		}
