@@ -549,3 +549,31 @@ func TestAnAnswerThatIsFullDoesNotLeaveOutTheOldestRow(t *testing.T) {
 		t.Errorf("the oldest row came after %d of %d", place, rows)
 	}
 }
+
+// With short blocks only the youngest of the judged rows is still live, and an honest peer may lack most of that one.
+func TestAPeerIsJudgedByWhatItProvedOfRowsThatBlocksHaveTaken(t *testing.T) {
+	w := newWorld()
+	ahead, honest, withholder := w.link(0), w.link(1), w.link(2)
+	youngest := w.row() - 4
+	var all, older []*set.Segment
+	for tick := youngest - 2; tick <= youngest; tick++ {
+		older = slices.Clone(all)
+		for origin := range relays {
+			all = append(all, network.Segment(tick, origin, genuine))
+		}
+	}
+	ahead.offer(all, true)
+	honest.offer(older, true)
+	withholder.offer(older[:1], true)
+	w.run(set.DefaultTick)
+	for _, s := range older {
+		var cell set.Bitmap
+		cell.Add(s.Name().Origin)
+		w.pool.Settle(s.Name().Row(), cell, func(*set.Segment) bool { return true })
+	}
+	for p, want := range map[*peer]bool{ahead: false, honest: false, withholder: true} {
+		if behind, _ := w.Judge(p.node, w.row()); behind != want {
+			t.Errorf("peer %d is behind: %v, want %v", p.node, behind, want)
+		}
+	}
+}
