@@ -226,6 +226,13 @@ func (b *Budget) Lead(round, steps int) time.Duration {
 	return Lead(b.g, ProposeTimeout(b.g, b.Growth(round, steps)))
 }
 
+// SpendPass is for a first round that its proposer gave up. An honest builder may do that, so nothing was set aside for the round.
+func (b *Budget) SpendPass(took time.Duration) {
+	before := b.spent
+	b.Spend(0, took)
+	b.spent = max(b.spent, before+b.turns[0].took)
+}
+
 // Spend is for a round that has ended. One that took far longer than its limit was held up by some other fault, and costs no more for that.
 func (b *Budget) Spend(round int, took time.Duration) {
 	limit, _ := b.Limit(round)

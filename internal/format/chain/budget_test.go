@@ -128,3 +128,16 @@ func TestOneStallingProposerCostsASlowNetworkOneRound(t *testing.T) {
 	limit, _ := budget.Limit(2)
 	knownbug.Expect(t, 1310, limit < fetch, "the next round may last %v, and a fetch takes %v", limit, fetch)
 }
+
+// The builder may be honest, and then all of a minority's turns are yet to come.
+func TestAPassGivesNoTimeToTheTurnsAfterIt(t *testing.T) {
+	const took = 300 * time.Millisecond
+	budget := chain.NewBudget(fixture.NewChain(1, 1, 10*time.Second).Genesis, 40)
+	budget.Begin(0)
+	before, _ := budget.Limit(1)
+	budget.SpendPass(took)
+	budget.Begin(1)
+	if after, _ := budget.Limit(1); after != before-took {
+		t.Errorf("the next round's limit is %v, and was %v", after, before)
+	}
+}

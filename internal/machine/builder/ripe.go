@@ -27,8 +27,12 @@ func (b *Builder) noteSpread(exported set.Set) {
 
 // exportsArrive reports whether a quorum of the builders are likely to get each export in time.
 func (b *Builder) exportsArrive() bool {
-	prompt := b.builders(func(p *peers.Peer) bool { return p.Live() && !p.Beat.Shedding && !p.Beat.Starved })
-	return b.exports() && b.relief.shed == 0 && 1+len(prompt) >= chain.Quorum(b.mesh.Roster().Builders())
+	return b.exports() && b.relief.shed == 0 && 1+b.promptPeers() >= chain.Quorum(b.mesh.Roster().Builders())
+}
+
+// promptPeers counts the other builders that have time enough, by their own word.
+func (b *Builder) promptPeers() int {
+	return len(b.builders(func(p *peers.Peer) bool { return p.Live() && !p.Beat.Shedding && !p.Beat.Starved }))
 }
 
 // exportedAfter returns the live cells after a tick that have been in an export. None overtakes an earlier one of its origin's.

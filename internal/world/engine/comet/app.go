@@ -37,7 +37,10 @@ type application struct {
 // PrepareProposal proposes an empty block if there is no batch to propose.
 // Everybody refuses that, which ends the round sooner than silence would.
 func (a application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	a.awaitDue()
+	if a.awaitDue(); a.passesTurn() {
+		a.Log.Info("passing its turn, since it is short of time", "height", request.Height)
+		return &abci.ResponsePrepareProposal{}, nil
+	}
 	ctx, cancel := context.WithTimeout(a.ctx, a.config.Propose(a.consensus.Round)-a.patience)
 	defer cancel()
 	block, err := a.App.Propose(ctx, a.timing.lead)
@@ -60,6 +63,7 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 	defer survive(&err) // or the next session would be sent the same proposal
 	block, err := decodeBlock(request.Height, request.Txs)
 	if err != nil {
+		a.timePass()
 		return err
 	}
 	round := a.consensus.Round

@@ -37,8 +37,11 @@ func (w stepWatcher) Debug(msg string, _ ...any) {
 
 func (s *session) precommitWait() time.Duration {
 	t, wait := &s.timing, s.config.Precommit(s.consensus.Round)
+	prevoted, agreed := s.consensus.Votes.Prevotes(s.consensus.Round).TwoThirdsMajority()
 	switch {
 	case t.skipped && !slices.Contains(t.proposed, t.round):
+		return 0
+	case t.passed && t.round == 0 && agreed && prevoted.IsZero(): // so nobody has a lock to tell of
 		return 0
 	case t.stretch > 0 && !slices.Contains(t.proposed, t.round): // there is no block to wait for, and the budget is tight
 		wait = s.consensusConfig().TimeoutPrecommit
@@ -55,6 +58,7 @@ type timing struct {
 	near    bool      // a quorum was, as it began
 	skipped bool      // its proposal is not waited for
 
+	passed   bool          // the height's first proposer has promptly given up its turn
 	proposed []int         // the height's rounds whose block came in time
 	stretch  time.Duration // see [chain.Budget.Stretch]
 	grown    time.Duration // the timeout for the proposal, by its steps of growth
@@ -80,6 +84,8 @@ func (s *session) budgetRound() {
 		if t.height, t.opened = cs.Height, time.Now(); cs.Round > 0 {
 			s.budget.Spend(0, chain.OutlivesHalts) // it was not timed, so it costs the most that it can
 		}
+	} else if t.passed && t.round == 0 {
+		s.budget.SpendPass(time.Since(t.began))
 	} else if t.near {
 		s.budget.Spend(t.round, time.Since(t.began))
 	}
@@ -128,6 +134,14 @@ func (s *session) timeVet(endorsed bool) time.Duration {
 	return s.withinRound(2*max(grown, s.timing.stretch), 0)
 }
 
+// timePass notes that the round's proposal has no batch. If that is known so soon, the round was not too short.
+func (s *session) timePass() {
+	t := &s.timing
+	if s.budgetRound(); t.round == 0 && t.near && time.Since(t.began) < t.grown/2 {
+		t.passed = true
+	}
+}
+
 // timeRound takes back what CometBFT adds to its timeouts for rounds that say nothing of a slow network, and what the budget can't afford.
 // Those are the turns of builders that are down or silent, and the rounds before a builder's return.
 // After any other round the check is stretched. The wait for the proposal is only if one was late, since a silent proposer takes all of it.
@@ -140,7 +154,7 @@ func (s *session) timeRound() {
 	for round := from; round < min(t.round, len(turns)); round++ {
 		builder := turns[round]
 		silent := t.near && s.budget.MayBeHostile(round) && s.announced[builder].Load() != cs.Height
-		if builder != s.Backbone.Self() && silent || !connected(builder) {
+		if builder != s.Backbone.Self() && silent || !connected(builder) || round == 0 && t.passed {
 			steps--
 		} else if !slices.Contains(t.proposed, round) {
 			late = true

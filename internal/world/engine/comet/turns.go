@@ -70,6 +70,13 @@ func (s *session) isAway(builder int) bool {
 	return voter >= 0 && cs.LastCommit.GetByIndex(voter) == nil
 }
 
+// passesTurn is for the consensus goroutine of a proposer. A block that just misses its round costs the chain a whole timeout, and a pass only two votes.
+// But no builder passes after a lost round, or while it holds something that two blocks have passed over. So to load it gains a censor nothing.
+func (s *session) passesTurn() bool {
+	cs := s.consensus
+	return cs.Round == 0 && cs.LastCommit.GetRound() == 0 && int64(s.cleared.Load()) >= cs.Height-2 && s.timing.near && s.Relays().Short
+}
+
 // awaitDue holds a proposer until its block is due, or it has an item that can't wait. The others need not agree: they take a block whenever it comes.
 func (s *session) awaitDue() {
 	ctx, cancel := context.WithTimeout(s.ctx, s.patience)
