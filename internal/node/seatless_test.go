@@ -71,7 +71,11 @@ type followed struct {
 }
 
 func newFollowed(t *testing.T, changes ...func(*genesis.Genesis)) *followed {
-	f := &followed{network: newChainOfTwo(t, changes...)}
+	return followedOn(newChainOfTwo(t, changes...))
+}
+
+func followedOn(w *network) *followed {
+	f := &followed{network: w}
 	f.relay, f.stopRelay = f.start(0, vfs.Default)
 	f.builder, f.stopBuilder = f.start(theBuilder, vfs.Default)
 	f.awaitLaunch(f.relay, f.builder)

@@ -108,14 +108,18 @@ func (a *anchor) climb(ctx context.Context, node *client.Node) (gained uint64, _
 // judge returns the trust at an attested head, given the trust at the last amendment up to that head.
 func (a *anchor) judge(own, amended chain.Trust, attestation chain.Attestation) (chain.Trust, error) {
 	top, now := attestation.Heads[0], a.m.now()
-	err := amended.Check(top, now)
+	// Only what is final can show a fork. An amendment above that has only its commit, and its block may have been replaced.
+	err := own.Check(top, now)
 	if err == nil && top.Height <= own.Height {
 		err = fmt.Errorf("%w: there are two batches at height %d", chain.ErrForked, top.Height)
 	}
-	switch contradicts := errors.Is(err, chain.ErrForked) || errors.Is(err, chain.ErrForged); {
-	case contradicts && own.Expired(now) == nil && own.CheckAttestation(attestation, a.m.network) == nil:
+	if !contradicts(err) {
+		err = amended.Check(top, now)
+	} else if own.Expired(now) == nil && own.CheckAttestation(attestation, a.m.network) == nil {
 		return own, a.m.archive.halt(err)
-	case contradicts:
+	}
+	switch {
+	case contradicts(err):
 		return own, falsely(err)
 	case err != nil:
 		return own, err
@@ -125,6 +129,10 @@ func (a *anchor) judge(own, amended chain.Trust, attestation chain.Attestation) 
 		return own, err
 	}
 	return next, next.CheckAttestation(attestation, a.m.network) // an honest node's fails for a moment as the builders change
+}
+
+func contradicts(err error) bool {
+	return errors.Is(err, chain.ErrForked) || errors.Is(err, chain.ErrForged)
 }
 
 // fetchAttestation checks no signature. A height of 0 asks for the newest.
@@ -165,11 +173,17 @@ func (a *anchor) fetchOlder(ctx context.Context, t chain.Trust, height uint64) (
 	below := (height - 1) / chain.MaxAttested * chain.MaxAttested
 	top := min(below+chain.MaxAttested, a.m.Witnessed())
 	err = a.m.upstreams.ask(ctx, small(func(ctx context.Context, node *client.Node) (err error) {
-		if attestation, err = fetchAttestation(ctx, node, top); err != nil {
-			return err
+		var reaching chain.Attestation
+		var reaches bool
+		for _, asked := range []uint64{top, height} { // a follower may answer for the top with a newer one, which has no room to reach the height
+			if attestation, err = fetchAttestation(ctx, node, asked); err != nil {
+				return err
+			}
+			attestation = a.extend(attestation, below+1)
+			if reaching, reaches = attestation.DownTo(height); reaches {
+				break
+			}
 		}
-		attestation = a.extend(attestation, below+1)
-		reaching, reaches := attestation.DownTo(height)
 		if own, _ := a.m.archive.heads.Get(height); !reaches || reaching.Check(own) != nil {
 			return fmt.Errorf("it attests other batches than %d", height)
 		}

@@ -66,7 +66,7 @@ func (m *Mirror) search(ctx context.Context) (whole, heard bool) {
 			switch {
 			case prunedEverywhere(err) && !slices.ContainsFunc(a.batches.SharedHeights(), func(h uint64) bool { return h <= head.Height }):
 				a.floor.Store(head.Height + 1)
-				return whole, true
+				return whole && noneKeeps(err), true
 			case prunedEverywhere(err): // but the older batches here are still served, and an upstream that is down may close the hole
 				return false, true
 			case client.AsProblem(err) != nil:
@@ -91,9 +91,20 @@ func (m *Mirror) search(ctx context.Context) (whole, heard bool) {
 func prunedEverywhere(err error) bool {
 	all, _ := errors.AsType[failures](err)
 	says := func(status int) bool {
-		return slices.ContainsFunc(all, func(err error) bool { return client.AsProblem(err) != nil && client.AsProblem(err).Status == status })
+		return slices.ContainsFunc(all, func(err error) bool { return answers(err, status) })
 	}
 	return says(http.StatusNotFound) && !says(http.StatusServiceUnavailable)
+}
+
+// noneKeeps reports whether every upstream says that it keeps no such batch, so that none need be asked again.
+func noneKeeps(err error) bool {
+	all, _ := errors.AsType[failures](err)
+	return !slices.ContainsFunc(all, func(err error) bool { return !answers(err, http.StatusNotFound) })
+}
+
+func answers(err error, status int) bool {
+	p := client.AsProblem(err)
+	return p != nil && p.Status == status
 }
 
 // prune keeps the heads for a trusting period, since an older checkpoint can't be traced from.
