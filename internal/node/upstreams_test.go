@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,4 +63,23 @@ func TestAFollowersFollowerHasAnAttestationOfEveryBatch(t *testing.T) {
 	if _, err := second.Attestation(t.Context(), f.height); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAFollowerIsNotReadyWhileItsUpstreamIsBehindTheChain(t *testing.T) {
+	f := newFollowed(t)
+	l := newLiar(t, f.builder)
+	first, _ := f.startFollower(vfs.NewMem(), from(l.Node))
+	second, _ := f.startFollower(vfs.NewMem(), from(first))
+	f.awaitSynced(second)
+	l.refuse("/attestation$")
+	body := f.sendLiving(f.relay, 1, time.Minute)
+	f.awaitFate(f.builder, body, client.StateIncluded)
+	for nonce, final := 2, time.Now(); time.Since(final) < 5*time.Second; nonce++ { // so that the first goes on covering
+		f.sendLiving(f.relay, nonce, time.Minute)
+	}
+	if fates, err := second.Fates(t.Context(), client.About(body)); err == nil {
+		t.Errorf("of an item that has been final for 5 s it says %+v", fates)
+	}
+	l.repent()
+	f.awaitFate(second, body, client.StateIncluded)
 }

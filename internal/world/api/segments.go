@@ -1,12 +1,15 @@
 package api
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
+	"math"
 	"net/http"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -19,9 +22,23 @@ func (s *Server) getSegments(w http.ResponseWriter, r *http.Request) error {
 	if _, _, err := s.Builder.Pool(r.Context(), set.Name{}, 0); err != nil {
 		return err
 	}
-	return s.serveFeed(w, r, reading{contentType: client.FramesType, heartbeat: s.Genesis.Tick().Length(), frame: func(write func([]byte) error) framing {
+	ctx, end := context.WithCancel(r.Context())
+	defer end()
+	go s.endInDoubt(ctx, end)
+	return s.serveFeed(w, r.WithContext(ctx), reading{contentType: client.FramesType, heartbeat: s.Genesis.Tick().Length(), frame: func(write func([]byte) error) framing {
 		return &copier{s.frames(r, write), s, r}
 	}})
+}
+
+// endInDoubt ends a follower's stream once this node has been unsure of the chain for a tick, even while it covers segments.
+// A follower takes the stream for this node's word that there is no newer batch.
+func (s *Server) endInDoubt(ctx context.Context, end context.CancelFunc) {
+	defer end()
+	for doubts := 0; doubts < 2 && wait.For(ctx, s.Genesis.Tick().Length()); {
+		if doubts++; s.vouch(math.MaxUint64) == nil {
+			doubts = 0
+		}
+	}
 }
 
 // A copier gets the pool, and then the feed, with whole segments.
