@@ -176,6 +176,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-claims-appeals-and-calls](reviews/review-of-claims-appeals-and-calls.md) | Could others break a relay's claims, its appeals, or promise 4 for calls? |
 | [review-of-the-call-that-pays](reviews/review-of-the-call-that-pays.md) | Could others make the call that pays, the new defaults or the follower answer wrongly? |
 | [review-of-the-deal-before-the-notice](reviews/review-of-the-deal-before-the-notice.md) | Could others get `included` for a lost batch, lose an item or stall `final`, now that the deal comes first? |
+| [review-of-followers](reviews/review-of-followers.md) | Could others make a follower or a held answer wrong? |
 | [review-of-one-question](reviews/review-of-one-question.md) | Could others get a wrong story or fate, now that a relay has one question? |
 | [review-of-budgets-and-leaves](reviews/review-of-budgets-and-leaves.md) | Could others break the budget for turns, the copies of lost folds, the verdict on a distant expiry or a held leave? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |

@@ -547,3 +547,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1330](bugs/bug-1330-own-questions-wait-in-a-flood.md) | a relay's own questions wait in a flood of fates | open |
 | [1340](bugs/bug-1340-a-start-writes-the-whole-heap.md) | a builder's start sometimes wrote to its whole heap budget | closed |
 | [1480](bugs/bug-1480-watchers-starve-subscribers.md) | watchers of quiet accounts starved every other subscriber | closed |
+| [1500](bugs/bug-1500-a-replaced-amendment-halts-a-follower.md) | one lying upstream could halt a follower for good | closed |
+| [1501](bugs/bug-1501-a-follower-is-ready-behind-the-chain.md) | a follower stayed ready while its upstream was behind the chain | closed |
+| [1502](bugs/bug-1502-no-attestation-at-a-followers-follower.md) | a follower's follower served old evidence with no attestation | closed |
+| [1503](bugs/bug-1503-old-batches-are-given-up.md) | a follower gave up old batches that an upstream had | closed |

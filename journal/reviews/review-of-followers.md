@@ -7,7 +7,7 @@ A model that wrote neither tested them, on real processes unless this page says 
 ## Followers
 
 [conformance/followers.py](../../conformance/followers.py) runs four: one of the builders, one of that follower, one of a lying proxy alone, and one of the proxy and two builders.
-It records 15,000 to 30,000 answers in a play, and every stream, and checks them against a builder's chain. These are the promises that it takes from the documents:
+It records 14,000 to 31,000 answers in a play, and every stream, and checks them against a builder's chain. These are the promises that it takes from the documents:
 
 - `included` has the right height, and `never` and `expired` are of no included item, in fates, stories and events.
 - A 404 or a list rules out no included item by its `searched`. The pool and then the list miss no replicated item.
@@ -34,7 +34,7 @@ The commands of the recipes' page passed against a follower alone. Beside 400 wa
 
 | trial | outcome |
 | --- | --- |
-| 15 items, held and polled side by side at relays, a builder and followers, for three of them with a builder paused | No held fate came over 5 ms after the polled fate. A story came up to 235 ms after |
+| 14 items, held and polled side by side at relays, a builder and followers, for three of them with a builder paused | No held fate came over 5 ms after the polled fate. A story came up to 235 ms after |
 | 700 waiters at each node | A relay or a builder answered 188 at once, and 512 within 0.33 s of the ending. A follower held all |
 | a halt during the hold | Answers came within 0.01 s of 4 s or 30 s. One relay's story of another's item came after 4.41 s. The guide now says so |
 | a node is stopped | It answered within 1.5 s |
