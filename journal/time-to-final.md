@@ -90,7 +90,7 @@ A deal waits for half of the group, and for every piece to have left. In the ord
 ## What a block costs a relay
 
 From one relay's profile at full size, a block costs 7.5 ms of CPU: 3 for four files with ten syncs, 1.4 for 27 signatures, and the rest on its loop and links. It brings 105 KB of notice, of which 89 are signatures, and 130 KB of pieces.
-With 1 s blocks the notices took 191 relays past their bound of 1.9 MB/s, by up to 0.1. **Neither cost was cut.**
+**Neither cost was cut.**
 
 Once the roster had changed, each check of a commit also expanded all 40 keys again, and one key takes three times as long as one signature. The keys are now kept.
 
@@ -99,3 +99,19 @@ Once the roster had changed, each check of a commit also expanded all 40 keys ag
 | A relay takes some notices with no commit, and ties them by hashes to a later one. | A relay can't pledge such a notice, since it could not show it to a builder that has lost its disk. So 55% of the relays need every commit, and all do with a third dead. The others' items would be final a block later, and they could serve no peer that notice. |
 | Sync the witnessed height every few seconds. | It saves 1 ms and three syncs. But a relay that restarts would take a fork of the batches that it has just called final for a reorg, and raise no alarm. |
 | Overwrite the tip in place, with one sync. | A damaged tip would pass for a torn one, and a pledge would be forgotten unseen. |
+
+## Why 191 relays passed 1.9 MB/s
+
+We first blamed the notices. But the relays' own counters show each notice and each piece once. With four inputs a relay takes at most about 1.72 MB/s, and each further input brings 0.26. The examples were at 1.91 to 1.97, and the worst at 2.25: five inputs, and six.
+A relay kept up to two inputs that it had judged behind, beside the standbys that replaced them. When the load ended, 904 links were `poor` with 1 s blocks, and 189 with longer ones.
+
+An input is judged by the live cells of rows 5 to 8 ticks old. Short blocks leave only the youngest of those rows, which is still crossing the mesh, so honest peers failed. Peers on crowded machines fail at any interval, and rightly.
+
+| simulated: 500 relays on 21 shared machines, 20 s, one run each | worst MB/s, 1 s blocks | 10 s blocks | links ever judged behind, 1 s blocks |
+| --- | --- | --- | --- |
+| before | 1.59 | 1.69 | 689 |
+| **what a peer proved before a block took it counts** | 1.42 | | 187 |
+| and an input that is behind is dropped, and tried again for 4 ticks in 20 ([patch](results/benched-inputs.patch)) | 1.44 | 1.66 | |
+| **and instead such inputs have a ration of proofs** | 1.42 | 1.62 | |
+
+The trials lost because most spells are shorter than a trial. The ration is at most 0.13 MB/s. Its cost is that a dropped peer comes back after 12 ticks, and takes a good input's place for four. Peers that ask for vouchers, or are stranded, are outside the ration.

@@ -304,3 +304,41 @@ func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
 		t.Errorf("five minutes later, beats seem to wait %v", p.In.Wait)
 	}
 }
+
+// A relay in shards has room under its bound for about 13 more proofs in 10 s.
+func TestInputsThatAreBehindCostFewProofsBeyondTheFanInUnlessTheyAreInNeed(t *testing.T) {
+	const window, judgedAfter, room = 20, 4, 10
+	n := newNode()
+	usual := n.inputs()
+	slow := []*peers.Peer{n.Find(usual[0]), n.Find(usual[1])}
+	extra := func(behind bool) (proofs int) {
+		for range window {
+			for _, p := range slow {
+				if p.Subscribed && n.now-p.SubscribedAt >= judgedAfter*set.DefaultTick {
+					p.Judge(behind, false)
+				}
+			}
+			n.Subscribe(len(usual))
+			proofs += len(n.inputs()) - len(usual)
+			n.pass(set.DefaultTick)
+		}
+		return proofs
+	}
+	for range 5 {
+		if proofs := extra(true); proofs > room {
+			t.Errorf("it took %d proofs beyond its fan-in in %d ticks", proofs, window)
+		}
+	}
+	for _, need := range []*wire.Beat{{Wanted: true, Stranded: true}, {Wanted: true, Unvouched: make([]wire.Unvouched, 1)}} {
+		n.beat(slow[0], need)
+		for range 2 {
+			if extra(true); !slow[0].Subscribed {
+				t.Errorf("a peer that says %+v is no input", need)
+			}
+		}
+	}
+	n.beat(slow[0], &wire.Beat{Wanted: true})
+	if extra(false); extra(false) > 0 || !slices.Equal(n.inputs(), usual) {
+		t.Errorf("the inputs were %v, and are %v now that all keep up", usual, n.inputs())
+	}
+}

@@ -26,6 +26,8 @@ const (
 	// A node takes proofs from up to spareInputs ailing peers beyond its fan-in, so that it sees them recover.
 	// A stranded peer is taken whatever the others say, since some of them may be lying.
 	spareInputs = 2
+	// In shards one more input is a sixth of all a relay's bytes. So it takes only so many proofs of those that are behind, and need nothing of it.
+	laggardsPerTick, laggardsBurst = 0.2, 3
 	// leastTakers of a relay's proofs leave it one, if the other is lost.
 	leastTakers = 2
 )
@@ -62,6 +64,9 @@ type Table struct {
 	uplink  uplink
 	stalls  stalls
 	feeds   int // see UsualFeeds; 0 until they are counted
+
+	laggards      int // inputs beyond the fan-in, as of the last Subscribe
+	laggardProofs Bucket
 
 	pairUntil time.Duration // until then a relay wants two builders
 }
@@ -255,6 +260,7 @@ func (t *Table) unlink(p *Peer) {
 func (t *Table) Tick() {
 	if t.g.IsRelay(t.self) {
 		t.judgeUplink()
+		t.affordsLaggards(t.laggards)
 		if t.askedToLeave() {
 			t.WantPair()
 		}
@@ -297,6 +303,26 @@ func (t *Table) Stranded() bool {
 	return t.g.IsRelay(t.self) && takers < leastTakers
 }
 
+// keepsSpare reports whether to take an ailing peer's proofs beyond the fan-in, and counts a laggard.
+//
+// Invariant: the ration of laggards' proofs never holds up a peer's own late segments.
+func (t *Table) keepsSpare(p *Peer) bool {
+	switch {
+	case !p.behind || !p.Heard() || t.g.ShardCount() == 1 || !t.g.IsRelay(t.self):
+		return p.Subscribed
+	case p.Beat.Stranded || len(p.Beat.Unvouched) > 0:
+		return true
+	case p.Subscribed && t.affordsLaggards(0):
+		t.laggards++
+		return true
+	}
+	return false
+}
+
+func (t *Table) affordsLaggards(proofs int) bool {
+	return t.laggardProofs.Spend(t.cadence, t.now, proofs, laggardsPerTick, laggardsBurst)
+}
+
 // Subscribe takes the best so many relays of each shard as inputs, and returns the peers for which that is a change.
 func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 	ailing, spare := func(p *Peer) bool { return p.Health() > New }, spareInputs
@@ -304,6 +330,7 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		ailing, spare = func(p *Peer) bool { return !p.Heard() }, 0
 	}
 	stranded := func(p *Peer) bool { return p.Beat != nil && p.Beat.Stranded && t.g.IsRelay(t.self) }
+	t.laggards = 0
 	byShard := make([][]*Peer, t.g.ShardCount())
 	for _, p := range t.linked {
 		if p.IsRelay() {
@@ -320,7 +347,7 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		}
 		taken := 0
 		for _, p := range order {
-			take := taken < inputs || !ailing(p) && stranded(p) || taken < inputs+spare && ailing(p) && p.Subscribed
+			take := taken < inputs || !ailing(p) && stranded(p) || taken < inputs+spare && ailing(p) && t.keepsSpare(p)
 			if take = take && !t.appealHasLine() && !t.spares(p, taken) && !(t.Short && !p.Needed() && !t.isHome(p)); take {
 				taken++
 			}
