@@ -39,6 +39,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [clients](clients.md) | How does a searcher get every body, and a sender keep its order through a balancer? |
 | [paying](paying.md) | How does one call pay exactly once through halts, kills and liars, and where do signed orders fit? |
 | [bundles](bundles.md) | How can a client send many items under one proof, and who lends the credit for them? |
+| [an-overloaded-gateway](an-overloaded-gateway.md) | Why did a relay that was offered too much accept nothing? |
 | [sparing-the-log](sparing-the-log.md) | Must a gateway write 128 KB for each item? |
 | [ended-stories](ended-stories.md) | Where does a busy relay keep the stories of the last 11 minutes? |
 | [gateways](gateways.md), [the-ceiling](the-ceiling.md) | How much can one relay take, and what does that cost against floods? |

@@ -35,3 +35,9 @@ On real processes, with four shared cores. The first row is two minutes of bundl
 | | before | after |
 | --- | --- | --- |
 | 1.7 and 1.85 million items: memory; ready after a restart | 787 and 830 MB; 8 and 9 s | 277 MB; 1.2 s |
+
+Two runs of `experiments/gateway/endure` lasted 15 minutes. [The guide](../docs/operations.md) has their memory, disk and restarts. Builds and tests ran on the same four cores for part of each.
+
+- **25,000 a second in bundles, `rated`.** Memory was level at 420 MB, and at 560 after the first disturbance. 0.15% of the items were refused, and 0.9% ended `unconfirmed`, nearly all in the thirteenth minute.
+  Blocks were on time then, and the machine's disk was filling fast from other work. The cause was not found. Every sampled item of the last ten minutes was included.
+- **4,000 single items a second, `free`.** In minutes without other work it refused about 0.03%, and with it up to 15%: 4.3% in all. About 3,000 requests met a closed connection, probably an idle one, which that client doesn't try again.

@@ -36,3 +36,6 @@ var ErrClockInDoubt = Refuse(CodeNotReady, "by this relay's clock an item's expi
 
 // ErrCatchingUp is the answer while a relay finds out what it knew of an item before its start.
 var ErrCatchingUp = Refuse(CodeNotReady, "this relay has yet to find out whether a batch has the item, which may be pending; try again, or ask a builder. Sending the same bytes again is safe")
+
+// ErrCrowded is for a submission that has no place among the proofs that wait for their check.
+var ErrCrowded = Refuse(CodeProverBusy, "this relay has too many proofs to check, and your address has its share of them; try again, or try another")

@@ -25,7 +25,7 @@ So a starved prover alone leads to refusals, as it should.
 **What failed.** Hanging up on a refused upload that took over 250 ms cost more than reading it, since its client dialled again: 17% went unanswered at 2,000 a second on one core, where none had.
 With that, more threads for Go did no better. Nor could we see a gain from counting a check's deadline from the request's arrival. None of the three was kept.
 
-**Left to try.** Have the Go client ask first after a refusal. Check no proofs while uploads pile up: that is a quarter of the one core.
+**Mended since.** A relay that is short of CPU [refuses before the upload](../an-overloaded-gateway.md), and keeps most of its rate. What is left is a line that is full, or cores that can't even refuse.
 
 **Tests.** `TestARefusalDoesNotWaitForAnUploadThatCrawls` and `TestAnUploadThatLosesItsPlaceIsNotReset`, in `api`. `TestASubmissionThatLosesItsConnectionToOthersIsRefused` is expected to fail.
 

@@ -65,6 +65,23 @@ func (q *Queue[T]) victim() *Entry[T] {
 	return host.first
 }
 
+// Heaviest reports whether an entry of some size would put its source first in line for eviction. It scans as an eviction does.
+func (q *Queue[T]) Heaviest(from Source, size int) bool {
+	group := &q.root
+	for _, key := range from {
+		own, most := new(Entry[T]), 0
+		for child := group.first; child != nil; child = child.next {
+			if most = max(most, child.size); child.key == key {
+				own = child
+			}
+		}
+		if group = own; own.size+size < most {
+			return false
+		}
+	}
+	return true
+}
+
 // Pop removes the value whose turn it is, if there is any.
 func (q *Queue[T]) Pop() (value T, ok bool) {
 	if q.root.size == 0 {

@@ -96,7 +96,7 @@ func (in *Ingress) submitted(e core.Submitted) {
 	var evicted []*request
 	q.queued, evicted = in.unchecked.Push(q.Source, core.Places(len(q.ids)), q)
 	for _, loser := range evicted {
-		in.answer(loser, core.Refuse(core.CodeProverBusy, "this relay has %d proofs to check, and your address has its share of them; try again, or try another", core.MostPlaces(in.cfg.Cores)))
+		in.answer(loser, core.ErrCrowded)
 	}
 	in.startChecks()
 }
@@ -292,7 +292,9 @@ func (in *Ingress) withdraw(q *request) {
 }
 
 func (in *Ingress) answer(q *request, refusal *core.Refusal) {
-	in.withdraw(q)
+	if in.withdraw(q); refusal != nil && refusal.Code == core.CodeProverBusy {
+		in.crowding.note(in.mesh.Steady())
+	}
 	var stories []core.Story
 	if refusal == nil {
 		stories, refusal = in.receipts(q)

@@ -187,7 +187,13 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 		return nil, err
 	}
 	p := s.patienceOf(c, q.Sent)
-	screen := func(ask func(context.Context) error) error { return p.spend(r.Context(), ask) }
+	screen := func(ask func(context.Context) error) error {
+		err := p.spend(r.Context(), ask)
+		if errors.Is(err, core.ErrCrowded) {
+			c.note(core.Answer{Refusal: core.ErrCrowded})
+		}
+		return err
+	}
 	err = screen(func(ctx context.Context) error { return s.checkAfter(ctx, r) })
 	if err == nil && asksFirst(r) {
 		err = screen(func(ctx context.Context) error { return s.Relay.ScreenUnseen(ctx, q.Source, items) })
