@@ -38,6 +38,7 @@ var devnet struct {
 	wallet             string // the origin of the browser example
 	genesis            *genesis.Genesis
 	Relays, Builders   []string
+	Followers          []string
 }
 
 var prover = flag.String("prover", "free", "the devnet's cost profile; figures are only worth reporting with rated")
@@ -76,7 +77,7 @@ func withDevnet(run func() int) (int, error) {
 	wallet := httptest.NewServer(http.FileServer(http.Dir(example)))
 	defer wallet.Close()
 	devnet.wallet = wallet.URL
-	cmd := exec.Command(devnet.program, "devnet", "--allow-origin", devnet.wallet, "--dir", dir, "--relays", "4", "--builders", "2",
+	cmd := exec.Command(devnet.program, "devnet", "--allow-origin", devnet.wallet, "--dir", dir, "--relays", "4", "--builders", "2", "--followers", "1",
 		"--prover", *prover, "--block-interval", "1s", "--traffic", "5")
 	cmd.Stdout, cmd.Stderr = log, log
 	process, err := launch.Start(cmd)

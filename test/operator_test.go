@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 )
 
@@ -21,6 +22,8 @@ func TestAlertsDashboardAndGuideNameOnlyRealMetrics(t *testing.T) {
 	check(t, err)
 	builders, err := builder(0).Metrics(ctx)
 	check(t, err)
+	followers, err := client.NewNode(devnet.Followers[0], nil).Metrics(ctx)
+	check(t, err)
 	for _, path := range []string{"../deploy/alerts.yml", "../deploy/dashboard.json", "../docs/operations.md"} {
 		text, err := os.ReadFile(path)
 		check(t, err)
@@ -28,6 +31,8 @@ func TestAlertsDashboardAndGuideNameOnlyRealMetrics(t *testing.T) {
 			role, served := "relay", served
 			if bytes.Contains(text, []byte(string(name)+"` | at a builder")) {
 				role, served = "builder", builders
+			} else if bytes.HasPrefix(name, []byte("tidewater_upstream_")) {
+				role, served = "follower", followers
 			}
 			if !regexp.MustCompile(`(?m)^(# TYPE )?` + string(name) + `[ {]`).Match(served) {
 				t.Errorf("%s names %s, which a %s does not serve", path, name, role)

@@ -31,7 +31,7 @@ var mutants = []mutant{
 	{"late-feed-always-awaited", "mempool/export/cut.go", " && x.cut.miss(feed, x.owner.Steady(), 0)", "", "./internal/mempool/export"},
 	{"late-places-unbounded", "mempool/export/tree.go", "x.ready() + latePlaces", "x.ready() + 100*latePlaces", "./internal/mempool/export"},
 	{"phase-moves-unbounded", "mempool/outbox/align.go", " && spend(0)", "", "./internal/mempool/outbox"},
-	{"landing-unheeded", "mempool/outbox/align.go", "max(o.steering.slow, o.steering.usual+o.steering.slot)", "o.steering.slot", "./internal/mempool/outbox"},
+	{"landing-unheeded", "mempool/outbox/align.go", "s.usual+(way-s.usual)/4, max(way, s.slow-tick.Of(easing))", "s.usual+way-way, s.slow", "./internal/mempool/outbox"},
 	{"rider-not-carried", "mempool/export/ride.go", " && !slices.ContainsFunc(p.segments, lacks)", "", "./internal/mempool/export"},
 	{"ride-never-ends", "mempool/export/ride.go", "p.ride.Until <= now", "p.ride.Until <= now-now", "./internal/mempool/export"},
 	{"recap-takes-rival", "mempool/fold/cover.go", "live != nil && live.Digest() == s.Digest()", "live != nil", "./internal/mempool/fold"},
