@@ -12,6 +12,18 @@ A network that keeps promise 3 shows no lag, and it takes two thirds of the buil
 
 A block that took the oldest segment also wiped the signs, so a relay could wait for 12 s amid blocks and see no lag. It now keeps them: see [the time to final](../time-to-final.md#news-at-once), and `TestALagShowsThoughBlocksKeepTakingTheOldestSegments`.
 
+**A lag still showed late.** Counted from the first block after a segment left, it took a wait of 10 to 16 ticks, by the luck of the blocks. In the scenario, relays saw the lag 6 to 12 s after it began, and some took short lives until then.
+A tick between two tries, with no builder heard, also wiped the signs. Now that tick keeps them, and the wait before a sign counts too, back to the last hint of a cut: a link to a relay that stopped working, or 7 ticks with no sign.
+With blocks over 7 ticks apart that gains little, and the older rule is left.
+
+| | seeds 1 to 24: those in which items expire; items | 60 runs with cuts of 1.5 to 6 s: those that refuse short lives |
+| --- | --- | --- |
+| before | 3; 4 | 1 |
+| only 7 ticks with no sign are a hint (seeds 1 to 12) | 0; 0 | 2 |
+| **a broken link is a hint too** | 1; 1 | 1, the same as before |
+
+The tests are `TestAWaitCountsWholeUnlessSomethingSuggestsACut` and `TestATickWithNoBuilderShowsNoLagAndLosesNoSign`. Seed 23 loses one item before and after, which is not traced.
+
 **Tried first, and failed.** Counting from when the segment left refused items that were owed acceptance, in six of the regressions. Counting only while vouchers kept coming hardly ever refused, and 75 and 59 expired.
 
 **Cost.** Nearly all short-lived items are refused during a lag: about 600, to save those 20 to 81. With blocks of 10 s, a short life is one under 30 s.

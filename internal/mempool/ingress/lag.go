@@ -26,37 +26,56 @@ type Vouching struct {
 	LateAt time.Duration // when one that had waited long last got its vouchers, or 0
 }
 
+// reach is what a tick shows of the way to the builders.
+type reach struct {
+	height  uint64 // the chain's
+	builder bool   // one is heard
+	broken  bool   // a link to another relay has stopped working, as some do in most cuts
+}
+
 // lag tells whether the builders are behind: blocks or vouchers show that they are in reach, and yet a segment waits longer than promise 3 allows.
 //
 // Invariant: a network that keeps promise 3 shows no lag, and builders short of two thirds can't feign one, however slow or hostile.
-// Nor is a cut one, since each side must go on accepting. So a segment's wait counts only from the first sign of the builders after it left.
+// Nor is a cut one, since each side must go on accepting. So there must be a sign of the builders after a segment left,
+// and the wait before that sign counts only as far back as nothing suggests a cut.
 type lag struct {
 	lateAt time.Duration
 	height uint64
 	signs  []time.Duration // the ticks that had one, while the oldest segment has waited
+	signAt time.Duration   // the last that had one
+	uncut  time.Duration   // since when no link has broken, and no sign has been longer in coming than a segment may wait
 	until  time.Duration
 }
 
-// note is for each tick, and is told the chain's height. A relay that refuses has no segments to measure by, so a lag is remembered for a shortage's delivery.
-func (l *lag) note(v Vouching, height uint64, now time.Duration, tick set.Cadence) {
-	if (v.LateAt != l.lateAt || height != l.height) && v.Waited > tick.Of(signOnItsWay) {
-		l.signs = append(l.signs, now)
+// note is for each tick. A relay that refuses has no segments to measure by, so a lag is remembered for a shortage's delivery.
+func (l *lag) note(v Vouching, r reach, now time.Duration, tick set.Cadence) {
+	if r.broken || now-l.signAt > tick.Of(vouchedWithin) {
+		l.uncut = now
 	}
-	l.lateAt, l.height = v.LateAt, height
+	if v.LateAt != l.lateAt || r.height != l.height {
+		if l.lateAt, l.height, l.signAt = v.LateAt, r.height, now; v.Waited > tick.Of(signOnItsWay) {
+			l.signs = append(l.signs, now)
+		}
+	}
 	// A sign that came too late to be from before a cut stays one, though a block takes the segment that showed that.
 	l.signs = slices.DeleteFunc(l.signs, func(at time.Duration) bool { return at <= now-v.Waited })
-	if len(l.signs) > 0 && now-l.signs[0] >= tick.Of(vouchedWithin) {
+	if r.builder && len(l.signs) > 0 && min(v.Waited, now-min(l.signs[0], l.uncut)) >= tick.Of(vouchedWithin) {
 		l.until = now + tick.Of(shortageDelivery)
 	}
 }
 
 // noteLag takes no notice for a sign while no peer hears the relay. One that was asked for long before can come into a cut that goes one way.
 func (in *Ingress) noteLag() {
-	height := in.mesh.Chain().Tip().Height()
-	if !slices.ContainsFunc(in.mesh.Peers().Linked(), (*peers.Peer).Live) {
-		in.lag.height = height
+	links := in.mesh.Peers().Linked()
+	r := reach{
+		height:  in.mesh.Chain().Tip().Height(),
+		builder: slices.ContainsFunc(links, func(p *peers.Peer) bool { return !p.IsRelay() && p.Heard() }),
+		broken:  slices.ContainsFunc(links, func(p *peers.Peer) bool { return p.IsRelay() && p.Beat != nil && !p.Live() }),
 	}
-	in.lag.note(in.outbox.Vouching(), height, in.mesh.Steady(), in.cfg.Genesis.Tick())
+	if !slices.ContainsFunc(links, (*peers.Peer).Live) {
+		in.lag.height = r.height
+	}
+	in.lag.note(in.outbox.Vouching(), r, in.mesh.Steady(), in.cfg.Genesis.Tick())
 }
 
 // judgeLag refuses, while the builders are behind, an item that would not outlive a shortage's delivery and the two blocks in which it is then owed.

@@ -30,7 +30,7 @@ func TestOnlyAWaitWithTheBuildersInReachIsALag(t *testing.T) {
 			if at%4 == 0 && (at < c.cutFrom || at >= c.healed) {
 				height++
 			}
-			l.note(v, height, now, tick)
+			l.note(v, reach{height: height, builder: true}, now, tick)
 		}
 		if lagged := l.until > 0; lagged != c.lags || l.until > tick.Of(set.Ticks(c.vouched)+shortageDelivery) {
 			t.Errorf("%s: the segment had its vouchers at tick %d, and short lives are refused until %v", name, c.vouched, l.until)
@@ -44,7 +44,7 @@ func TestOldNewsInACutIsNoLag(t *testing.T) {
 	var l lag
 	for at := range uint64(20) {
 		now := tick.Of(set.Ticks(at))
-		l.note(Vouching{Waited: now}, min(1, at/7), now, tick)
+		l.note(Vouching{Waited: now}, reach{height: min(1, at/7), builder: true}, now, tick)
 	}
 	knownbug.Expect(t, 962, l.until > 0, "short lives are refused until %v", l.until)
 }
@@ -55,9 +55,51 @@ func TestALagShowsThoughBlocksKeepTakingTheOldestSegments(t *testing.T) {
 	var l lag
 	for at := range 20 {
 		oldest := max(0, at/4*4-7)
-		l.note(Vouching{Waited: tick.Of(set.Ticks(at - oldest))}, uint64(at/4), tick.Of(set.Ticks(at)), tick)
+		l.note(Vouching{Waited: tick.Of(set.Ticks(at - oldest))}, reach{height: uint64(at / 4), builder: true}, tick.Of(set.Ticks(at)), tick)
 	}
 	if l.until == 0 {
 		t.Error("every segment waits for 7 to 11 ticks amid blocks, and the relay sees no lag")
+	}
+}
+
+// A segment leaves at tick 10, and waits for eight. A block comes in every fourth tick.
+func TestAWaitCountsWholeUnlessSomethingSuggestsACut(t *testing.T) {
+	const tick = set.Cadence(set.DefaultTick)
+	for name, c := range map[string]struct {
+		brokenAt, noBlockAt int
+		lags                bool
+	}{
+		"nothing does":       {lags: true},
+		"a link breaks":      {brokenAt: 13},
+		"a block is missing": {noBlockAt: 12},
+	} {
+		var l lag
+		r := reach{builder: true}
+		for at := 1; at < 40; at++ {
+			var v Vouching
+			if 10 < at && at <= 18 {
+				v.Waited = tick.Of(set.Ticks(at - 10))
+			}
+			if r.broken = at == c.brokenAt; at%4 == 0 && at != c.noBlockAt {
+				r.height++
+			}
+			l.note(v, r, tick.Of(set.Ticks(at)), tick)
+		}
+		if lagged := l.until > 0; lagged != c.lags {
+			t.Errorf("%s: short lives are refused until %v", name, l.until)
+		}
+	}
+}
+
+// A relay whose segment waits tries one builder after another, and between two it hears none.
+func TestATickWithNoBuilderShowsNoLagAndLosesNoSign(t *testing.T) {
+	const tick = set.Cadence(set.DefaultTick)
+	var l lag
+	for at := range uint64(13) {
+		now := tick.Of(set.Ticks(at))
+		l.note(Vouching{Waited: now}, reach{height: min(1, at/4), builder: at < 6 || at == 12, broken: true}, now, tick)
+		if lagged := l.until > 0; lagged != (at == 12) {
+			t.Errorf("at tick %d, short lives are refused until %v", at, l.until)
+		}
 	}
 }

@@ -4,18 +4,17 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
-	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/vouch"
 )
 
-// Vouching implements ingress.Outbox. No segment counts as waiting if it has expired, or lacks only a quorum, or if no builder is heard.
+// Vouching implements ingress.Outbox. No segment counts as waiting if it has expired, or lacks only a quorum.
 func (o *Outbox) Vouching() ingress.Vouching {
 	v := ingress.Vouching{LateAt: o.progressAt}
 	oldest := slices.IndexFunc(o.unvouched, func(u unvouched) bool {
 		s := o.mesh.Live(u.name)
 		return s != nil && !u.backlog && s.Expiry() > o.mesh.Time() && o.owner.Vouchers(s) < vouch.Enough(o.mesh.Roster().Builders())
 	})
-	if oldest >= 0 && slices.ContainsFunc(o.mesh.Peers().Linked(), func(p *peers.Peer) bool { return !p.IsRelay() && p.Heard() }) {
+	if oldest >= 0 {
 		v.Waited = o.mesh.Steady() - o.unvouched[oldest].since
 	}
 	return v
