@@ -186,6 +186,36 @@ func TestAnExportMakesRoomForASteadyGatewayAndNotForABurst(t *testing.T) {
 	}
 }
 
+// The flood's segment just fits an export, and lands first, with enough small ones for a part.
+func TestAFloodTakesNoRoomFromAGatewayThatLandsAfterIt(t *testing.T) {
+	g := *network.Genesis
+	g.RatedItemsPerS, g.Builders = 5000, make([]genesis.Member, 7)
+	g.SegmentItems = g.AmpleCeiling()
+	of := func(feed genesis.Node, bytes int) *set.Segment {
+		return fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick, Origin: feed}, 0, slices.Repeat(network.Body(0), bytes/len(network.Body(0)))))
+	}
+	for _, withGateway := range []bool{false, true} {
+		b := newBuilder()
+		b.Exporter, b.System = export.New(&g, 4, false, b), trusting{}
+		flood, gateway := of(1, 1100<<10), of(0, 200<<10)
+		b.add(1, flood)
+		for feed := 2; feed < 20; feed++ {
+			b.add(feed, network.Segment(fixture.Tick, feed, 0))
+			b.prove()
+		}
+		want := flood
+		if withGateway {
+			b.add(0, gateway)
+			want = gateway
+		}
+		b.Tick()
+		b.prove()
+		if b.exports[0].Set.Segment(want.Name()) != want {
+			t.Errorf("the export lacks the segment of feed %d", want.Name().Origin)
+		}
+	}
+}
+
 func TestNoSteadyFeedMakesAnExportsCopiesFillTheLine(t *testing.T) {
 	g := *network.Genesis
 	g.RatedItemsPerS, g.Builders = 20_000, make([]genesis.Member, 40)

@@ -50,7 +50,7 @@ func (x *Exporter) endRides() {
 	}
 }
 
-// held reports whether a piece is waiting for its carrier, or for the rest of what would let it carry another.
+// held reports whether a piece is waiting for its carrier, for the rest of what would let it carry another, or for the lighter ones.
 func (x *Exporter) held(p piece) bool {
-	return p.ride != nil || x.stage != closing && x.awaited[p.input.Peer()] != nil
+	return p.ride != nil || x.stage != closing && (x.awaited[p.input.Peer()] != nil || x.heavy(p))
 }
