@@ -2,11 +2,13 @@ package relay_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // leap sends relay 0 items until one has no credit, or needed a loan. The builder's answers go through rewrite.
@@ -55,5 +57,33 @@ func TestABuilderCannotLendMoreThanItWasAskedFor(t *testing.T) {
 	c, last, _ := leap(t, func(l *wire.Loan) *wire.Loan { return &wire.Loan{Asked: wire.MaxAsked, Lent: wire.MaxAsked} })
 	if next := answerOrHeld(t)(c.s.Submit(0, c.s.Body(c.sent+1))); last != "" || next != held {
 		t.Errorf("the item that was asked for got %q, and the next %q", last, next)
+	}
+}
+
+// No voucher comes, so no wait has ended by which the relay could time them.
+func TestAnItemIsNotTakenWithLessTimeLeftThanOthersHaveWaitedForVouchers(t *testing.T) {
+	n := fixture.NewNetwork(40, "free")
+	n.Genesis.RatedItemsPerS = 200
+	s := stage.New(n)
+	s.Ticks(8)
+	began, lastTaken := s.Time(), s.Time()
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		switch e := e.(type) {
+		case core.Taken:
+			lastTaken = s.Time()
+		case core.Send:
+			switch e.Message.(type) {
+			case *wire.Loan, *wire.Vouchers:
+				return nil
+			}
+		}
+		return e
+	}
+	for i := range 400 {
+		s.Post(0, core.Submitted{Request: uint64(1 + i), Bodies: []item.Body{s.Body(i)}, Proof: s.Part(s.Body(i)).Proof})
+	}
+	s.Ticks(4)
+	if waited := lastTaken.Sub(began); waited < 100*time.Millisecond || waited > 950*time.Millisecond {
+		t.Errorf("the last item was taken after %v of its 1.9 s", waited)
 	}
 }

@@ -31,8 +31,8 @@ const (
 // is told that its item is unconfirmed. The item is carried all the same.
 type confirmation struct {
 	confirming []*request
-	repeats    int // among those
-	slowest    peak
+	repeats    int  // among those
+	slowest    peak // of the waits, ended or not: the slowest would otherwise be the last to count
 }
 
 // A peak is the longest of some recent times. It falls by one part in peakFading of the time that passes.
@@ -96,6 +96,9 @@ func (in *Ingress) tooLate(q *request) bool {
 func (in *Ingress) Confirm() {
 	in.confirming = slices.DeleteFunc(in.confirming, func(q *request) bool {
 		q.deadline = min(q.deadline, q.began+in.holdTime()) // the relay may have become slow since
+		if q.took {
+			in.slowest.note(min(in.mesh.Steady()-q.tookAt, in.cfg.Genesis.Tick().Of(replicateWithin)), in.mesh.Steady())
+		}
 		switch {
 		case in.replicated(q, in.mesh.Steady() >= q.deadline):
 			in.answer(q, nil)
@@ -107,8 +110,6 @@ func (in *Ingress) Confirm() {
 		}
 		if !q.took {
 			in.repeats--
-		} else {
-			in.slowest.note(min(in.mesh.Steady()-q.tookAt, in.cfg.Genesis.Tick().Of(replicateWithin)), in.mesh.Steady())
 		}
 		return true
 	})
