@@ -263,9 +263,7 @@ func (f *Fetcher) Segments(peer genesis.Node, answer *wire.Segments) error {
 		s.replyTime = max(1, (3*cmp.Or(s.replyTime, took)+took)/4)
 	} else {
 		s.quick = took <= longRoundTrip
-		if p.firm && !p.late { // a peer that holds its answers back says nothing of this node's line
-			f.backlog.answered(took - min(s.link.Distance(), longRoundTrip))
-		}
+		f.backlog.answered(took-min(s.link.Distance(), longRoundTrip), p.firm && !p.late)
 	}
 	f.release(p)
 	if err := f.hold(s, answer.Segments, true); err != nil {
