@@ -74,6 +74,13 @@ That exports would save proving: they cost an input for each feed, and a healthy
 That one budget would make the code smaller. `mesh` went from 1,117 lines to 942 and `pool` from 374 to 353, and 10 or so limits went. But `builder` grew from 534 to 1,481, and `backfill` from 284 to 532.
 With [waiting](waiting.md) and [vouchers](vouchers.md), the protocol's packages went from 9,401 lines and 165 constants to 12,120 and 214.
 
+## A flood that lands first
+
+The feeds' shares go by what the last export was offered. In `a-gateway-returns-among-hostile-builders` a flood's segment of 1.28 MB fitted the room of 1.41 MB, since the gateway had just restarted and had offered little.
+It landed first, so the gateway's 198 KB waited for the next export, and 1.5% of the run's requests ended `unconfirmed` (simulated). The same trace shows it twice before the restart. The shares had not changed since a run that passed: other changes had only moved the timing.
+Now what would give one feed over half of the room waits for the cut, and goes after all the rest. To let a light feed overflow the room was no option, since the room was already all that a message holds.
+`TestAFloodTakesNoRoomFromAGatewayThatLandsAfterIt` shows it. With only this change that segment was in time, but 2.8% ended `unconfirmed` for [another reason](bugs/bug-545-a-gateways-load-leaps.md).
+
 ## What it gained
 
 | p50 / p99 / worst wait | 5569dfb | now |

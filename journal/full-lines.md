@@ -36,6 +36,19 @@ Trusted feeds that answer old pulls slowly, but not late, shrink the window for 
 
 **Still open.** A queue shows only when a beat has waited in it, so about a second of it always builds first. Lateness after a cut under a delay ([bug 76](bugs/bug-76-late-as-a-cut-heals.md)) is a matter of round trips, and nothing here touches it.
 
+## The first window
+
+The window began at 8 pulls, or 2.4 MB, before any answer could show how thin the line is. In `short-lives-amid-a-backlog` the new items of the next second waited behind those answers, and ended `unconfirmed`.
+It now begins at 2 pulls for each shard, and has the 8 as soon as one answer has come with no wait. A wide line so loses part of one round trip, once in a node's life. With four shards or more nothing changes.
+
+| simulated, seeds 1 to 8 | `unconfirmed`, in percent | seeds over the 25 that are excused |
+| --- | --- | --- |
+| 8 pulls | 11 to 31 | 3 |
+| 4 pulls | 9 to 29 | 1 |
+| **2 pulls** | 8 to 21 | 0 |
+
+Seeds 9 to 12 had 11 to 19%. What is left came before the link was up, or waited behind the pulls of fresh rows, which have no window. Some of those rows come twice or more, from different feeds.
+
 ## A pause of three ticks
 
 A queue that all builders have is no reason to pause for one of them, but a builder's hundred feeds [outvoted that guard](where-the-time-goes.md#why-segments-miss-their-export). We first had it count only builders.

@@ -18,6 +18,9 @@ A request for `replicated` now leaves the lobby, refused, once it has less time 
 
 **More slack.** The segments of a leap grow, so vouchers take longer than they lately have. One simulated run left 447 items `unconfirmed` that had missed by 40 ms. An item that waits for credit now needs an eighth more time left, and that run has 16.
 
+**Waits that have not ended count too.** In `a-gateway-returns-among-hostile-builders` the restarted gateway took three bundles after they had waited 1.0 s for credit, and 792 items ended `unconfirmed`.
+It had timed only its first few answers, while other requests had by then waited longer. Now each look at a waiting request counts, and that run has none (simulated). The test is `TestAnItemIsNotTakenWithLessTimeLeftThanOthersHaveWaitedForVouchers`.
+
 **Tests.** `scenarios/regressions/a-gateway-restarts.toml` fails without the fix.
 
 **Still open** are the refusals, which that scenario doesn't count, since they come in its first 10 s. `scenarios/open/a-gateways-load-leaps.toml` has the leap later, and is expected to fail:
