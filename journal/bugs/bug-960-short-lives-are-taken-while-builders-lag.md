@@ -22,7 +22,8 @@ With blocks over 7 ticks apart that gains little, and the older rule is left.
 | only 7 ticks with no sign are a hint (seeds 1 to 12) | 0; 0 | 2 |
 | **a broken link is a hint too** | 1; 1 | 1, the same as before |
 
-The tests are `TestAWaitCountsWholeUnlessSomethingSuggestsACut` and `TestATickWithNoBuilderShowsNoLagAndLosesNoSign`. Seed 23 loses one item before and after, which is not traced.
+The tests are `TestAWaitCountsWholeUnlessSomethingSuggestsACut` and `TestATickWithNoBuilderLosesNoSignButAnOutageDoes`. Seed 23 loses one item before and after, which is not traced.
+At first the signs outlived any time with no builder. A builder's return from a power cut then passed for a lag, in 15 of 16 seeds of `seed-8269-gate-too-wide`. They are now wiped after 2.4 ticks, and all 16 pass.
 
 **Tried first, and failed.** Counting from when the segment left refused items that were owed acceptance, in six of the regressions. Counting only while vouchers kept coming hardly ever refused, and 75 and 59 expired.
 

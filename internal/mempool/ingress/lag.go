@@ -44,6 +44,7 @@ type lag struct {
 	signs  []time.Duration // the ticks that had one, while the oldest segment has waited
 	signAt time.Duration   // the last that had one
 	uncut  time.Duration   // since when no link has broken, and no sign has been longer in coming than a segment may wait
+	fedAt  time.Duration   // the last tick at which a builder was heard
 	until  time.Duration
 }
 
@@ -59,6 +60,11 @@ func (l *lag) note(v Vouching, r reach, now time.Duration, tick set.Cadence) {
 	}
 	// A sign that came too late to be from before a cut stays one, though a block takes the segment that showed that.
 	l.signs = slices.DeleteFunc(l.signs, func(at time.Duration) bool { return at <= now-v.Waited })
+	if r.builder {
+		l.fedAt = now
+	} else if now-l.fedAt > tick.Of(peers.SilentAfter) { // longer than between two tries
+		l.signs, l.uncut = nil, now
+	}
 	if r.builder && len(l.signs) > 0 && min(v.Waited, now-min(l.signs[0], l.uncut)) >= tick.Of(vouchedWithin) {
 		l.until = now + tick.Of(shortageDelivery)
 	}

@@ -91,15 +91,17 @@ func TestAWaitCountsWholeUnlessSomethingSuggestsACut(t *testing.T) {
 	}
 }
 
-// A relay whose segment waits tries one builder after another, and between two it hears none.
-func TestATickWithNoBuilderShowsNoLagAndLosesNoSign(t *testing.T) {
-	const tick = set.Cadence(set.DefaultTick)
-	var l lag
-	for at := range uint64(13) {
-		now := tick.Of(set.Ticks(at))
-		l.note(Vouching{Waited: now}, reach{height: min(1, at/4), builder: at < 6 || at == 12, broken: true}, now, tick)
-		if lagged := l.until > 0; lagged != (at == 12) {
-			t.Errorf("at tick %d, short lives are refused until %v", at, l.until)
+// A relay whose segment waits tries one builder after another, and between two it hears none. A block comes at tick 4.
+func TestATickWithNoBuilderLosesNoSignButAnOutageDoes(t *testing.T) {
+	const tick, back = set.Cadence(set.DefaultTick), 12
+	for lost, lags := range map[uint64]bool{back - 1: true, back - 6: false} {
+		var l lag
+		for at := range uint64(back + 1) {
+			now := tick.Of(set.Ticks(at))
+			l.note(Vouching{Waited: now}, reach{height: min(1, at/4), builder: at < lost || at == back, broken: true}, now, tick)
+			if lagged := l.until > 0; lagged != (lags && at == back) {
+				t.Errorf("with no builder from tick %d: at tick %d, short lives are refused until %v", lost, at, l.until)
+			}
 		}
 	}
 }
