@@ -172,3 +172,23 @@ func BenchmarkSigning(b *testing.B) {
 		})
 	}
 }
+
+// Folds are long enough to leave Go's scheduler, and those with leisure give way to the others.
+func TestFoldsArePaidInCPUTimeHoweverTheyAreScheduled(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	n := fixture.NewNetwork(1, "rated")
+	input := n.Aggregate(n.Segment(tick, 0, 1))
+	for _, leisure := range []time.Duration{0, time.Millisecond, time.Second} {
+		prover, start := fixture.Must(proof.NewStandIn(n.Genesis)), processTime()
+		var all sync.WaitGroup
+		for range 16 {
+			all.Go(func() {
+				fixture.Must(prover.Fold(proof.Fold{Inputs: []proof.Input{input.Input()}, Output: input.Set, Cutoff: input.Cutoff, Leisure: leisure}))
+			})
+		}
+		all.Wait()
+		if used, least := processTime()-start, 16*prover.Profile().FoldCost(1, 0); used < prover.Charged() || prover.Charged() < least {
+			t.Errorf("with %v of leisure: used %v and charged %v, want at least %v", leisure, used, prover.Charged(), least)
+		}
+	}
+}
