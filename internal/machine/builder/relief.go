@@ -23,6 +23,8 @@ const (
 	swampedAt set.Ticks = 3
 	// Folds that take crowdedAt times their price show a want of cores before any export is late.
 	crowdedAt = 2
+	// A wake that is stalledAt late shows a stall of the loop. What it held up shows in the builder's next beats, which leave within stallShows.
+	stalledAt, stallShows set.Ticks = 0.2, 1.25
 	// A full uplink shows only after a round trip through its queue, so each try costs some ticks of delay. It stays muted for a shortage's 20, twice over.
 	mutedTicks = 40
 	// Builders that were muted together try again in so many turns. Or each one's queue would hold up the news of the others' too.
@@ -48,6 +50,7 @@ type relief struct {
 	stale    bool          // it is, if overdue beats count. They may never have been sent, so it sheds nothing for that.
 	unshedAt time.Duration // when it last shed nothing
 	crowded  bool          // its queues are put down to a want of cores
+	stalled  time.Duration // until when they are put down to a stall of its loop
 
 	heldUntil time.Duration // the last tick that waited for an export
 	probing   bool
@@ -96,6 +99,13 @@ func (r *relief) tick(overran bool) {
 	}
 }
 
+// noteWake is for each Wake, before it is handled. To the others a stall looks like a full line, for which each would hold back an export.
+func (r *relief) noteWake() {
+	if tick, now := r.cfg.Genesis.Tick(), r.mesh.Steady(); r.mesh.Ticks() > 0 && now-r.mesh.AlarmAt() > tick.Of(stalledAt) {
+		r.stalled = now + tick.Of(stallShows)
+	}
+}
+
 // watchQueues is for each tick, and reports whether the builder is backlogged. The feeds that it has declined
 // are soon read in time again, so once it is swamped only the builders' beats can show that this has ended.
 func (r *relief) watchQueues() (backlogged bool) {
@@ -135,7 +145,7 @@ func (r *relief) oneOfFew() bool {
 
 // wantsEveryExport reports whether the builder's queues are for its cores, and still short enough for exports to be read in time.
 func (r *relief) wantsEveryExport() bool {
-	return r.crowded && r.swamped == 0 && !r.stale && r.unread < r.cfg.Genesis.Tick().Of(swampedAt)
+	return (r.crowded || r.mesh.Steady() < r.stalled) && r.swamped == 0 && !r.stale && r.unread < r.cfg.Genesis.Tick().Of(swampedAt)
 }
 
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
