@@ -19,7 +19,8 @@ A request for `replicated` now leaves the lobby, refused, once it has less time 
 **More slack.** The segments of a leap grow, so vouchers take longer than they lately have. One simulated run left 447 items `unconfirmed` that had missed by 40 ms. An item that waits for credit now needs an eighth more time left, and that run has 16.
 
 **Waits that have not ended count too.** In `a-gateway-returns-among-hostile-builders` the restarted gateway took three bundles after they had waited 1.0 s for credit, and 792 items ended `unconfirmed`.
-It had timed only its first few answers, while other requests had by then waited longer. Now each look at a waiting request counts, and that run has none (simulated). The test is `TestAnItemIsNotTakenWithLessTimeLeftThanOthersHaveWaitedForVouchers`.
+It had timed only its first few answers, while other requests had by then waited longer. Now an item that waits for credit goes by those requests too, and that run has none (simulated).
+We first had every waiting item go by them. For starved relays that gained little: over ten seeds of `refusals-outlast-an-overload`, 4.0% `unconfirmed` for 4.2%, and 33.5% refused for 32.9%. It also hid bug 85 with that file's own seed, and cured nothing of it. The test is `TestAnItemIsNotTakenWithLessTimeLeftThanOthersHaveWaitedForVouchers`.
 
 **Tests.** `scenarios/regressions/a-gateway-restarts.toml` fails without the fix.
 

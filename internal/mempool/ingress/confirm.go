@@ -31,8 +31,8 @@ const (
 // is told that its item is unconfirmed. The item is carried all the same.
 type confirmation struct {
 	confirming []*request
-	repeats    int  // among those
-	slowest    peak // of the waits, ended or not: the slowest would otherwise be the last to count
+	repeats    int // among those
+	slowest    peak
 }
 
 // A peak is the longest of some recent times. It falls by one part in peakFading of the time that passes.
@@ -82,13 +82,25 @@ func (in *Ingress) holdTime() time.Duration {
 // tooLate reports whether a request for replicated has less time left than vouchers have lately taken.
 // It would probably end unconfirmed, and have the room of one that could succeed.
 // While items wait for credit to rise, each segment is larger than those that were timed, and takes longer.
+// Few may have been timed yet, and those the quickest, so the waits that have not ended count too.
 func (in *Ingress) tooLate(q *request) bool {
 	now := in.mesh.Steady()
 	takes := in.slowest.read(now)
+	if ofCredit(q.obstacle) {
+		takes = max(takes, in.longestWait())
+	}
 	if q.obstacle == core.CodeNoCredit {
 		takes += takes / growingPart
 	}
 	return q.Ack != core.AckLogged && now+takes > q.came+in.holdTime()
+}
+
+// longestWait is that of the first client who still waits for vouchers.
+func (in *Ingress) longestWait() time.Duration {
+	if i := slices.IndexFunc(in.confirming, func(q *request) bool { return q.took }); i >= 0 {
+		return min(in.mesh.Steady()-in.confirming[i].tookAt, in.cfg.Genesis.Tick().Of(replicateWithin))
+	}
+	return 0
 }
 
 // Confirm answers the clients whose items are replicated, or whose time is up. A story that is
@@ -96,9 +108,6 @@ func (in *Ingress) tooLate(q *request) bool {
 func (in *Ingress) Confirm() {
 	in.confirming = slices.DeleteFunc(in.confirming, func(q *request) bool {
 		q.deadline = min(q.deadline, q.began+in.holdTime()) // the relay may have become slow since
-		if q.took {
-			in.slowest.note(min(in.mesh.Steady()-q.tookAt, in.cfg.Genesis.Tick().Of(replicateWithin)), in.mesh.Steady())
-		}
 		switch {
 		case in.replicated(q, in.mesh.Steady() >= q.deadline):
 			in.answer(q, nil)
@@ -110,6 +119,8 @@ func (in *Ingress) Confirm() {
 		}
 		if !q.took {
 			in.repeats--
+		} else {
+			in.slowest.note(min(in.mesh.Steady()-q.tookAt, in.cfg.Genesis.Tick().Of(replicateWithin)), in.mesh.Steady())
 		}
 		return true
 	})
