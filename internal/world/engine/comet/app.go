@@ -84,6 +84,9 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 	defer cancel()
 	defer a.watchVet(timeout)()
 	defer a.unlessReturn(block.Head, cancel)()
+	if !endorsed {
+		a.unlessOutrun(ctx, cancel)
+	}
 	p := chain.Proposal{
 		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
 		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: endorsed,

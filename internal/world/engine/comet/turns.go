@@ -56,7 +56,7 @@ func (s *session) beginRound() {
 }
 
 // isAway is for the consensus goroutine. It reports whether a builder can't be about to propose: no vote of its own for the last block
-// has come by any way, and it has no stream or has not reached that block's height. No other builder can make a present one look so.
+// has come by any way, and it has no stream or has not reached that block's height. No proposer can hold a present one back so far: see unlessOutrun.
 // A session that has yet to see a block decided is still dialling, and knows of nobody.
 func (s *session) isAway(builder int) bool {
 	cs := s.consensus
