@@ -1,0 +1,116 @@
+//go:build !realtime && sweeps
+
+package comet
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+)
+
+// An alternation is a council in which every second turn at one height is a minority's.
+// In each, the traitors have another honest builder lock just as the rest leave the round.
+type alternation struct {
+	*council
+	height   uint64
+	honest   []*seat // in the order of their turns
+	traitors []*traitor
+}
+
+func (a *alternation) isHostile(p chain.Proposal) bool {
+	return p.Head.Height == a.height && p.Round%2 == 0 && p.Round/2 < len(a.traitors)
+}
+
+func (a *alternation) victimIn(round int) *seat { return a.honest[len(a.honest)-1-round/2] }
+
+// drawnOut stands for a voter to which the traitors send a block's segments when they choose, though always within its timeout.
+type drawnOut struct {
+	chain.App
+	*alternation
+	self *seat
+}
+
+func (d drawnOut) Vet(ctx context.Context, p chain.Proposal) error {
+	if !d.isHostile(p) {
+		return d.App.Vet(ctx, p)
+	}
+	if deadline, _ := ctx.Deadline(); d.self != d.victimIn(p.Round) {
+		wait.For(ctx, time.Until(deadline)/2-8*d.lag) // the other half is for the two waits for votes
+	} else {
+		for next := d.honest[p.Round/2]; !d.hasSigned(next.index, step{int64(d.height), int32(p.Round + 1), cmtproto.ProposalType}) && wait.For(ctx, 10*time.Millisecond); {
+		}
+	}
+	return d.App.Vet(ctx, p)
+}
+
+func newAlternation(t *testing.T, builders int, interval time.Duration) *alternation {
+	a := &alternation{height: 7, council: councilOf(t, builders, nil, func(g *genesis.Genesis) { g.BlockIntervalMs = interval.Milliseconds() })}
+	a.lag = 100 * time.Millisecond
+	for _, s := range a.seats {
+		s.wrap = func(app chain.App) chain.App { return drawnOut{app, a, s} }
+	}
+	a.start()
+	for i, builder := range chain.Turns(a.seats[0].roster.Current(), a.height) {
+		if i%2 == 0 && i/2 < builders-chain.Quorum(builders) {
+			a.traitors = append(a.traitors, a.seats[builder].turn())
+		} else {
+			a.honest = append(a.honest, a.seats[builder])
+		}
+	}
+	a.await("the block before, by when the traitors have their streams", func() bool { return a.honest[0].height() >= a.height-1 })
+	return a
+}
+
+// lockOne proposes just in time, and shows the traitors' prevotes for the block only to the round's victim.
+func (a *alternation) lockOne(h *traitor, turn *cstypes.RoundState) {
+	like, victim := a.honest[0], a.victimIn(int(turn.Round))
+	rest := slices.DeleteFunc(slices.Clone(a.honest), func(s *seat) bool { return s == victim })
+	timeout := like.engine.latest.Load().config.Propose(turn.Round) - 5*a.lag
+	parts, id := partsOf(h.blockOf(like, turn, -timeout), 0)
+	time.Sleep(timeout)
+	for _, s := range a.honest {
+		h.send(s, consensus.DataChannel, &cmtcons.Proposal{Proposal: *types.NewProposal(turn.Height, turn.Round, -1, id).ToProto()})
+	}
+	for _, voter := range a.traitors {
+		voter.vote(turn, cmtproto.PrevoteType, id, victim)
+		voter.vote(turn, cmtproto.PrevoteType, types.BlockID{}, rest...)
+	}
+	h.propose(turn, parts, id, a.honest...)
+	time.Sleep(2 * a.lag) // until the victim is checking the block, and asks for nothing
+	for _, voter := range a.traitors {
+		voter.vote(turn, cmtproto.PrecommitType, types.BlockID{}, rest...)
+	}
+}
+
+func TestLocksInEverySecondTurnOutlastNoDefaultLife(t *testing.T) {
+	a := newAlternation(t, 25, time.Second)
+	s, began, rounds := a.honest[0], time.Now(), int32(0)
+	for next := 0; s.height() < a.height; time.Sleep(20 * time.Millisecond) {
+		for a.hasSigned(s.index, step{int64(a.height), rounds, cmtproto.PrecommitType}) {
+			rounds++
+		}
+		if time.Since(began) > 10*time.Minute {
+			t.Fatal("no block has come")
+		}
+		if next < len(a.traitors) && int(rounds) >= 2*next { // while it vets, nobody can look at its state
+			if turn := s.round(); turn.Height == int64(a.height) && int(turn.Round) == 2*next && turn.Step == cstypes.RoundStepPropose {
+				a.lockOne(a.traitors[next], turn)
+				next++
+			}
+		}
+	}
+	waited := time.Since(began) + a.Genesis.Tick().Of(genesis.Delivery)
+	knownbug.Expect(t, 23, waited > chain.OutlivesHalts, "an item waits for %v, through %d rounds, of which %d are hostile", waited, rounds, len(a.traitors))
+}
