@@ -100,6 +100,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [lost-batches](lost-batches.md) | How can the chain go on without a batch, and include nothing twice? *Its barring of items is superseded by [the tags of bug 18](bugs/bug-18-a-lost-batch-bars-other-items.md).* |
 | [pieces-in-turns](pieces-in-turns.md) | How few builders need store each batch at relays? Withdrawn: the fault model needs all. |
 | [a-budget-for-turns](a-budget-for-turns.md) | How can hostile proposers' turns be kept short, and a slow network still get its time? |
+| [a-starved-proposer](a-starved-proposer.md) | What does the turn of a builder that is short of time cost, and how can it be made cheap? |
 | [a-streak-of-turns](a-streak-of-turns.md) | How can a minority's blocks be kept from outlasting an item, and a dead builder's turn be made cheap? |
 | [syncs-in-a-row](syncs-in-a-row.md) | How many syncs must a block wait for? |
 | [the-chain-keeps-up](the-chain-keeps-up.md) | Can the chain take 100,000 items a second? |
@@ -180,6 +181,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-the-deal-before-the-notice](reviews/review-of-the-deal-before-the-notice.md) | Could others get `included` for a lost batch, lose an item or stall `final`, now that the deal comes first? |
 | [review-of-followers](reviews/review-of-followers.md) | Could others make a follower or a held answer wrong? |
 | [review-of-one-question](reviews/review-of-one-question.md) | Could others get a wrong story or fate, now that a relay has one question? |
+| [review-of-turns-and-blocks](reviews/review-of-turns-and-blocks.md) | Could others break the streak of turns, the skipping of builders, a block that is sent once, or the upgrade of a chain in mid-round? |
 | [review-of-budgets-and-leaves](reviews/review-of-budgets-and-leaves.md) | Could others break the budget for turns, the copies of lost folds, the verdict on a distant expiry or a held leave? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
 | [review-of-marks-and-second-fixes](reviews/review-of-marks-and-second-fixes.md) | Do the testers' own fixes hold, do their marks hide anything, and why does `builders-disks` fail? |

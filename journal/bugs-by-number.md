@@ -551,3 +551,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1501](bugs/bug-1501-a-follower-is-ready-behind-the-chain.md) | a follower stayed ready while its upstream was behind the chain | closed |
 | [1502](bugs/bug-1502-no-attestation-at-a-followers-follower.md) | a follower's follower served old evidence with no attestation | closed |
 | [1503](bugs/bug-1503-old-batches-are-given-up.md) | a follower gave up old batches that an upstream had | closed |
+| [1520](bugs/bug-1520-a-decoy-holds-a-proposer.md) | a hostile proposer could have an honest builder's turn skipped | closed |

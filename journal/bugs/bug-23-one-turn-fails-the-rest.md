@@ -29,8 +29,21 @@ A hostile builder chooses when to show its prevote, so it shows it after any fix
 **Attacked** by a tester who did not write it. In two runs of 100 s on real processes, with four builders and with seven, all builders were paused, slowed, cut one way and killed at random. The chain made few blocks meanwhile, so that items expired, but went on within about 4 s of the last fault, and no two batches shared a height. No builder was hostile, and whether a lock came late is not known; the code for late locks was read, and nothing was found.
 
 
-**It is listed with the losses,** by arithmetic alone. [The budget for a streak of turns](../a-streak-of-turns.md) has no time for an honest round that fails after each hostile one: about 3 s each, with blocks 10 s apart.
+**It is a loss,** and `TestLocksInEverySecondTurnOutlastNoDefaultLife` shows it with real engines in virtual time, at round trips of 200 ms. The hostile builders have every second turn of one height.
+In each they keep another honest builder waiting for segments, within its timeout, until the next proposer has proposed. The trick worked in every turn. One run each, of which the first three came before the fix of [bug 1520](bug-1520-a-decoy-holds-a-proposer.md):
+
+| hostile builders | blocks are apart by | rounds | an item waits for any block |
+| --- | --- | --- | --- |
+| 4 of 13 | 10 s | 9 | 75 s |
+| 7 of 22 | 4 s | 15 | **132 s** |
+| 7 of 22 | 1 s | 15 | **113 s** |
+| 8 of 25 | 1 s | 17 | **134 s** |
+
+No attacker on real processes does this. [The budget for a streak of turns](../a-streak-of-turns.md) has no time for an honest round that fails after each hostile one: about 3 s each, with blocks 10 s apart.
 Worse, the lost honest rounds count among a height's first third, after which no round is limited.
 
 **Left to try.** A proposer could wait until a quorum has announced its round, and for one round trip more. Every honest builder has then heard that the round before is over, and abstains, or has sent its precommit.
 A precommit for a block would tell the proposer to wait for the endorsement. A builder with an older lock would have to be able to abstain too.
+
+That wait would be about 1 s, and the budget of 40 builders with blocks 10 s apart has no room for it in each hostile turn.
+A cheaper step is to go on limiting rounds, up to twice as many, at a height whose lost rounds have a precommit for a block. Most of the time above is in rounds with no limit. By arithmetic that leaves about 130 s for 40 builders, so it is no cure. Neither was built.
