@@ -25,6 +25,9 @@ These had 13 builders. The first four had round trips of 20 to 200 ms, and passe
 
 In the last, blocks came up to 4.1 s apart while every vote was needed. Probably that is because a builder with a cut link then has no quorum near, and so skips no dead builder's turn.
 
+**Thirteen censors of 40,** in `first-turns-in-a-row` with its lives of 120 s, kept none of 190 items out, and their blocks came about 5 s apart after the first few.
+Its 60 processes were ready after 48 s, and the lab waits a minute. So the launch that once ended with no final batch was probably [the handshakes' doing](../a-block-once.md#the-launch-that-timed-out) too. It did not happen again.
+
 **The upgrade.** Seven builders of 5d0383a8 lost their quorum, so that four stood in a round while items came for 7 s. Then all nodes were stopped, and started on this build.
 That was done with 2 s blocks and SIGKILL, and with 5 s blocks and SIGTERM. The next batch was final within 5 s, all 137 and 178 pending items were included, every batch verified, and the intervals stayed 2 and 5 s. No builder was locked on a block.
 
