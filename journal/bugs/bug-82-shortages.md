@@ -48,5 +48,6 @@ Muting for 8 ticks only: each return to exports fills the line again, and shows 
 | 22 and 25 | all: 1.3% to 5.3% of the pairs in the shortage are late, and 1% may be |
 
 `scenarios/open/a-thinner-line-fills-at-a-heal.toml` is the first seed of the last row.
+The bug showed with that seed at 9979ce14, and no longer at 1aff0355. It is hidden and not cured: seeds 2, 3 and 5 still show it, and seed 4 does not. With 20 Mbit/s down, seeds 1 to 4 all show it within the mark's caps. With 18 none does, which is not traced.
 
 **Tried, and failed:** a builder takes one more feed of a shard only every four ticks. That scenario breaks the same bound, simulated.
