@@ -75,13 +75,21 @@ func (s *slowFolds) play(ticks int) (taken, refused int) {
 				s.t.Fatalf("item %d got %v", s.nonce, a.Refusal)
 			}
 		}
+		s.idle(step)
+	}
+	return taken, refused
+}
+
+// idle lets time pass, and folds end, with no item offered.
+func (s *slowFolds) idle(d time.Duration) {
+	const step = 5 * time.Millisecond
+	for range d / step {
 		s.Pass(step)
 		if s.endsIn -= step; s.running != nil && s.endsIn <= 0 {
 			s.Post(0, s.running)
 			s.running = nil
 		}
 	}
-	return taken, refused
 }
 
 func TestAStarvedRelayRefusesAtOnceAndRecovers(t *testing.T) {

@@ -19,7 +19,7 @@ const (
 
 func (o *Outbox) ration() ingress.Ration {
 	folder, tick := o.mesh.Folder(), o.cfg.Genesis.Tick()
-	if !o.mindsCrowding() || folder.Strain() < rationedAt {
+	if !o.mindsCrowding() || folder.Strain() < rationedAt && !o.overwhelmed() {
 		return ingress.Ration{}
 	}
 	parts := 0
