@@ -173,6 +173,25 @@ func TestRelaysHeadsLinkTheirPiecesToATipThatWasNeverDealt(t *testing.T) {
 	w.awaitFile(builder, height)
 }
 
+// placeLostCopy sends an item of a lost batch again. It must be taken and replicated, but its answer waits 2 s for a fate that nobody can tell.
+// If a block passes the copy over meanwhile, builders keep it no longer, and only then may the answer be unconfirmed.
+func (w *network) placeLostCopy(relay *client.Node, body item.Body) {
+	w.t.Helper()
+	w.place(relay.WithAck(client.AckLogged), body)
+	w.eventually("the copy's vouchers", func(ctx context.Context) error {
+		story, err := relay.Story(ctx, body.ID())
+		if err == nil && !story.Replicated {
+			err = fmt.Errorf("its story is %+v", story)
+		}
+		return err
+	})
+	_, err := relay.Submit(w.t.Context(), body, w.Part(body).Proof)
+	story, storyErr := relay.Story(w.t.Context(), body.ID())
+	if p := client.AsProblem(err); storyErr != nil || story.Replicated != (err == nil) || err != nil && (p == nil || p.Code != "unconfirmed") {
+		w.t.Fatalf("a second copy got %v, and its story is %+v, %v", err, story, storyErr)
+	}
+}
+
 func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 	for name, restart := range map[string]bool{"the relays stay up": false, "the relays restart": true} {
 		t.Run(name, func(t *testing.T) {
@@ -209,11 +228,8 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 			if restart { // it has the item's tag, which proves nothing
 				_, err := peer.Submit(t.Context(), included, w.Part(included).Proof)
 				wantNotReady(t, "a second copy", err)
-			} else if _, err := peer.Submit(t.Context(), included, w.Part(included).Proof); err != nil {
-				// The answer waits for a fate that nobody can tell, and a block may pass the copy over meanwhile.
-				if p := client.AsProblem(err); p == nil || p.Code != "unconfirmed" {
-					t.Fatalf("a second copy: %v", err)
-				}
+			} else {
+				w.placeLostCopy(peer, included)
 			}
 			if a, b := w.heightOf(relay, waiting), w.heightOf(relay, later); min(a, b) <= lost.LostHeight {
 				t.Errorf("items that came after batch %d are in %d and %d", lost.LostHeight, a, b)
