@@ -50,7 +50,7 @@ They draw on the relay's own allowance, which no liar can use, and the builder p
 
 **Tests,** in virtual time. In `TestARelayThatGetsNoPlaceHasItsItemsIncluded` no peer passes anything on and no builder gives a place, and items with lives of 15 s are included.
 `TestAppealsGetARelayNoMoreThanItsAllowance` and `TestABuilderHearsARelaysAppealsOnlyNowAndThen` bound what a liar gains. They replace the assertion that no relay with a seat may hand on its own segment.
-On real processes an appeal was seen only on [a thin line](bug-770-a-line-too-thin-for-one-proof.md).
+On real processes appeals were seen on [a thin line](bug-770-a-line-too-thin-for-one-proof.md), and behind the proxy that is described below.
 
 **Cost.** A hostile relay can now spend its allowance with no builder's help. At full size a hostile tenth can have each builder check 2.5 more proofs a tick, and hold 128 MiB of calls.
 
@@ -68,6 +68,8 @@ An excess segment has only the common room, and an appeal gets nothing else, so 
 
 The refusals last until a segment has its vouchers, or none waits and a builder serves the relay. They can't end when the last segment is included, or each success would open another window for excess.
 An appeal for excess alone doesn't count while a builder serves the relay: that is a busy relay in a halt, which owes `logged`.
+
+**On real processes,** [a tester's proxy](../reviews/review-of-final-at-once.md) kept a relay from all places, and it was offered about 1,300 items. It accepted 112, and all were included. With `Delivers` always true it accepted all, and 1,136 expired.
 
 **Cost.** Such a relay accepts about 1,100 items in seven minutes, or 70 after it has lost its disk. If no builder has a place for it, it may refuse for up to seven minutes after its peers have ceased to censor it.
 
