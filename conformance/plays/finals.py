@@ -8,7 +8,7 @@ from rig.watchers import Ask
 
 from .play import play, sleep, together
 
-SHORT: dict[str, Any] = dict(lifetime=(30, 50), habits="plain", asking=0.3, power=True, cores=2)
+SHORT: dict[str, Any] = {"lifetime": (30, 50), "habits": "plain", "asking": 0.3, "power": True, "cores": 2}
 
 
 async def first_word_of_final(n: Any, relay: Any) -> None:
