@@ -276,6 +276,9 @@ func (r *recovery) readTables() error {
 			r.await(name)
 			fallthrough
 		case isDamage(err):
+			if err := r.salvageTable(t); err != nil {
+				return err
+			}
 			t.rank, r.damage = r.storyRank, append(r.damage, err)
 		case err != nil:
 			return err
@@ -291,5 +294,21 @@ func (r *recovery) readTables() error {
 		listed.struck = e.numbered - 1
 	}
 	listed.last = e.numbered
+	return nil
+}
+
+// salvageTable is for a table whose head is damaged, without which no lookup finds a bucket. It puts the intact buckets' stories in the copy of the journal.
+func (r *recovery) salvageTable(t *table) error {
+	data, err := r.dir.read(t.name())
+	if Failed(err) {
+		return err
+	}
+	frames, _ := newFramer(t.name()).scan(data)
+	for _, f := range frames {
+		if stories, err := decodeStories(f.payload); err == nil && f.offset > 0 {
+			r.endings.note(stories, nil)
+			r.storyRank = max(r.storyRank, lastExpiry(stories))
+		}
+	}
 	return nil
 }

@@ -272,6 +272,53 @@ func TestDamageToATableIsReportedAndNeverServed(t *testing.T) {
 	}
 }
 
+// Builders can't tell an expired item's story again, so a story that is not found would be a 404.
+func TestAFlippedBitInATableHidesNoStory(t *testing.T) {
+	disk := vfs.NewMem()
+	l, _ := openBusy(t, disk)
+	playRounds(t, l, 4)
+	l.Close()
+	harmed := map[string][]byte{}
+	for _, name := range files(disk, "") {
+		harmed[name] = contents(disk, name)
+	}
+	table := harmed[tableName(1)]
+	for at := 0; at < len(table); at += 37 {
+		table[at] ^= 1
+		l, _ := open(t, diskOf(harmed))
+		unreadable := 0
+		for n := range perRound {
+			want := numbered(n, true)
+			if ending, _, err := l.Ending(want.ID, 0); err != nil {
+				unreadable++
+			} else if ending != want {
+				t.Fatalf("after a flip in byte %d, story %d is %+v", at, n, ending)
+			}
+		}
+		if unreadable > 2*bucketStories {
+			t.Errorf("a flip in byte %d makes %d stories unreadable", at, unreadable)
+		}
+		table[at] ^= 1
+	}
+}
+
+func TestAStoryThatStaysOpenOutlivesTheFilesThatTablesReplace(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	l, _ := openBusy(t, disk)
+	waiting := numbered(10*perRound, false)
+	if err := logCheckpoint(l, core.Checkpoint{Stories: []core.Story{waiting}}, fixture.Now); err != nil {
+		t.Fatal(err)
+	}
+	first := files(disk, ".stories")[0]
+	playRounds(t, l, 5)
+	if slices.Contains(files(disk, ""), first) {
+		t.Fatal("the first file is still there")
+	}
+	if _, got := open(t, disk.CrashClone(vfs.CrashCloneCfg{})); !slices.Contains(got.Stories, waiting) {
+		t.Errorf("it is not among the %d stories of the next start", len(got.Stories))
+	}
+}
+
 // BenchmarkEnding looks for a new item among 13 minutes of tables at 25,000 items a second.
 func BenchmarkEnding(b *testing.B) {
 	l, _ := open(b, vfs.NewMem())
