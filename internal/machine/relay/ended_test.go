@@ -39,6 +39,21 @@ func TestAnEndedStoryLeavesMemoryAndIsNeverDenied(t *testing.T) {
 	}
 }
 
+func TestAnEndingStaysInMemoryUntilTheDiskTakesIt(t *testing.T) {
+	s := newSaga(t)
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, body)
+	s.Nodes[0].DiskError = errors.New("full")
+	s.untilWitnessed(body.ID())
+	s.blocks(5)
+	s.Kill(sagaBuilder)
+	s.Nodes[0].DiskError = nil
+	s.Ticks(14)
+	if story, _, refusal := s.Relay(0).Tell(body.ID()); !story.Final {
+		t.Errorf("the story is %+v, %v", story, refusal)
+	}
+}
+
 func TestAnEndedStoryIsToldFromTheDiskAlone(t *testing.T) {
 	ways := map[string]func(*saga, item.Body) core.Story{
 		"story": func(s *saga, body item.Body) core.Story {

@@ -144,6 +144,50 @@ func TestNobodyHearsOfASparedItemUntilTheDiskHasIt(t *testing.T) {
 	}
 }
 
+// After a crash, such a story would be lost, though nobody had heard of it.
+func TestNoStoryIsSavedBeforeItsSparedItem(t *testing.T) {
+	r := newRush(t)
+	var held []core.Effect
+	r.hold = func(e core.Effect) bool {
+		task, ok := e.(core.Task)
+		if ok = ok && task.Lane == core.LaneSpare; ok {
+			held = append(held, task)
+		}
+		return ok
+	}
+	r.run(600 * time.Millisecond) // so that more items come while a checkpoint is being proven
+	r.hold = func(core.Effect) bool { return false }
+	before := len(r.Nodes[0].Disk.Stories)
+	for _, e := range held {
+		r.Post(0, e.(core.Task).Run(r.Prover))
+	}
+	r.Settle()
+	saved := r.Nodes[0].Disk.Stories[before:]
+	if len(saved) == 0 {
+		t.Fatal("no story was saved")
+	}
+	for _, body := range r.bodies[len(r.bodies)-120:] {
+		if slices.ContainsFunc(saved, func(s core.Story) bool { return s.ID == body.ID() }) {
+			r.wantOnDisk(body, "given a saved story")
+		}
+	}
+}
+
+func TestABundleTakesBackNoStoryThatABusyRelayHasTold(t *testing.T) {
+	r := newRush(t)
+	told := r.fresh()
+	r.send(told, core.AckLogged)
+	bundle := []item.Body{told, r.fresh()}
+	r.bodies, r.sentAt = append(r.bodies, bundle[1]), append(r.sentAt, r.Time())
+	r.Post(0, core.Submitted{Request: uint64(len(r.bodies) - 1), Ack: core.AckReplicated, Bodies: bundle, Proof: r.Prover.VouchAll(item.IDs(bundle))})
+	r.Settle()
+	for _, body := range bundle {
+		if _, known, refusal := r.Relay(0).Tell(body.ID()); !known {
+			t.Errorf("item %v has %v", body.ID(), refusal)
+		}
+	}
+}
+
 func TestAnItemWhoseCheckpointIsLateIsLoggedAfterAll(t *testing.T) {
 	inLane := func(lanes ...core.Lane) func(core.Effect) bool {
 		return func(e core.Effect) bool {
@@ -218,6 +262,31 @@ func TestABusyRelayThatDiesBeforeItsCheckpointLosesNothingThatItTold(t *testing.
 				}
 			})
 		}
+	}
+}
+
+func TestNobodyHearsOfASparedItemThatPeersGaveBackUntilTheDiskHasIt(t *testing.T) {
+	r := newRush(t)
+	r.hold = func(e core.Effect) bool {
+		switch e.(type) {
+		case core.Checkpoint, core.Log:
+			return true
+		}
+		return false
+	}
+	body := r.fresh()
+	r.send(body, core.AckReplicated)
+	r.Ticks(2)
+	r.Kill(0)
+	r.Start(0)
+	for range 12 {
+		r.Ticks(1)
+		if story, known, _ := r.Relay(0).Tell(body.ID()); known {
+			t.Fatalf("the disk has it: %v, and its story is %+v", r.onDisk(body), story)
+		}
+	}
+	if _, back := r.Relay(0).Story(body.ID()); !back {
+		t.Error("no peer has given it back")
 	}
 }
 
