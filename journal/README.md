@@ -181,6 +181,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-the-call-that-pays](reviews/review-of-the-call-that-pays.md) | Could others make the call that pays, the new defaults or the follower answer wrongly? |
 | [review-of-the-deal-before-the-notice](reviews/review-of-the-deal-before-the-notice.md) | Could others get `included` for a lost batch, lose an item or stall `final`, now that the deal comes first? |
 | [review-of-followers](reviews/review-of-followers.md) | Could others make a follower or a held answer wrong? |
+| [review-of-gateways](reviews/review-of-gateways.md) | Could others make a gateway lose a spared item, or deny an ended story? |
 | [review-of-one-question](reviews/review-of-one-question.md) | Could others get a wrong story or fate, now that a relay has one question? |
 | [review-of-turns-and-blocks](reviews/review-of-turns-and-blocks.md) | Could others break the streak of turns, the skipping of builders, a block that is sent once, or the upgrade of a chain in mid-round? |
 | [review-of-budgets-and-leaves](reviews/review-of-budgets-and-leaves.md) | Could others break the budget for turns, the copies of lost folds, the verdict on a distant expiry or a held leave? |

@@ -552,3 +552,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1502](bugs/bug-1502-no-attestation-at-a-followers-follower.md) | a follower's follower served old evidence with no attestation | closed |
 | [1503](bugs/bug-1503-old-batches-are-given-up.md) | a follower gave up old batches that an upstream had | closed |
 | [1520](bugs/bug-1520-a-decoy-holds-a-proposer.md) | a hostile proposer could have an honest builder's turn skipped | closed |
+| [1620](bugs/bug-1620-a-damaged-head-hides-a-table.md) | one flipped bit hid a whole table of ended stories | closed |

@@ -20,7 +20,7 @@ after 13 minutes, and a restart then took 20 to 50 s, with `/livez` silent. 25,0
 - The machine has only open stories, and each ended one for 2 s. It finds the rest through `core.Endings`. Every relay works so, in the simulator too, so all tests of stories pass that way.
 - The log keeps a packed copy of its journal of stories, at 80 bytes each. Once 65,536 have ended, it writes those as a table, writes the open ones again, and deletes the older files.
   No other write waits for that. A relay with under 80 items a second never gets there, and writes just what it did.
-- A start reads the journal, which has the open stories and the endings of the last table or two. Of each table it reads only the prints: 2.25 bytes a story.
+- A start reads the journal, which has the open stories and the endings of the last table or two. Of each table it reads only the prints: 2.25 bytes a story. If those are damaged, it reads that table whole.
 - An older folder needs no step of its own. Its journal is read as before, once, and the first checkpoint makes a table of it.
 - A lookup is a call in a step, which could wait for the disk. So the request's own goroutine looks first, and the log remembers the result.
 
