@@ -89,6 +89,7 @@ func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
 		s := stage.New(n)
 		nonce, now, slow, withheld := 0, 0, false, false
 		ending, proofs := map[int]core.Task{}, map[int]float64{}
+		var detoured map[int][]core.Received // relay 0's vouchers, by when they come
 		s.Intercept = func(from int, e core.Effect) core.Effect {
 			if task, ok := e.(core.Task); ok && slow && from == 0 && task.Lane == core.LaneTick {
 				ending[now+c.foldSteps-1] = task
@@ -97,6 +98,11 @@ func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
 			send, ok := e.(core.Send)
 			if ok && from == 0 && send.Message.Kind() == wire.KindProof {
 				proofs[send.Peer]++
+			}
+			if ok && detoured != nil && send.Peer == 0 && send.Message.Kind() == wire.KindVouchers {
+				comes := now + int(2*set.DefaultTick/step)
+				detoured[comes] = append(detoured[comes], core.Received{Peer: from, Message: send.Message})
+				return nil
 			}
 			if ok && withheld && send.Message.Kind() == wire.KindVouchers {
 				return nil
@@ -115,6 +121,9 @@ func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
 				for range set.DefaultTick / step {
 					now++
 					s.Pass(step)
+					for _, vouchers := range detoured[now] {
+						s.Post(0, vouchers)
+					}
 					if task, ends := ending[now]; ends {
 						s.Post(0, task.Run(inputCounter{s.Prover, &inputs}))
 						folds++
@@ -142,6 +151,10 @@ func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
 		}
 		if w := settled(1); w != c.idle {
 			t.Errorf("%s, with no items of its own: %+v, want %+v", name, w, c.idle)
+		}
+		detoured = map[int][]core.Received{} // as when its builder censors it, and the mesh brings each segment to others before it is overdue
+		if w := settled(0); w.toRelays < 1 {
+			t.Errorf("%s, while its own vouchers came late: %+v", name, w)
 		}
 		withheld = true
 		if w := settled(1); w.peersFolded < 1 || w.toRelays < 1 {
