@@ -150,6 +150,14 @@ func (p *process) taken(t core.Taken) {
 	if r := p.requests[t.Request]; r.timedOut == 0 {
 		r.taken = p.now
 		p.noteAccepted(r)
+		for i, told := range t.Stories {
+			if told.State != core.StateIncluded {
+				continue
+			}
+			if _, own := p.relay.Story(told.ID); !own {
+				p.includedElsewhere[requestOf(&r.all[i])] = true
+			}
+		}
 	}
 }
 
@@ -266,13 +274,15 @@ func (h *host) askStories(nth int) {
 
 // askStory asks again, as a client would, while the relay finds out. One that has kept
 // its disk has no need to, though it can't know that: the audit gets what it has at once.
+// But a relay has no story of its own for an item that was included before it came, and tells the builders' word.
 func (h *host) askStory(s *scenario.Send, until time.Duration) {
 	if h.process == nil || !h.process.running() {
 		return
 	}
 	id := h.items.Body(*s, wallAt(0)).ID()
 	story, _ := h.process.relay.Story(id)
-	if story = h.process.relay.Public(story); h.amnesiac {
+	asClient := h.amnesiac || h.includedElsewhere[requestOf(s)]
+	if story = h.process.relay.Public(story); asClient {
 		var catchingUp *core.Refusal
 		if story, _, catchingUp = h.process.relay.Tell(id); catchingUp != nil {
 			if h.now >= until {
@@ -284,7 +294,7 @@ func (h *host) askStory(s *scenario.Send, until time.Duration) {
 			return
 		}
 	}
-	h.recordStory(s, story, h.amnesiac)
+	h.recordStory(s, story, asClient)
 }
 
 func (h *host) recordStory(s *scenario.Send, story core.Story, asClient bool) {
