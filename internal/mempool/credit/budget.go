@@ -73,6 +73,7 @@ type Budget struct {
 	run
 
 	delayedUntil set.Tick // see levelInDelay
+	graceUntil   set.Tick // see absorbs
 }
 
 // A run is demand that has been over the rating for some ticks on end.
@@ -114,8 +115,9 @@ func (b *Budget) Tick() {
 		b.troughs = min(b.troughs+target*b.rating-demand, leeway*b.rating)
 	}
 
+	absorbed := b.absorbs(demand)
 	b.terms = unlimited
-	if b.exceeds(demand, rows) {
+	if b.exceeds(demand, rows) && !absorbed {
 		if b.quiet > maxLag {
 			b.onset, b.troughs = b.now+1-set.Tick(max(1, b.ticks)), 0
 		}
@@ -125,7 +127,7 @@ func (b *Budget) Tick() {
 	b.quiet, b.calm = b.quiet+1, b.calm+1
 	if b.terms.overloaded() {
 		b.quiet, b.calm = 0, 0
-	} else if b.rating >= noisyRating && demand > repeats*b.rating+likely*math.Sqrt(b.rating) {
+	} else if b.rating >= noisyRating && !absorbed && demand > repeats*b.rating+likely*math.Sqrt(b.rating) {
 		b.calm = 0
 	}
 	if b.calm <= maxLag {
