@@ -553,3 +553,6 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1503](bugs/bug-1503-old-batches-are-given-up.md) | a follower gave up old batches that an upstream had | closed |
 | [1520](bugs/bug-1520-a-decoy-holds-a-proposer.md) | a hostile proposer could have an honest builder's turn skipped | closed |
 | [1620](bugs/bug-1620-a-damaged-head-hides-a-table.md) | one flipped bit hid a whole table of ended stories | closed |
+| [1640](bugs/bug-1640-a-short-burst-feeds-an-overload.md) | a short burst became a long overload | closed |
+| [1641](bugs/bug-1641-resends-outlast-an-overload.md) | resends outlast an overload | open |
+| [1642](bugs/bug-1642-crests-on-a-slight-overload.md) | crests on a slight overload pass 125% | open |
