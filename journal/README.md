@@ -184,6 +184,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-gateways](reviews/review-of-gateways.md) | Could others make a gateway lose a spared item, or deny an ended story? |
 | [review-of-one-question](reviews/review-of-one-question.md) | Could others get a wrong story or fate, now that a relay has one question? |
 | [review-of-turns-and-blocks](reviews/review-of-turns-and-blocks.md) | Could others break the streak of turns, the skipping of builders, a block that is sent once, or the upgrade of a chain in mid-round? |
+| [review-of-exports-and-the-quiet-mesh](reviews/review-of-exports-and-the-quiet-mesh.md) | Why are exports held back, why are items late beside censors, and is the prover still paid in full? |
 | [review-of-budgets-and-leaves](reviews/review-of-budgets-and-leaves.md) | Could others break the budget for turns, the copies of lost folds, the verdict on a distant expiry or a held leave? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
 | [review-of-marks-and-second-fixes](reviews/review-of-marks-and-second-fixes.md) | Do the testers' own fixes hold, do their marks hide anything, and why does `builders-disks` fail? |

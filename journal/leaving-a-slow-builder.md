@@ -67,7 +67,7 @@ What is left is from the seconds in which the feeds leave. **A wrong guess:** we
 | one builder at 65%: feeds stay | 3.36 | 171 | 8.78 |
 | as it is, at two commits | 3.30; 3.52 | 159; 182 | 6.42; 6.48 |
 
-All five break promise 3, each first with the same item of a busy relay, sent just before the attack began. That is not cured, and not traced.
+All five break promise 3, each first with the same item of a busy relay, sent just before the attack began. [A review](reviews/review-of-exports-and-the-quiet-mesh.md) later traced such items to relays that rest from the mesh, and cured its own heats.
 
 ## Not built: cumulative exports
 

@@ -29,3 +29,5 @@ Later, under a delay of over 0.3 tick, any builder that gets a stray's fresh seg
 **Rarer again** with [deputies](../short-critical-path.md): 1 seed of 15, at 6.14 ticks. The scenario has that seed, and its last is a regression.
 
 **Tried, with no effect:** when a delay begins, a builder sends the others its strays' fresh segments unasked. The scenario still has 6 late pairs, the worst at 6.14 ticks. We did not trace why.
+
+**With the quiet mesh,** full-size attacks in the simulator have had 0 to 2 late pairs, at up to 6.43 ticks: see [its page](../quiet-mesh.md#figures) and [its review](../reviews/review-of-exports-and-the-quiet-mesh.md). No smaller scenario shows that, and it is not traced.

@@ -22,3 +22,5 @@ Its pulls wait behind those proofs, so items reach it late.
 The third row helps, and leaves every seed failing. It is not kept: a short cut ends links in the same way, and every builder would then export nothing for 20 s or more. [Bug 82](bug-82-shortages.md) is the same miss on a line that fills suddenly.
 
 **Test.** `scenarios/open/builders-on-thin-uplinks.toml`.
+
+**Helps, and is not landed:** [making up the exports](../reviews/review-of-exports-and-the-quiet-mesh.md) that a builder missed while it was not heard halves the missed pairs over 15 seeds.
