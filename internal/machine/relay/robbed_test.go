@@ -19,28 +19,14 @@ func (s *slowFolds) wakeLate(by *time.Duration) {
 	}
 }
 
-func TestLateWakesCutARelaysInputsBeforeAnyLoadAndRefuseNothing(t *testing.T) {
-	s, late := newSlowFolds(t, 5*time.Millisecond, 1), 300*time.Millisecond
+func TestLateWakesAloneRefuseNothingAndLeaveTheMeshWhole(t *testing.T) {
+	s, late := newSlowFolds(t, 5*time.Millisecond, 1), 20*time.Millisecond
 	s.play(36) // it learns its price, and takes its inputs again
 	usual := inputsOf(s.Stage)
 	s.wakeLate(&late)
-	s.idle(late)
-	late = 0
-	for range 8 {
-		if s.idle(set.DefaultTick); inputsOf(s.Stage) != usual {
-			t.Fatalf("after one stall it takes %d peers' proofs", inputsOf(s.Stage))
-		}
-	}
-	late = 20 * time.Millisecond
-	if s.idle(8 * set.DefaultTick); inputsOf(s.Stage) != 2 || usual <= 2 {
-		t.Errorf("idle, and with late wakes, it takes %d peers' proofs", inputsOf(s.Stage))
-	}
-	if _, refused := s.play(20); refused > 0 {
-		t.Errorf("with late wakes and quick folds it refused %d items", refused)
-	}
-	late = 0
-	if s.idle(40 * set.DefaultTick); inputsOf(s.Stage) != usual {
-		t.Errorf("once that was over it takes %d peers' proofs", inputsOf(s.Stage))
+	s.idle(8 * set.DefaultTick)
+	if _, refused := s.play(20); refused > 0 || inputsOf(s.Stage) != usual {
+		t.Errorf("with quick folds it refused %d items, and takes %d peers' proofs of %d", refused, inputsOf(s.Stage), usual)
 	}
 }
 

@@ -12,7 +12,7 @@ const (
 // wakes is how late the relay's own alarms have woken it. A machine that keeps losing its cores shows in those
 // before any load does, and between one fold and the next. See journal/robbed-relays.md.
 //
-// Invariant: late wakes alone refuse no item. They only have the relay take fewer peers' proofs, and believe a slow fold at once.
+// Invariant: late wakes alone refuse no item, and take nothing from the mesh. They only have the relay believe a slow fold at once.
 type wakes struct{ late time.Duration }
 
 func (w wakes) robbed() bool { return w.late > robbedAt }
