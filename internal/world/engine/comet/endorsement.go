@@ -75,7 +75,7 @@ func (s *session) supply(rs *cstypes.RoundState) {
 	}
 }
 
-// passOnEndorsements tells each next proposer of the latest endorsement, once its own round is lost.
+// passOnEndorsements tells each next proposer of the latest endorsement, once its own round is lost or that proposer is leaving it.
 func (s *session) passOnEndorsements() {
 	type telling struct {
 		height         int64
@@ -86,14 +86,38 @@ func (s *session) passOnEndorsements() {
 		s.supply(rs)
 		s.wakeIfBehind(rs)
 		e, ok := latestIn(rs)
-		now := telling{rs.Height, e.round, rs.Round + 1}
-		if !ok || now == last || e.round == rs.Round && mayDecide(rs.Votes.Precommits(e.round)) {
+		if !ok || e.round == rs.Round && mayDecide(rs.Votes.Precommits(e.round)) && !s.nextIsLeaving(rs) {
 			continue
 		}
-		last, e.prevotes = now, quorumIn(rs.Votes.Prevotes(e.round))
-		turns := chain.Turns(s.Verifier.roster(), uint64(rs.Height))
-		s.tell(e, turns[int(now.next)%len(turns)])
+		next := rs.Round + 1
+		if e.round < rs.Round && rs.Proposal == nil { // the round before may have ended between two looks
+			next = rs.Round
+		}
+		if last.height == rs.Height && last.endorsed == e.round {
+			next = max(next, last.next+1)
+		}
+		for ; next <= rs.Round+1; next++ {
+			last, e.prevotes = telling{rs.Height, e.round, next}, quorumIn(rs.Votes.Prevotes(e.round))
+			s.tell(e, s.proposerOf(step{Height: rs.Height, Round: next}))
+		}
 	}
+}
+
+// nextIsLeaving reports whether the next proposer holds a quorum's precommits that decide nothing.
+// Hostile builders can show theirs to that one alone, so it must not wait until all see that the round is lost.
+func (s *session) nextIsLeaving(rs *cstypes.RoundState) bool {
+	p := s.board.peer(s.proposerOf(step{Height: rs.Height, Round: rs.Round + 1}))
+	if p == nil || rs.Step == cstypes.RoundStepCommit {
+		return false
+	}
+	theirs, held := p.holds.Load(), 0
+	if theirs == nil || theirs.inRound() != placeOf(rs).inRound() || theirs.stage == afterDecision {
+		return false
+	}
+	for voter := range rs.Validators.Size() {
+		held += int(theirs.precommits.Bit(voter))
+	}
+	return held >= chain.Quorum(rs.Validators.Size())
 }
 
 // mayDecide reports whether those who have precommitted no block leave a quorum.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // A hostile builder uses its turn to lock the honest one whose turn is last, and then keeps quiet. Any other block is
@@ -32,6 +31,9 @@ func TestALockThatOneBuilderWasShownFailsNoFurtherTurns(t *testing.T) {
 				}
 				for p.Proposer == 3 && slow.Load() == s && t.Context().Err() == nil {
 					time.Sleep(10 * time.Millisecond)
+				}
+				for refused, i := s.engine.latest.Load().refused, 0; i < len(refused); i++ { // or it would take no lock
+					refused[i].Store(nil)
 				}
 			}}
 		}
@@ -57,10 +59,11 @@ func TestALockThatComesLateFailsNoHonestTurn(t *testing.T) {
 	}
 }
 
-// The chain then loses two turns for one hostile builder.
+// The others' precommits have told it enough.
 func TestALockThatComesBeforeWordOfTheNextRoundFailsNoHonestTurn(t *testing.T) {
-	rounds := roundsAfterALateLock(t, true)
-	knownbug.Expect(t, 23, rounds > 1, "the height is decided %d rounds after the hostile turn", rounds)
+	if rounds := roundsAfterALateLock(t, true); rounds > 1 {
+		t.Errorf("the height is decided %d rounds after the hostile turn", rounds)
+	}
 }
 
 // roundsAfterALateLock has a builder see a quorum's prevotes only when the next turn's block has been proposed, and it has heard of that round.
@@ -162,7 +165,7 @@ func (h *traitor) lockTheLast(turn *cstypes.RoundState, honest []*seat, slow *at
 	h.await("the round to end", func() bool { return !inRound(last) })
 	r := last.round()
 	shownIn := r.LockedRound
-	if !last.engine.unwarned { // it may have abstained
+	if until != nil { // it may have abstained
 		shownIn = r.ValidRound
 	}
 	return unaware && r.Height == turn.Height && shownIn == turn.Round

@@ -4,6 +4,7 @@ package comet
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +17,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
@@ -27,6 +27,10 @@ type alternation struct {
 	height   uint64
 	honest   []*seat // in the order of their turns
 	traitors []*traitor
+
+	after time.Duration // if set, a victim is held until so long after the next proposer's precommit, and not until its proposal
+	spent bool          // the budget has no slack
+	alone bool          // the victim locks early, and only the next proposer has a quorum's precommits: it and another are held instead
 }
 
 func (a *alternation) isHostile(p chain.Proposal) bool {
@@ -46,11 +50,28 @@ func (d drawnOut) Vet(ctx context.Context, p chain.Proposal) error {
 	if !d.isHostile(p) {
 		return d.App.Vet(ctx, p)
 	}
-	if deadline, _ := ctx.Deadline(); d.self != d.victimIn(p.Round) {
-		wait.For(ctx, time.Until(deadline)/2-8*d.lag) // the other half is for the two waits for votes
-	} else {
-		for next := d.honest[p.Round/2]; !d.hasSigned(next.index, step{int64(d.height), int32(p.Round + 1), cmtproto.ProposalType}) && wait.For(ctx, 10*time.Millisecond); {
+	for budget, i := &d.self.engine.latest.Load().budget, 0; d.spent && i < 100; i++ {
+		budget.Spend(p.Round, chain.OutlivesHalts)
+	}
+	hold := func(until *seat, round int, kind cmtproto.SignedMsgType) {
+		for !d.hasSigned(until.index, step{int64(d.height), int32(round), kind}) && wait.For(ctx, 10*time.Millisecond) {
 		}
+	}
+	deadline, _ := ctx.Deadline()
+	switch next, isVictim := d.honest[p.Round/2], d.self == d.victimIn(p.Round); {
+	case d.alone && d.self == next:
+		hold(d.honest[2], p.Round, cmtproto.PrecommitType)
+		wait.For(ctx, d.after)
+	case d.alone && d.self == d.honest[1]:
+		hold(next, p.Round+1, cmtproto.ProposalType)
+	case d.alone:
+	case !isVictim:
+		wait.For(ctx, time.Until(deadline)/2-8*d.lag) // the other half is for the two waits for votes
+	case d.after > 0:
+		hold(next, p.Round, cmtproto.PrecommitType)
+		wait.For(ctx, d.after)
+	default:
+		hold(next, p.Round+1, cmtproto.ProposalType)
 	}
 	return d.App.Vet(ctx, p)
 }
@@ -89,20 +110,23 @@ func (a *alternation) lockOne(h *traitor, turn *cstypes.RoundState) {
 	}
 	h.propose(turn, parts, id, a.honest...)
 	time.Sleep(2 * a.lag) // until the victim is checking the block, and asks for nothing
+	if a.alone {
+		rest = rest[:1]
+	}
 	for _, voter := range a.traitors {
 		voter.vote(turn, cmtproto.PrecommitType, types.BlockID{}, rest...)
 	}
 }
 
-func TestLocksInEverySecondTurnOutlastNoDefaultLife(t *testing.T) {
-	a := newAlternation(t, 25, time.Second)
-	s, began, rounds := a.honest[0], time.Now(), int32(0)
+// play returns how long an item waits for the height's block, and how many rounds that takes.
+func (a *alternation) play() (waited time.Duration, rounds int32) {
+	s, began := a.honest[0], time.Now()
 	for next := 0; s.height() < a.height; time.Sleep(20 * time.Millisecond) {
 		for a.hasSigned(s.index, step{int64(a.height), rounds, cmtproto.PrecommitType}) {
 			rounds++
 		}
 		if time.Since(began) > 10*time.Minute {
-			t.Fatal("no block has come")
+			a.t.Fatal("no block has come")
 		}
 		if next < len(a.traitors) && int(rounds) >= 2*next { // while it vets, nobody can look at its state
 			if turn := s.round(); turn.Height == int64(a.height) && int(turn.Round) == 2*next && turn.Step == cstypes.RoundStepPropose {
@@ -111,6 +135,44 @@ func TestLocksInEverySecondTurnOutlastNoDefaultLife(t *testing.T) {
 			}
 		}
 	}
-	waited := time.Since(began) + a.Genesis.Tick().Of(genesis.Delivery)
-	knownbug.Expect(t, 23, waited > chain.OutlivesHalts, "an item waits for %v, through %d rounds, of which %d are hostile", waited, rounds, len(a.traitors))
+	for a.hasSigned(s.index, step{int64(a.height), rounds, cmtproto.PrecommitType}) {
+		rounds++
+	}
+	return time.Since(began) + a.Genesis.Tick().Of(genesis.Delivery), rounds
+}
+
+func TestLocksInEverySecondTurnOutlastNoDefaultLife(t *testing.T) {
+	waited, rounds := newAlternation(t, 25, time.Second).play()
+	if t.Logf("an item waits for %v, through %d rounds", waited, rounds); waited > chain.OutlivesHalts {
+		t.Error("that is longer than a default life")
+	}
+}
+
+// The victim sees the quorum's prevotes just before the others' precommits, or just after. With no slack, voters don't wait for more precommits.
+func TestNoMomentForALockFailsTheNextTurn(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 10 * time.Second} {
+		for _, spent := range []bool{false, true} {
+			for _, ms := range []time.Duration{1, 40, 80, 120, 200, 300, 450} {
+				t.Run(fmt.Sprintf("blocks %v apart, budget spent %t, after %d ms", interval, spent, ms), func(t *testing.T) {
+					a := newAlternation(t, 7, interval)
+					a.after, a.spent = ms*time.Millisecond, spent
+					if _, rounds := a.play(); rounds != 2 {
+						t.Errorf("the height takes %d rounds, want the hostile one and the next", rounds)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAProposerThatLeavesARoundAloneHearsOfItsLock(t *testing.T) {
+	for _, spent := range []bool{false, true} {
+		t.Run(fmt.Sprintf("budget spent %t", spent), func(t *testing.T) {
+			a := newAlternation(t, 7, time.Second)
+			a.alone, a.after, a.spent = true, 150*time.Millisecond, spent
+			if _, rounds := a.play(); rounds != 2 {
+				t.Errorf("the height takes %d rounds, want the hostile one and the next", rounds)
+			}
+		})
+	}
 }

@@ -116,7 +116,7 @@ func (s signer) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
 	if hash := vote.BlockID.Hash; vote.Type == cmtproto.PrevoteType && len(hash) > 0 && s.lockedAgainst(hash) {
 		return errLocked
 	}
-	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 && (s.lockComesLate(vote) || s.storeLocked() != nil) {
+	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 && (s.lockComesLate(vote) || s.storeLocked() != nil || s.lockComesLate(vote)) { // storing may take long
 		return s.abstain(chainID, *vote)
 	}
 	if earliest := s.earliestVote(); vote.Timestamp.Before(earliest) {

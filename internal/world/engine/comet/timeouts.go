@@ -31,7 +31,7 @@ func (w stepWatcher) Debug(msg string, _ ...any) {
 		whole := s.config.Prevote(s.consensus.Round)
 		s.config.TimeoutPrevote -= whole - s.withinRound(whole, 0)
 	case "entering precommit wait step":
-		s.config.TimeoutPrecommit -= s.config.Precommit(s.consensus.Round) - s.precommitWait()
+		s.config.TimeoutPrecommit -= s.config.Precommit(s.consensus.Round) - max(s.precommitWait(), s.waitForLocks())
 	}
 }
 
