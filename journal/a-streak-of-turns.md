@@ -80,6 +80,6 @@ The first row was played three times with the new code, and passed twice. In the
   The floor is two ticks after a block's date, since a censor can date its block a timeout and two ticks after its round began. With that alone the pace could be 1 s. So there is a second floor, a least round and two ticks after the block before.
   Two things count time in heights, and are then too cautious: a relay that was away pulls the notices of fewer seconds, and a new relay may take its disk for a wiped one.
 - **A network that is slow and has a backlog shares one slack over all its full blocks.** If each of its rounds needs over 1.5 first timeouts, it waits for a third of the turns once the slack is spent. A voter can't tell it from censors.
-- **Bug 23 is not allowed for,** and [bug 1310](bugs/bug-1310-a-stall-takes-the-stretched-round.md) stays: a stalling proposer can still spend the slack that a slow network needs.
+- **[Bug 1310](bugs/bug-1310-a-stall-takes-the-stretched-round.md) stays:** a stalling proposer can still spend the slack that a slow network needs.
 - **[Too many builders](bugs/bug-92-seats-picked-for-one-height.md)** can't be made safe, so `tidewater genesis` refuses them.
 - **A builder that restarts forgets the streak,** and allows a whole budget. It counts as a fault meanwhile.
