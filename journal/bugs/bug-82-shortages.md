@@ -47,7 +47,7 @@ Muting for 8 ticks only: each return to exports fills the line again, and shows 
 | 30 and 25, or 40 and 10 | none |
 | 22 and 25 | all: 1.3% to 5.3% of the pairs in the shortage are late, and 1% may be |
 
-`scenarios/open/a-thinner-line-fills-at-a-heal.toml` is the first seed of the last row.
-The bug showed with that seed at 9979ce14, and no longer at 1aff0355. It is hidden and not cured: seeds 2, 3 and 5 still show it, and seed 4 does not. With 20 Mbit/s down, seeds 1 to 4 all show it within the mark's caps. With 18 none does, which is not traced.
+The first seed of the last row showed the bug at 9979ce14, and no longer at 1aff0355. It is hidden and not cured: seeds 2, 3 and 5 still show it, and seed 4 does not. That first seed is now `scenarios/regressions/a-heal-fills-lines-of-22-mbit.toml`, with no mark.
+`scenarios/open/a-thinner-line-fills-at-a-heal.toml` has 20 Mbit/s down, with the same seed, mark and caps. At d11e7985 seeds 1 to 4 all show the bug there, with 2.2% to 5.3% of the pairs late. With 18 none does, which is not traced.
 
 **Tried, and failed:** a builder takes one more feed of a shard only every four ticks. That scenario breaks the same bound, simulated.
