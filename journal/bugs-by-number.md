@@ -556,3 +556,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1640](bugs/bug-1640-a-short-burst-feeds-an-overload.md) | a short burst became a long overload | closed |
 | [1641](bugs/bug-1641-resends-outlast-an-overload.md) | resends outlast an overload | open |
 | [1642](bugs/bug-1642-crests-on-a-slight-overload.md) | crests on a slight overload pass 125% | open |
+| [1680](bugs/bug-1680-declining-drops-the-block.md) | a builder that declined to lock again dropped the block of its older lock | closed |

@@ -55,7 +55,8 @@ func (s *session) waitForLocks() time.Duration {
 
 // abstain undoes the lock that consensus has just taken, and hands it a precommit for no block. Others may need that to end the round.
 func (s signer) abstain(chainID string, vote cmtproto.Vote) error {
-	if cs := s.consensus; cs.ProposalBlock.HashesTo(vote.BlockID.Hash) { // or else the lock is older, and has the only copy for a commit
+	older := s.signed.Lock.Height == vote.Height && bytes.Equal(s.signed.Locked, vote.BlockID.Hash)
+	if cs := s.consensus; !older && cs.ProposalBlock.HashesTo(vote.BlockID.Hash) { // an older lock on this block may have the only copy for a commit
 		cs.LockedRound, cs.LockedBlock, cs.LockedBlockParts = -1, nil, nil
 	}
 	vote.BlockID = cmtproto.BlockID{}
