@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -102,10 +103,15 @@ func (b *Backfill) Ask(builders []*peers.Peer, pace Pace) {
 	}
 	var candidates []candidate
 	var failures []int
-	for _, m := range b.members { // one that is no longer to be asked must not keep what it was given
+	var overdue []*peers.Peer
+	for peer, m := range b.members { // one that is no longer to be asked must not keep what it was given
 		if m.link != nil && slices.ContainsFunc(m.asks, func(a ask) bool { return b.now >= a.until }) {
-			b.review(m, pace.Patient)
+			overdue = append(overdue, peer)
 		}
+	}
+	slices.SortFunc(overdue, func(x, y *peers.Peer) int { return cmp.Compare(x.Node, y.Node) })
+	for _, peer := range overdue {
+		b.review(b.members[peer], pace.Patient)
 	}
 	for _, peer := range builders {
 		m := b.member(peer)
@@ -151,7 +157,8 @@ func (b *Backfill) wait(peer *peers.Peer, pace Pace) (wait time.Duration, now bo
 // review ends the asks that have been met, and those whose time is up.
 func (b *Backfill) review(m *member, patient bool) {
 	m.asks = slices.DeleteFunc(m.asks, func(a ask) bool {
-		for id, origins := range a.rows {
+		for _, id := range slices.SortedFunc(maps.Keys(a.rows), set.RowID.Compare) { // an origin's weight depends on the order
+			origins := a.rows[id]
 			if left := b.carried(id, origins); !left.Equal(origins) {
 				row := b.pool.Find(id)
 				for _, s := range row.Pick(origins.And(row.Live)) {

@@ -93,3 +93,19 @@ func TestOnlyTheCellsOfSeatsAreAskedFor(t *testing.T) {
 		}
 	}
 }
+
+// A want goes by the weights of the segments that came before, which here differ from row to row.
+func TestTheSameBacklogIsAlwaysAskedForInTheSameWants(t *testing.T) {
+	sizes := func() (sizes []int) {
+		for _, want := range fetch(t, column(0, 100, 80), func(name set.Name) int { return 1 + int(name.Tick%7)*200 }) {
+			sizes = append(sizes, len(want))
+		}
+		return sizes
+	}
+	first := sizes()
+	for range 5 {
+		if again := sizes(); !slices.Equal(again, first) {
+			t.Fatalf("the wants were for %v cells, and then for %v", first, again)
+		}
+	}
+}
