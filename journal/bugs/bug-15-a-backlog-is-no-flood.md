@@ -128,3 +128,32 @@ With its own seed and lives, and without the trial, that smaller network had no 
 - 16 expired in the 0.9 s until the following block. They were of six relays that had turned squatter since they accepted them, and the proposer had left their segments out when it shared the block.
 
 Neither kind lived for two blocks after the heal. This does not tell what the 3 at full size were.
+
+## Late pairs that are included first
+
+**How it showed.** `scenarios/open/a-dead-relays-backlog-among-squatters.toml` failed its mark at 3ebabb99: 253 pairs were "never covered before its inclusion", by 3.3 ticks, and the mark named only "covered late".
+It had passed at 7c1fe09d, but no commit between them is at fault. **One binary and one seed gave different runs.** Every figure below is simulated.
+
+| the scenario's own seed | runs | runs with the 253 | late pairs under both names | worst, in ticks |
+| --- | --- | --- | --- | --- |
+| 190fcbe3 | 13 | 0 | 18,496 | 3.1 |
+| 7c1fe09d | 13 | 7 | 13,240 | 3.3 |
+| 3ebabb99 | 9 | 3 | 13,240 to 17,968 | 3.3 |
+| d11e7985 | 9 | 4 | 13,240 to 17,968 | 3.3 |
+| with the fix below | 6, with identical reports | 6 | 17,968 | 3.3 |
+
+**Why the runs differed.** A builder sizes a want by the weights of the origin's segments that came before, and that estimate depends on their order. `Backfill.review` took them in a map's order.
+Now it takes rows from the oldest, and builders by their numbers. `TestTheSameBacklogIsAlwaysAskedForInTheSameWants` fails without the order of the rows. The order of the builders has no test.
+
+**The backlog did not become later on the whole.** The same totals come with the 253 and without them: 13,240, or 12,987 and 253. We compared counts, and not the pairs one by one.
+The 253 themselves are a little later: they are still uncovered 3.3 ticks past their deadline, and at 190fcbe3 every pair was covered by 3.1.
+Other seeds, one run each, before the fix:
+
+| late pairs under both names (worst, in ticks) | seed 2 | 6 | 7 | 10 | 11 | 12 | 3, 4, 5, 8 and 9 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 190fcbe3 | 22,488 (2.8) | 17,612 (2.0) | 951 (0.1) | 17,560 (2.4) | 4,964 (1.4) | 6,840 (1.9) | 0 |
+| d11e7985 | 11,846 (4.3) | 18,695 (2.3) | 0 | 12,528 (1.5) | 2,002 (0.4) | 4,209 (1.9) | 0 |
+
+Seed 2's worst and seed 6 are later, and the rest are not. No item expired. Seed 2 has 254 pairs under the second name at 190fcbe3, so those are older than the blocks of younger rows (5fccbaee), which we had suspected.
+
+**The mark** still names only "covered late", so the scenario now fails it in every run.
