@@ -4,6 +4,7 @@ package comet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
@@ -31,6 +33,7 @@ type alternation struct {
 	after time.Duration // if set, a victim is held until so long after the next proposer's precommit, and not until its proposal
 	spent bool          // the budget has no slack
 	alone bool          // the victim locks early, and only the next proposer has a quorum's precommits: it and another are held instead
+	short bool          // one voter never gets the segments, so honest prevotes make no quorum, and only the endorsement shows the lock
 }
 
 func (a *alternation) isHostile(p chain.Proposal) bool {
@@ -67,6 +70,9 @@ func (d drawnOut) Vet(ctx context.Context, p chain.Proposal) error {
 	case d.alone:
 	case !isVictim:
 		wait.For(ctx, time.Until(deadline)/2-8*d.lag) // the other half is for the two waits for votes
+		if d.short && d.self == d.victimIn(p.Round+2) {
+			return errors.New("its segments did not come")
+		}
 	case d.after > 0:
 		hold(next, p.Round, cmtproto.PrecommitType)
 		wait.For(ctx, d.after)
@@ -76,11 +82,25 @@ func (d drawnOut) Vet(ctx context.Context, p chain.Proposal) error {
 	return d.App.Vet(ctx, p)
 }
 
-func newAlternation(t *testing.T, builders int, interval time.Duration) *alternation {
-	a := &alternation{height: 7, council: councilOf(t, builders, nil, func(g *genesis.Genesis) { g.BlockIntervalMs = interval.Milliseconds() })}
+// A carriage is what an endorsement has to carry, and over what. The zero value has the usual proofs, on a line with no limit.
+// A real call first takes three round trips, for TCP, TLS and the hellos.
+type carriage struct{ proofBytes, mbit, tripsToDial int }
+
+func newAlternation(t *testing.T, builders int, interval time.Duration, c carriage) *alternation {
+	a := &alternation{height: 7, council: councilOf(t, builders, nil, func(g *genesis.Genesis) {
+		g.BlockIntervalMs, g.MaxProofBytes = interval.Milliseconds(), c.proofBytes
+	})}
 	a.lag = 100 * time.Millisecond
 	for _, s := range a.seats {
 		s.wrap = func(app chain.App) chain.App { return drawnOut{app, a, s} }
+		s.tune = func(e *Engine) { // the council's lag is only that of consensus streams
+			e.Backbone.HandleLarge(endorsementService, e.maxEndorsementBytes(), func(from int, encoded []byte) ([]byte, error) {
+				if time.Sleep(time.Duration(1+2*c.tripsToDial) * a.lag); c.mbit > 0 {
+					time.Sleep(time.Duration(8*len(encoded)/c.mbit) * time.Microsecond)
+				}
+				return e.hearEndorsement(from, encoded)
+			})
+		}
 	}
 	a.start()
 	for i, builder := range chain.Turns(a.seats[0].roster.Current(), a.height) {
@@ -142,7 +162,7 @@ func (a *alternation) play() (waited time.Duration, rounds int32) {
 }
 
 func TestLocksInEverySecondTurnOutlastNoDefaultLife(t *testing.T) {
-	waited, rounds := newAlternation(t, 25, time.Second).play()
+	waited, rounds := newAlternation(t, 25, time.Second, carriage{}).play()
 	if t.Logf("an item waits for %v, through %d rounds", waited, rounds); waited > chain.OutlivesHalts {
 		t.Error("that is longer than a default life")
 	}
@@ -154,7 +174,7 @@ func TestNoMomentForALockFailsTheNextTurn(t *testing.T) {
 		for _, spent := range []bool{false, true} {
 			for _, ms := range []time.Duration{1, 40, 80, 120, 200, 300, 450} {
 				t.Run(fmt.Sprintf("blocks %v apart, budget spent %t, after %d ms", interval, spent, ms), func(t *testing.T) {
-					a := newAlternation(t, 7, interval)
+					a := newAlternation(t, 7, interval, carriage{})
 					a.after, a.spent = ms*time.Millisecond, spent
 					if _, rounds := a.play(); rounds != 2 {
 						t.Errorf("the height takes %d rounds, want the hostile one and the next", rounds)
@@ -168,11 +188,30 @@ func TestNoMomentForALockFailsTheNextTurn(t *testing.T) {
 func TestAProposerThatLeavesARoundAloneHearsOfItsLock(t *testing.T) {
 	for _, spent := range []bool{false, true} {
 		t.Run(fmt.Sprintf("budget spent %t", spent), func(t *testing.T) {
-			a := newAlternation(t, 7, time.Second)
+			a := newAlternation(t, 7, time.Second, carriage{})
 			a.alone, a.after, a.spent = true, 150*time.Millisecond, spent
 			if _, rounds := a.play(); rounds != 2 {
 				t.Errorf("the height takes %d rounds, want the hostile one and the next", rounds)
 			}
 		})
 	}
+}
+
+// The next proposer waits for one round trip, but an endorsement needs a connection of its own.
+func TestALockThatMustBeDialledThroughFailsNoHonestTurn(t *testing.T) {
+	play := func(t *testing.T, c carriage) int32 {
+		a := newAlternation(t, 7, time.Second, c)
+		a.after, a.short = 40*time.Millisecond, true
+		_, rounds := a.play()
+		return rounds
+	}
+	t.Run("with no handshake", func(t *testing.T) {
+		if rounds := play(t, carriage{}); rounds != 2 {
+			t.Errorf("the height takes %d rounds, want the hostile one and the next", rounds)
+		}
+	})
+	t.Run("with a handshake", func(t *testing.T) {
+		rounds := play(t, carriage{tripsToDial: 3})
+		knownbug.Expect(t, 23, rounds > 2, "the height takes %d rounds, with two hostile builders", rounds)
+	})
 }
