@@ -27,7 +27,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [20](bugs/bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
 | [21](bugs/bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
 | [22](bugs/bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |
-| [23](bugs/bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | closed |
+| [23](bugs/bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | open |
 | [24](bugs/bug-24-requests-stop-the-chain.md) | valid requests to change the roster stopped the chain | closed |
 | [25](bugs/bug-25-one-disk.md) | an acknowledged item is on one disk | closed |
 | [26](bugs/bug-26-a-final-batch-is-gone.md) | a final batch was gone for good if a quorum's disks were lost | open |

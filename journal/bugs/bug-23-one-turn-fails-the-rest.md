@@ -75,3 +75,26 @@ No test has an older lock, a slow store, or a round that ends between two looks.
 
 **What is not known.** No attacker on real processes does any of this. The proposer's wait allows 0.1 s beyond the round trip, and 2.5 ms for each part of the block, and is at most 0.7 s.
 A line that takes longer over the prevotes and the block can still lose the next turn, once the budget is spent or if the usual wait for precommits is as short. The tests' blocks are empty, and their lines have no limit.
+
+
+## The cure is partial
+
+[A review](../reviews/review-of-late-locks.md) opened the bug again. The tests above had two flaws.
+
+- Endorsements arrived at once, since the tests delayed only consensus streams. A real endorsement opens a connection, which by reading takes three round trips: TCP, TLS and the hellos. The proposer waits for one.
+- Every honest builder prevoted for the hostile block. So the victim's own prevote showed everybody the quorum, and no endorsement was needed.
+
+Now the attacker can keep the segments from one voter. These are real engines in virtual time, at round trips of 200 ms, one run each. Only endorsements have the handshake and the limited line.
+
+| builders | blocks are apart by | proof | line | handshake | rounds | an item waits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 25 | 1 s | usual | no limit | no | 2 | 6 s |
+| 25 | 1 s | 512 KiB | 25 Mbit/s | no | 2 | 6 s |
+| 25 | 1 s | 512 KiB | 5 Mbit/s | no | 6 | 31 s |
+| 25 | 1 s | usual | no limit | yes | 6 | 32 s |
+| 22 | 4 s | 512 KiB | 5 Mbit/s | yes | 6 | 37 s |
+| 22 | 10 s | usual | no limit | yes | 2 | 16 s |
+| 22 | 10 s | 512 KiB | 25 Mbit/s | yes | 6 | 52 s |
+
+The attack probably ends in the sixth round because the wait for precommits has grown by then. A spent budget cuts that wait.
+`TestALockThatMustBeDialledThroughFailsNoHonestTurn` has the mark. The likely cure is to send the prevotes on the consensus stream, which is open already, and the block only to a proposer that lacks it.

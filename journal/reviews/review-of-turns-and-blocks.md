@@ -7,7 +7,7 @@ An independent test, by a model, of [the streak of turns](../a-streak-of-turns.m
 Both were found with real engines in virtual time.
 
 - [Bug 1520](../bugs/bug-1520-a-decoy-holds-a-proposer.md), fixed: one hostile proposer could have an honest builder's turn skipped.
-- [Bug 23](../bugs/bug-23-one-turn-fails-the-rest.md), since fixed, was known only by arithmetic. Eight builders of 25 halted a chain of 1 s blocks for 134 s.
+- [Bug 23](../bugs/bug-23-one-turn-fails-the-rest.md), since narrowed, was known only by arithmetic. Eight builders of 25 halted a chain of 1 s blocks for 134 s.
 
 The reviewer also wrote [the pass of a starved proposer](../a-starved-proposer.md) and the fix of bug 1520. Nobody else has tested those.
 
