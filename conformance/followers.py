@@ -148,6 +148,7 @@ class Run:
         self.final_at: dict[int, float] = {}
         self.pages: dict[int, Json] = {}  # the chain, as a builder told it
         self.files: dict[int, bytes] = {}
+        self.damaged: set[str] = set()  # the nodes whose files were ever spoiled
         self.lost = 0  # no builder has the batches up to this
         self.loading, self.began, self.seed = True, now(), seed
 
@@ -208,6 +209,7 @@ class Run:
         self.start(*names)
 
     def damage(self, disk: Path) -> None:
+        self.damaged.add(disk.name)
         for path in sorted(disk.rglob("*")):
             with suppress(FileNotFoundError):
                 if path.is_file() and path.name not in ("SEAT", "FORMAT") and self.draw.random() < 0.2:
@@ -302,9 +304,9 @@ class Run:
             self.pages[height] = (await self.get(f"/v1/batches/{height}/items?limit=5000")).json()
 
     async def fetch(self, name: str, path: str) -> Reply:
-        """Asks a second time after a 503, since damage shows only when a file is read."""
+        """Asks a damaged node a second time after a 503, since damage shows only when a file is read."""
         api = Api("127.0.0.1", PORTS[name], "Prefer: attestation\r\n")
-        if (reply := await api.call(path)).status == 503:
+        if (reply := await api.call(path)).status == 503 and name in self.damaged:
             await asyncio.sleep(2)
             reply = await api.call(path)
         return reply
