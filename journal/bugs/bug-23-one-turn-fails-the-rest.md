@@ -95,6 +95,9 @@ Now the attacker can keep the segments from one voter. These are real engines in
 | 22 | 4 s | 512 KiB | 5 Mbit/s | yes | 6 | 37 s |
 | 22 | 10 s | usual | no limit | yes | 2 | 16 s |
 | 22 | 10 s | 512 KiB | 25 Mbit/s | yes | 6 | 52 s |
+| 34 | 10 s | 512 KiB | 5 Mbit/s | yes | 4 | 33 s |
+| 40 | 10 s | 512 KiB | 25 Mbit/s | yes | 2 | 21 s |
 
 The attack probably ends in the sixth round because the wait for precommits has grown by then. A spent budget cuts that wait.
+With the budget of 22 builders spent by hand, it took 10 rounds: 27 s with blocks 1 s apart, and 54 s with blocks 10 s apart. No run passed 110 s, but no attacker was tried that first spends the budget by stalling.
 `TestALockThatMustBeDialledThroughFailsNoHonestTurn` has the mark. The likely cure is to send the prevotes on the consensus stream, which is open already, and the block only to a proposer that lacks it.
