@@ -156,4 +156,5 @@ Other seeds, one run each, before the fix:
 
 Seed 2's worst and seed 6 are later, and the rest are not. No item expired. Seed 2 has 254 pairs under the second name at 190fcbe3, so those are older than the blocks of younger rows (5fccbaee), which we had suspected.
 
-**The mark** still names only "covered late", so the scenario now fails it in every run.
+**The mark** now has both names, with caps of 21,400 and 600, where the one name had 22,000. The worst may still be 7 ticks.
+Someone who did not write it found it looser in the letter, since it passes a run that the old mark failed, but with cause.
