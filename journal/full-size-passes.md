@@ -8,3 +8,4 @@ Neither has 40 builders, blocks of 200,000 items, or enough machines for some to
 1. Does `sharded-10s.toml` keep the five promises with nothing apart, and a p99 of 2 ticks? If not, which hop is left?
 2. With 1 s blocks, how long is each stage of the time to `final`, and does any item miss its two blocks? What do dead relays and builders add?
 3. What does the code from before the cures give on the same machines?
+4. What does the quiet mesh give at this size, and what does one mesh with eight peers give (`quarter.toml`, on 80 machines)?
