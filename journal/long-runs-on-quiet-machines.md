@@ -8,3 +8,31 @@ So each gets a rented machine of 8 cores, and the power cuts get four more.
 1. Does a gateway keep its bounds for 15 minutes under each of its three loads, refusals too?
 2. Does a follower keep its bounds with 10 minutes of history?
 3. Does a real power cut lose any item that a gateway called accepted?
+
+## The answers
+
+Real processes at 0824d483, once each. The hosts stole 4 to 5% on average. [The guide](../docs/operations.md) has the gateway's memory and disk.
+
+| a gateway, for 15 minutes | refused, or `unconfirmed` | `replicated`, p99 | ready after a kill |
+| --- | --- | --- | --- |
+| 4,000 single items a second, `free` | 0.002% | 603 ms | 1.5 s |
+| 780 single items, `rated`, beside their clients | 1%, all in the first three minutes, with 101 answers over 2 s | 1,225 ms | 1.3 s |
+| 25,000 in bundles, `rated` | **4.6%** | 1,118 ms | **3,001 ms,** for a bound of 3,000 |
+
+Every item that was checked after the kill was included. With `free`, 54 requests also lost their connections before the kill, which we did not trace.
+
+**The run with bundles stalled in its fourth minute, and in its ninth and tenth.** For about 20 s each time, most requests ended `timeout` or `unconfirmed`. The chain kept its pace, no sync took 100 ms, and no step 90.
+We took a profile in the tenth minute, after the first two. A third of the gateway's CPU went on the notices' tags, and an eighth on looking for endings.
+Our guess is that once over 32 bundles wait, the 16,384 remembered lookups of endings turn over, and the loop does them again itself. That would make a short stall last. It is not shown.
+
+**Power cuts.** A gateway took 1,000 items a second, sparing its log, beside two hosts with a relay and a builder each. It lost its power four times: twice with both other hosts, and twice just after being cut off from them.
+All 98,109 items that an answer had called accepted were included, 628 `unconfirmed` ones among them.
+
+**The follower** had 5 cores, and its clients and the network 3. Its streams kept their bound, and its reads did not. The clients themselves sent 2.7 s late at p99, so this run can't say whose delay that was. It needs a machine of 12 cores or more.
+
+## Seen and not traced
+
+Two plays of `conformance/followers.py` failed at 16f08909, once each, after passing earlier.
+
+- In `network`, as its upstream's full disk ended, a follower's follower streamed two final batches with 40 items each that it had not announced, and **no `gap`,** which [its page](../docs/followers.md) promises. No fate or height was wrong.
+- In `roster`, a follower whose disk had been damaged answered `roster history` with a 503, and the play ended with no verdict.
