@@ -21,7 +21,7 @@ Real processes at 0824d483, once each. The hosts stole 4 to 5% on average. [The 
 
 Every item that was checked after the kill was included. With `free`, 54 requests also lost their connections before the kill, which we did not trace.
 
-**The run with bundles stalled in its fourth minute, and in its ninth and tenth.** For about 20 s each time, most requests ended `timeout` or `unconfirmed`. The chain kept its pace, no sync took 100 ms, and no step 90.
+**The run with bundles stalled in its fourth minute, and in its ninth and tenth.** For about 20 s in the fourth and the ninth, most requests ended `timeout` or `unconfirmed`. The chain kept its pace, no sync took 100 ms, and no step 90.
 We took a profile in the tenth minute, after the first two. A third of the gateway's CPU went on the notices' tags, and an eighth on looking for endings.
 Our guess is that once over 32 bundles wait, the 16,384 remembered lookups of endings turn over, and the loop does them again itself. That would make a short stall last. It is not shown.
 
@@ -35,4 +35,5 @@ All 98,109 items that an answer had called accepted were included, 628 `unconfir
 Two plays of `conformance/followers.py` failed at 16f08909, once each, after passing earlier.
 
 - In `network`, as its upstream's full disk ended, a follower's follower streamed two final batches with 40 items each that it had not announced, and **no `gap`,** which [its page](../docs/followers.md) promises. No fate or height was wrong.
+  By reading, `Mirror.cover` adds segments to the pool before it announces them, and a batch that is settled between the two finds nothing missing. That may be the cause.
 - In `roster`, a follower whose disk had been damaged answered `roster history` with a 503, and the play ended with no verdict.
