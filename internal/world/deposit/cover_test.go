@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -28,7 +29,9 @@ func TestABatchComesBackFromTheCoversOfAnEarlierRelease(t *testing.T) {
 			b.shelf(relay).answerFromParts(frame{height: 2, part: uint16(firstCover + absent), piece: pieces[absent]})
 			b.start(relay, b.disks[relay])
 		}
-		if below := b.dealer(dealerNode).Below(b.t.Context(), 9); below != 2 || !b.returns(2, size) {
+		below := b.dealer(dealerNode).Below(b.t.Context(), 9)
+		synctest.Wait() // or that life's last question would take its stream back from the next life
+		if below != 2 || !b.returns(2, size) {
 			b.t.Errorf("a builder with an empty disk finds height %d, or can't rebuild the batch", below)
 		}
 	})
