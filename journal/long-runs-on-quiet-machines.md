@@ -28,7 +28,8 @@ Our guess is that once over 32 bundles wait, the 16,384 remembered lookups of en
 **Power cuts.** A gateway took 1,000 items a second, sparing its log, beside two hosts with a relay and a builder each. It lost its power four times: twice with both other hosts, and twice just after being cut off from them.
 All 98,109 items that an answer had called accepted were included, 628 `unconfirmed` ones among them.
 
-**The follower** had 5 cores, and its clients and the network 3. Its streams kept their bound, and its reads did not. The clients themselves sent 2.7 s late at p99, so this run can't say whose delay that was. It needs a machine of 12 cores or more.
+**The follower** had 5 cores, and its clients and the network 3. Its streams kept their bound, and its reads did not. The clients themselves sent 2.7 s late at p99, so we guessed that they were short of cores.
+**That was wrong, or not all.** With 8 cores for the follower and 16 for the rest, at b8759b43, it answered only about 2,200 reads a second, and used 3.4 cores. That host stole 15%. Something other than cores bounds the reads, at the follower or in the clients, and we took no profile.
 
 ## Seen and not traced
 
