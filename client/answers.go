@@ -34,6 +34,8 @@ type Story struct {
 	Segment set.Name `json:"segment,omitzero"`
 	// Replicated means that over a third of the builders have synced the item. Only relays tell it.
 	Replicated bool `json:"replicated,omitempty"`
+	// Halt is set by a relay while the chain stands, unless the story is final.
+	Halt *Halt `json:"halt,omitempty"`
 	// Item is what the item says. Only builders tell it.
 	Item *Contents `json:"item,omitempty"`
 }
@@ -217,6 +219,7 @@ type Status struct {
 
 // Chain is what may be wrong with a node's part in the chain.
 type Chain struct {
+	Halt         *Halt  `json:"halt,omitempty"`           // nil while the chain goes on
 	Fork         string `json:"fork,omitempty"`           // two finalized batches that contradict each other
 	TooFarBehind string `json:"too_far_behind,omitempty"` // why the node needs a checkpoint
 	Checkpoint   string `json:"checkpoint,omitempty"`     // of the newest head that it knows to be witnessed

@@ -32,6 +32,7 @@ type Bundle struct {
 // Stories is a relay's answer to a bundle.
 type Stories struct {
 	Items []Story `json:"items"` // in the bundle's order
+	Halt  *Halt   `json:"halt,omitempty"`
 }
 
 // WriteTo writes the body of the request that submits the bundle.
@@ -62,6 +63,11 @@ func (n *Node) SubmitBundle(ctx context.Context, bodies []item.Body, proof []byt
 	answer, err := decode[Stories](n.upload(ctx, "/v1/bundles", query, slices.Concat(bodies...), proof))
 	if err == nil && !slices.EqualFunc(answer.Items, bodies, func(s Story, body item.Body) bool { return s.ID == body.ID() }) {
 		return nil, errors.New("the answer to /v1/bundles is not the stories of these items, so it is not a relay's")
+	}
+	for i := range answer.Items {
+		if !answer.Items[i].Final {
+			answer.Items[i].Halt = answer.Halt
+		}
 	}
 	return answer.Items, err
 }

@@ -87,7 +87,7 @@ func (d *delivery) offer(ctx context.Context, refused bool, except ...*Node) rou
 		if !rejects(err) {
 			pause, reached = min(pause, problem.RetryAfter()), reached || undecided || problem.Refused()
 		}
-		if ctx.Err() != nil || weightOf(err) == ofTheLedger || d.rejectedByAll() {
+		if ctx.Err() != nil || weightOf(err) == ofTheLedger || d.rejectedByAll() || w.outwaited(problem, d.bundle) {
 			return round{err: d.failure(), hopeless: true}
 		}
 		if w.OnFailure != nil {

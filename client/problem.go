@@ -28,9 +28,14 @@ type Problem struct {
 	SuggestedFee uint64 `json:"suggested_fee,string,omitempty"`
 	// Searched comes with a 404 for an item.
 	Searched *Searched `json:"searched,omitempty"`
+	// Halt comes with any answer to a submission while the chain stands.
+	Halt *Halt `json:"halt,omitempty"`
 }
 
 func (p *Problem) Error() string {
+	if p.Halt != nil {
+		return fmt.Sprintf("%s (%d): %s; %v", p.Code, p.Status, p.Detail, p.Halt)
+	}
 	return fmt.Sprintf("%s (%d): %s", p.Code, p.Status, p.Detail)
 }
 

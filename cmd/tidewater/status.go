@@ -98,7 +98,10 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if c := s.Chain; c != nil && c.Missing > 0 {
 		state += fmt.Sprintf("; it lacks %d batches", c.Missing)
 	}
-	if c := s.Chain; c != nil && c.NotFinal != "" {
+	if c := s.Chain; c != nil && c.Halt != nil {
+		state += "; " + c.Halt.String()
+	}
+	if c := s.Chain; c != nil && c.NotFinal != "" && (c.Halt == nil || c.Halt.Detail != c.NotFinal) {
 		state += "; " + c.NotFinal
 	}
 	if c := s.Chain; c != nil && c.Unsure != "" {

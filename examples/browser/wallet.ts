@@ -10,6 +10,7 @@ type Stories = components["schemas"]["Stories"];
 type Fate = components["schemas"]["Fate"];
 type Status = components["schemas"]["Status"];
 type Problem = components["schemas"]["Problem"];
+type Halt = components["schemas"]["Halt"];
 
 const attempts = 10;
 /** A node that says nothing for this long may be paused or cut off. */
@@ -20,10 +21,15 @@ const silenceMs = 10_000;
  */
 const notAccepted: Problem["code"][] = ["truncated", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed", "bad_proof", "wrong_network"];
 
+/** In such a halt no other relay would do better. */
+const everywhere = (halt?: Halt) => halt?.waits_for === "builders" || halt?.waits_for === "votes";
+const noticeOf = (halt: Halt) =>
+  `The chain has stood for ${Math.round(halt.for_ms / 1000)} s: ${halt.detail}.${everywhere(halt) ? " Another relay would not help." : halt.waits_for === "contact" ? " Try another relay." : ""}`;
+
 /** A node's own error. A gateway's is a plain Error, whatever its JSON says. */
 class Refusal extends Error {
   constructor(readonly problem: Problem) {
-    super(`${problem.code}: ${problem.detail}`);
+    super(`${problem.code}: ${problem.detail}${problem.halt ? `. ${noticeOf(problem.halt)}` : ""}`);
   }
 }
 
@@ -50,7 +56,7 @@ async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503
 }
 
 /** Submits an item or a bundle. Of items that the relay has only logged it asks by ID, which spares the upload. */
-async function submit(relay: string, ack: string, body: Blob, ids: string[], signed: Signed): Promise<void> {
+async function submit(relay: string, ack: string, body: Blob, ids: string[], signed: Signed, say: Say): Promise<void> {
   const items = ids.length;
   const path = items === 1 ? `/v1/items?ack=${ack}` : `/v1/bundles?ack=${ack}&items=${items}`;
   const request = { method: "POST", headers: { "Content-Type": "application/octet-stream" }, body };
@@ -58,16 +64,22 @@ async function submit(relay: string, ack: string, body: Blob, ids: string[], sig
     const answer = await call<Story & Stories>(new URL(path, relay), request, undefined, signed);
     const stories = items === 1 ? [answer] : answer?.items;
     if (ids.some((id, i) => stories?.[i]?.id !== id)) throw new Error("the answer is no story of this item, so it is not a relay's");
+    if (answer.halt) say(noticeOf(answer.halt));
   } catch (error) {
     if (!(error instanceof Refusal && error.problem.code === "unconfirmed")) throw error;
-    for (const id of ids) if (!(await becomesReplicated(relay, id))) throw error;
+    for (const id of ids) if (!(await becomesReplicated(relay, id, say))) throw error;
   }
 }
 
-async function becomesReplicated(relay: string, id: string): Promise<boolean> {
-  for (let attempt = 0; attempt < attempts; attempt++) {
-    await pause(500);
-    if ((await call<Story>(new URL(`/v1/items/${id}`, relay))).replicated) return true;
+/** While the chain stands everywhere, it waits for as long as the item lives. */
+async function becomesReplicated(relay: string, id: string, say: Say): Promise<boolean> {
+  for (let attempt = 0, told = false; attempt < attempts; attempt++) {
+    await pause(told ? 2000 : 500);
+    const { replicated, state, halt, expiry_ms } = await call<Story>(new URL(`/v1/items/${id}`, relay));
+    if (replicated || state === "included") return true;
+    if (halt && !told) say(noticeOf(halt));
+    told ||= halt !== undefined;
+    if (everywhere(halt) && state !== "lost" && Date.now() < expiry_ms) attempt = 0;
   }
   return false;
 }
@@ -165,7 +177,7 @@ async function send(nodes: Nodes, ack: string, payment: Payment, signed: Signed,
     signed.proven ??= signAndProve(nodes, payment, signed).catch((error) => ((signed.proven = undefined), Promise.reject(error)));
     const body = await signed.proven;
     items = signed.entry!.items;
-    await submit(nodes.relay, ack, body, items.map(idOf), signed);
+    await submit(nodes.relay, ack, body, items.map(idOf), signed, say);
     say(`The relay has item ${items.map(idOf).join(" and item ")} on its disk${ack === "logged" ? "" : ", and so have over a third of the builders"}.`);
   } catch (error) {
     const code = error instanceof Refusal && error.problem.code;

@@ -51,6 +51,7 @@ type Status struct {
 
 // ChainStatus is what may be wrong with a node's part in the chain.
 type ChainStatus struct {
+	Halt         *Halt  `json:"halt,omitempty"`
 	Fork         string `json:"fork,omitempty"`           // two finalized batches that contradict each other
 	TooFarBehind string `json:"too_far_behind,omitempty"` // why the node needs a checkpoint
 	Checkpoint   string `json:"checkpoint,omitempty"`     // of the newest head that is witnessed

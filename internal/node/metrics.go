@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -204,6 +205,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		var final chain.Checkpoint
 		_ = final.UnmarshalText([]byte(c.Checkpoint)) // there is none until a batch is witnessed
 		emit(gauge, "chain_final_height", "Height of the last batch that the node knows to be witnessed, and so final.", nil, float64(final.Height))
+		emit(gauge, "chain_halted_seconds", "How long the chain has stood, as the node sees it, or 0. Its status says what the chain waits for.", nil, float64(cmp.Or(c.Halt, new(core.Halt)).ForMs)/1000)
 		emit(gauge, "chain_forked", "1 if the node has seen finalized batches that contradict each other.", nil, oneIf(c.Fork != ""))
 		emit(gauge, "chain_too_far_behind", "1 if the node's trusting period has ended, so that it needs a checkpoint.", nil, oneIf(c.TooFarBehind != ""))
 		emit(gauge, "chain_not_voting", "1 if the node is a builder that stays silent. Its status says why.", nil, oneIf(c.NotVoting != ""))

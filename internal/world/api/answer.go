@@ -49,6 +49,9 @@ func (s *Server) answer(h handler) http.HandlerFunc {
 		}
 		problem := problemOf(err)
 		problem.Detail = s.private.Replace(problem.Detail)
+		if isSubmission(r) {
+			problem.Halt = s.halt()
+		}
 		if problem.Code == string(codeInternal) {
 			s.Log.Error("request failed", "route", r.Pattern, "error", err)
 		}

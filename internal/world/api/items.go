@@ -21,6 +21,7 @@ import (
 type fullStory struct {
 	core.Story
 	Item *client.Contents `json:"item,omitempty"`
+	Halt *client.Halt     `json:"halt,omitempty"`
 }
 
 // storyOf names no batch above those that were witnessed when the search began, since such a batch may be replaced.
@@ -29,7 +30,7 @@ func storyOf(hit index.Hit, witnessed uint64) fullStory {
 	if hit.Height <= witnessed {
 		story.State, story.Final, story.Height = core.StateIncluded, true, hit.Height
 	}
-	return fullStory{story, client.ContentsOf(hit.Body)}
+	return fullStory{Story: story, Item: client.ContentsOf(hit.Body)}
 }
 
 func (s *Server) getItem(w http.ResponseWriter, r *http.Request) error {
@@ -116,7 +117,7 @@ func (s *Server) findPending(ctx context.Context, id item.ID) (fullStory, error)
 		}
 		for position, body := range segment.Items() {
 			if segment.ID(position, body) == id {
-				return fullStory{story, client.ContentsOf(body)}, nil
+				return fullStory{Story: story, Item: client.ContentsOf(body)}, nil
 			}
 		}
 		return fullStory{}, ErrNotFound

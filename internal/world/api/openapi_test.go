@@ -113,7 +113,7 @@ func TestSchemasHaveTheFieldsOfTheGoTypes(t *testing.T) {
 		"Segment": {client.Segment{}}, "Covered": {client.Covered{}}, "Batch": {client.Batch{}}, "Gap": {client.Gap{}},
 		"BatchPage": {client.BatchPage{}}, "PoolPage": {client.PoolPage{}}, "PoolItem": {client.PoolItem{}},
 		"Contents": {client.Contents{}}, "ItemPage": {client.ItemPage{}, itemPage{}}, "BatchContents": {client.BatchContents{}}, "BatchItem": {client.BatchItem{}},
-		"Fate": {client.Fate{}}, "Question": {question{}},
+		"Halt": {client.Halt{}, core.Halt{}}, "Fate": {client.Fate{}}, "Question": {question{}},
 		"SealRequest": {client.SealRequest{}}, "RosterPage": {client.RosterPage{}},
 	} {
 		want := slices.Sorted(maps.Keys(must(document())(t).Components.Schemas[name].Value.Properties))

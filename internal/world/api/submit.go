@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -33,12 +34,13 @@ func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, stories[0])
+	return writeJSON(w, s.withHalt(stories[0]))
 }
 
 // storyList is a client.Stories.
 type storyList struct {
 	Items []core.Story `json:"items"`
+	Halt  *client.Halt `json:"halt,omitempty"`
 }
 
 func (s *Server) postBundle(w http.ResponseWriter, r *http.Request) error {
@@ -50,9 +52,10 @@ func (s *Server) postBundle(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	answer, _ := jsonLine(storyList{stories}) // plain data, which always encodes
-	if len(answer) <= bufferBytes {           // a gateway sends thousands at once, which would crowd each other out of the downloads
-		return writeJSON(w, storyList{stories})
+	list := storyList{stories, s.halt()}
+	answer, _ := jsonLine(list)     // plain data, which always encodes
+	if len(answer) <= bufferBytes { // a gateway sends thousands at once, which would crowd each other out of the downloads
+		return writeJSON(w, list)
 	}
 	s.download(w, r, "application/json", payload{data: answer})
 	return nil

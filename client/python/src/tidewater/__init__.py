@@ -14,6 +14,7 @@ from .answers import (
     Fate,
     Fees,
     Gap,
+    Halt,
     PoolItem,
     Question,
     Story,
@@ -38,7 +39,7 @@ from .stream import subscribe
 from .wallet import OutOfOrder, Stopped, Wallet
 
 __all__ = [
-    "Ack", "Alive", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Endings", "Event", "Fate", "Fees", "Filter", "Forgotten", "Gap", "Issue",
+    "Ack", "Alive", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Endings", "Event", "Fate", "Fees", "Filter", "Forgotten", "Gap", "Halt", "Issue",
     "Kind", "NameTaken", "NoAnswer", "Node", "NotAccepted", "NotPaid", "OutOfOrder", "Payment", "PoolItem", "Problem", "Prover", "ProverError",
     "Question", "Record", "ServiceProver", "Stopped", "Story", "TidewaterError", "Undecided", "Unreachable", "Wallet", "subscribe",
 ]  # fmt: skip

@@ -9,6 +9,29 @@ Json = dict[str, Any]
 
 
 @dataclass(frozen=True, slots=True)
+class Halt:
+    """A node's word that the chain stands. Items may expire meanwhile."""
+
+    seconds: float
+    waits_for: str
+    """`builders`, `votes` or `witnesses`; or `contact` if the chain may be going on without this node."""
+    detail: str
+
+    @classmethod
+    def within(cls, said: Json) -> "Halt | None":
+        halt = said.get("halt")
+        return cls(halt["for_ms"] / 1000, halt["waits_for"], halt["detail"]) if halt else None
+
+    @property
+    def everywhere(self) -> bool:
+        """Whether no relay's items get into a batch, so that a copy at another relay would only add load."""
+        return self.waits_for in ("builders", "votes")
+
+    def __str__(self) -> str:
+        return f"the chain has stood for {self.seconds:.0f} s, and waits for {self.waits_for}: {self.detail}"
+
+
+@dataclass(frozen=True, slots=True)
 class Story:
     """What one node knows of an item."""
 
@@ -17,10 +40,12 @@ class Story:
     final: bool
     replicated: bool
     height: int | None
+    halt: Halt | None = None
 
     @classmethod
     def of(cls, said: Json) -> "Story":
-        return cls(said["id"], said["state"], said.get("final", False), said.get("replicated", False), said.get("height"))
+        final = said.get("final", False)
+        return cls(said["id"], said["state"], final, said.get("replicated", False), said.get("height"), None if final else Halt.within(said))
 
 
 class Question(NamedTuple):

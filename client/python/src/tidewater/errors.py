@@ -2,6 +2,8 @@
 
 from typing import Any
 
+from .answers import Halt
+
 PROBLEM_TYPE = "urn:tidewater:problem:"
 
 # Only with one of these does a relay say that it did not take an item. Any other answer, from anyone, leaves that open.
@@ -33,13 +35,15 @@ class Problem(TidewaterError):
         """The fee that would have done, with `fee_too_low`."""
         self.suggested_fee: int | None = int(fields["suggested_fee"]) if "suggested_fee" in fields else None
         """The fee that is likely to do next time, with `fee_too_low`."""
+        self.halt = Halt.within(fields)
+        """Set in any answer to a submission while the chain stands."""
         self.quota: int | None = None
         """The most items that this relay takes from this client at once, if it has a quota."""
         self.others: list[Problem] = []
         """What a wallet's other relays last said, if all of them failed."""
 
     def __str__(self) -> str:
-        return f"{self.code} ({self.status}): {self.detail}"
+        return f"{self.code} ({self.status}): {self.detail}" + (f"; {self.halt}" if self.halt else "")
 
     @property
     def conclusive(self) -> bool:

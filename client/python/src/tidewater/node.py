@@ -89,7 +89,7 @@ class Node:
         path, query = ("/v1/items", query) if len(ids) == 1 else ("/v1/bundles", query | {"items": len(ids)})
 
         def read(said: Json) -> list[Story]:
-            return [Story.of(story) for story in _about(ids, [said] if len(ids) == 1 else said["items"])]
+            return [Story.of(story | {"halt": said.get("halt")}) for story in _about(ids, [said] if len(ids) == 1 else said["items"])]
 
         return self._json(read, "POST", path, query, headers=headers | {"Content-Type": "application/octet-stream"}, **options)
 

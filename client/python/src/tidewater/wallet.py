@@ -37,6 +37,7 @@ NEVER_VALID = ("truncated", "malformed", "oversized", "bad_proof")
 # All in seconds.
 SLOW_UPLOAD = 10.0  # that a relay allows by default: a proof at 13 KB/s
 OVERDUE = 10.0  # for a logged item to reach the builders, even in a shortage
+HALT_PAUSE = 2.0  # between questions while the chain stands
 HOLD = 1  # seconds for which a relay holds a question while its item is pending
 UNSEEN_PATIENCE = 2.0  # before an item that nobody has is sent again
 FATE_RETENTION = 600.0  # after an item's end
@@ -159,8 +160,7 @@ class Wallet:
                 if problem.code in NEVER_VALID and len(bundle.bodies) <= (problem.quota or math.inf):
                     invalid_at.add(relay)
                 doubt = doubt or not problem.conclusive
-                # A second relay's copy would add work just when the network is late. But half of the time is left for one.
-                if problem.code == "unconfirmed" and (stories := _await_replicas(relay, bundle, min(OVERDUE, (deadline - time.monotonic()) / 2))):
+                if problem.code == "unconfirmed" and (stories := _await_replicas(relay, bundle, problem, deadline)):
                     return stories
                 raise
 
@@ -327,12 +327,22 @@ def _stranded(relay: Node, body: Body) -> bool:
         story = relay.story(body.id)
     except (Problem, NoAnswer) as error:
         return not (isinstance(error, Problem) and error.code == "not_found")
-    return not (story.replicated or story.final)
+    if story.halt:
+        log.warning("%s keeps item %s: %s", relay.name, story.id, story.halt)
+    return not (story.replicated or story.final or story.state != "lost" and story.halt and story.halt.everywhere)
 
 
-def _await_replicas(relay: Node, bundle: Bundle, patience: float) -> list[Story] | None:
-    """Asks by ID about items that a relay has logged, which spares the upload."""
-    due, ids = time.monotonic() + patience, bundle.ids
+def _await_replicas(relay: Node, bundle: Bundle, unconfirmed: Problem, deadline: float) -> list[Story] | None:
+    """Asks by ID about items that a relay has logged, which spares the upload.
+
+    A second relay's copy would add work just when the network is late. But half of the time is left for one, unless
+    the relay says that the chain stands everywhere. If it still does at the deadline, this raises `Undecided`.
+    """
+
+    def overdue() -> float:
+        return time.monotonic() + min(OVERDUE, (deadline - time.monotonic()) / 2)
+
+    due, ids, warned = overdue(), bundle.ids, False
     stories: list[Story] = []
     while len(stories) < len(ids):
         try:
@@ -340,9 +350,17 @@ def _await_replicas(relay: Node, bundle: Bundle, patience: float) -> list[Story]
             if story.replicated or story.state == "included":
                 stories.append(story)
                 continue
+            unconfirmed.halt = None if story.state == "lost" else story.halt
         except (Problem, NoAnswer) as error:
             log.info("%s failed: %s", relay.name, error)
-        if time.monotonic() > due:
+            unconfirmed.halt = None
+        if halted := bool(unconfirmed.halt and unconfirmed.halt.everywhere):
+            if time.monotonic() > deadline:
+                raise Undecided(unconfirmed) from unconfirmed
+            if not warned:
+                log.warning("%s keeps item %s: %s", relay.name, story.id, unconfirmed.halt)
+            due, warned = overdue(), True
+        elif time.monotonic() > due:
             return None
-        time.sleep(MIN_PAUSE)
+        time.sleep(max(MIN_PAUSE, min(HALT_PAUSE, (due - time.monotonic()) / 2)) if halted else MIN_PAUSE)
     return stories
