@@ -557,3 +557,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1641](bugs/bug-1641-resends-outlast-an-overload.md) | resends outlast an overload | open |
 | [1642](bugs/bug-1642-crests-on-a-slight-overload.md) | crests on a slight overload pass 125% | open |
 | [1680](bugs/bug-1680-declining-drops-the-block.md) | a builder that declined to lock again dropped the block of its older lock | closed |
+| [1690](bugs/bug-1690-a-relays-column-crashes-a-builder.md) | a relay's column could crash a builder | closed |
+| [1691](bugs/bug-1691-questions-about-orphans-stop-the-loop.md) | questions about orphans stopped a builder's loop | closed |

@@ -2,10 +2,13 @@ package builder
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func TestEntriesAreSortedHoweverTheirKeysFall(t *testing.T) {
@@ -17,8 +20,15 @@ func TestEntriesAreSortedHoweverTheirKeysFall(t *testing.T) {
 				entries[i] = entry{key: draws.Uint64() & mask, segment: uint32(n - i)}
 			}
 			want := slices.SortedFunc(slices.Values(entries), func(a, b entry) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.segment, b.segment)) })
-			if !slices.Equal(byKey(entries), want) {
+			sorted := byKey(entries)
+			if !slices.Equal(sorted.all, want) {
 				t.Errorf("%d entries with keys under the mask %x are out of order", n, mask)
+			}
+			for _, e := range append(entries, entry{key: 0}, entry{key: math.MaxUint64}) {
+				others := func(other entry) bool { return other.key != e.key }
+				if got := sorted.with(e.key); !slices.Equal(got, slices.DeleteFunc(slices.Clone(want), others)) {
+					t.Fatalf("among %d entries, those with the key %x are given as %v", n, e.key, got)
+				}
 			}
 		}
 	}
@@ -32,5 +42,22 @@ func BenchmarkByKey(b *testing.B) {
 	}
 	for b.Loop() {
 		byKey(entries)
+	}
+}
+
+// BenchmarkAQuestionOfEveryTable looks for an item in the tables of a minute at the rated load.
+func BenchmarkAQuestionOfEveryTable(b *testing.B) {
+	x := index{}
+	for range 600 {
+		entries := make([]entry, 2000)
+		for i := range entries {
+			entries[i].key = rand.Uint64()
+		}
+		x.tables = append(x.tables, &table{sorted: sorted{entries: byKey(entries)}})
+	}
+	var id item.ID
+	for b.Loop() {
+		binary.BigEndian.PutUint64(id[:], rand.Uint64())
+		x.find(id)
 	}
 }

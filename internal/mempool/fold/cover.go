@@ -60,9 +60,13 @@ func (f *Folder) Keep(c Claim, proven []*set.Segment) {
 	}
 }
 
+func (k *cover) find(id set.RowID) (int, bool) {
+	return slices.BinarySearchFunc(k.cells, id, func(c wire.Cells, id set.RowID) int { return c.Compare(id) })
+}
+
 // row returns the cells of a row, to be added to.
 func (k *cover) row(id set.RowID) *set.Bitmap {
-	i, found := slices.BinarySearchFunc(k.cells, id, func(c wire.Cells, id set.RowID) int { return c.Compare(id) })
+	i, found := k.find(id)
 	if !found {
 		k.cells = slices.Insert(k.cells, i, wire.Cells{RowID: id})
 	}
@@ -134,14 +138,17 @@ func (f *Folder) Recap(w *Whole) {
 }
 
 // Trim lets go of all of an export but what opens the cells that it is kept for. The rest may be a megabyte of copies.
-func (f *Folder) Trim(w *Whole) {
+// With everyRow it opens all that it did, and only the bodies go.
+func (f *Folder) Trim(w *Whole, everyRow bool) {
 	k := f.byClaim[w]
 	if k == nil {
 		return
 	}
-	rows := make([]*set.Row, len(k.cells))
-	for i, cells := range k.cells {
-		rows[i] = w.Open(cells.RowID).Stubs()
+	var rows []*set.Row
+	for _, r := range w.Aggregate.Set.Rows() {
+		if _, needed := k.find(r.ID()); needed || everyRow {
+			rows = append(rows, r.Stubs())
+		}
 	}
 	w.heads, w.Aggregate.Set = w.Input().Heads, must(set.FromRows(rows))
 }

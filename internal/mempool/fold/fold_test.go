@@ -223,7 +223,7 @@ func TestACoverKeepsNoBodiesAndOnlyTheRowsThatItIsFor(t *testing.T) {
 	n.receive(7, old, beside)
 	n.receive(8, old, beside, needed)
 	w := n.claims[1].(*fold.Whole)
-	n.Trim(w)
+	n.Trim(w, false)
 	if kept := slices.Collect(w.Aggregate.Set.Segments()); len(kept) != 2 || !kept[0].IsStub() || !kept[1].IsStub() {
 		t.Errorf("it keeps %v", kept)
 	}

@@ -68,6 +68,6 @@ func (m *Mesh) imported(e imported) {
 		m.folder.Recap(e.claim)
 		m.Proven(e.claim, m.fetcher.Import(a.Set))
 		m.role.Imported(e.claim.From, a, e.late)
-		m.folder.Trim(e.claim)
+		m.folder.Trim(e.claim, m.cfg.Genesis.IsRelay(e.claim.From)) // a builder may yet export any row of a relay's column
 	}
 }

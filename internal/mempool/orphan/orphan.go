@@ -59,7 +59,7 @@ type Pool struct {
 
 	orphans []*Orphan // in the order that they came
 	byName  map[set.Name][]*Orphan
-	byItem  map[item.ID][]*Orphan
+	byItem  map[item.ID][]place
 	givers  map[bequest.Giver]*giver
 	merging bool
 
@@ -73,7 +73,7 @@ type merged struct{ proof.Aggregate }
 // New returns a pool with no orphans.
 func New(cfg core.Config, m *mesh.Mesh) *Pool {
 	return &Pool{
-		cfg: cfg, mesh: m, byName: map[set.Name][]*Orphan{}, byItem: map[item.ID][]*Orphan{}, givers: map[bequest.Giver]*giver{},
+		cfg: cfg, mesh: m, byName: map[set.Name][]*Orphan{}, byItem: map[item.ID][]place{}, givers: map[bequest.Giver]*giver{},
 		allowances: newAllowances(cfg.Genesis), reserved: newReservations(),
 	}
 }
@@ -145,10 +145,16 @@ func (p *Pool) Adopt(under proof.Input, segments []*set.Segment) {
 	}
 }
 
+// place is where an orphan has an item, so that a question about it hashes nothing.
+type place struct {
+	*Orphan
+	position int
+}
+
 func (p *Pool) add(o *Orphan) {
 	p.orphans, p.byName[o.Name()] = append(p.orphans, o), append(p.byName[o.Name()], o)
-	for _, id := range o.EachID() {
-		p.byItem[id] = append(p.byItem[id], o)
+	for position, id := range o.EachID() {
+		p.byItem[id] = append(p.byItem[id], place{o, position})
 	}
 }
 
@@ -183,14 +189,14 @@ func (p *Pool) drop(match func(*Orphan) bool) (dropped []*set.Segment) {
 		}
 		return true
 	})
-	unlist(p.byName, names, gone)
-	unlist(p.byItem, ids, gone)
+	unlist(p.byName, names, func(o *Orphan) bool { return gone[o] })
+	unlist(p.byItem, ids, func(at place) bool { return gone[at.Orphan] })
 	return dropped
 }
 
-func unlist[K comparable](index map[K][]*Orphan, keys map[K]bool, gone map[*Orphan]bool) {
+func unlist[K comparable, V any](index map[K][]V, keys map[K]bool, gone func(V) bool) {
 	for key := range keys {
-		if index[key] = slices.DeleteFunc(index[key], func(o *Orphan) bool { return gone[o] }); len(index[key]) == 0 {
+		if index[key] = slices.DeleteFunc(index[key], gone); len(index[key]) == 0 {
 			delete(index, key)
 		}
 	}
@@ -366,12 +372,8 @@ func segmentsOf(orphans []*Orphan) (segments []*set.Segment) {
 
 // WithItem returns the first orphan that has an item, and the item.
 func (p *Pool) WithItem(id item.ID) (_ bequest.Asset, _ item.Body, ok bool) {
-	for _, o := range p.byItem[id] {
-		for _, body := range o.Items() {
-			if body.ID() == id {
-				return o.Asset, body, true
-			}
-		}
+	if places := p.byItem[id]; places != nil {
+		return places[0].Asset, places[0].Item(places[0].position), true
 	}
 	return bequest.Asset{}, nil, false
 }
