@@ -73,6 +73,9 @@ func (s *session) budgetRound() {
 		return
 	}
 	turns := chain.Turns(s.Verifier.roster(), uint64(cs.Height))
+	if t.height == cs.Height {
+		s.logFailedRound(turns[t.round%len(turns)])
+	}
 	if t.height == 0 && s.decided == 0 { // the session's first
 		s.budget = chain.NewBudget(s.Genesis, len(turns))
 	}
