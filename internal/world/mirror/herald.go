@@ -23,7 +23,12 @@ type herald struct {
 	waiting []client.Batch // decided on the source's word, at the heights after that
 }
 
-func (h *herald) covered(at item.Time, segments []*set.Segment) { h.feed.Covered(at, segments) }
+// covered announces the segments that add puts in the pool. A batch that finds them there is told of only afterwards.
+func (h *herald) covered(at item.Time, add func() []*set.Segment) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.feed.Covered(at, add())
+}
 
 func (h *herald) decided(b client.Batch) {
 	h.mu.Lock()

@@ -109,7 +109,8 @@ func (m *Mirror) cover(covered *client.Segments) error {
 			return falsely(fmt.Errorf("segment %v has no items, or they live too long", s.Name()))
 		}
 	}
-	m.herald.covered(min(covered.At, latest), m.pool.add(covered.Segments, trust.Roster.Highest().PoolLimit()))
+	at := min(covered.At, latest)
+	m.herald.covered(at, func() []*set.Segment { return m.pool.add(covered.Segments, at, trust.Roster.Highest().PoolLimit()) })
 	return nil
 }
 

@@ -26,6 +26,7 @@ type held struct {
 	*set.Segment
 	open    int       // how many of its items are in the pool by way of it
 	soonest item.Time // of their expiries
+	at      item.Time // when it was covered. The stream names no item that had expired by then, though a batch may have it.
 }
 
 type pooled struct {
@@ -36,19 +37,19 @@ type pooled struct {
 func newPool() *pool { return &pool{items: map[item.ID]pooled{}} }
 
 // add returns those of some segments that have a new item. Beyond a limit on items, as in a long halt, the oldest make room.
-func (p *pool) add(segments []*set.Segment, limit int) (fresh []*set.Segment) {
+func (p *pool) add(segments []*set.Segment, at item.Time, limit int) (fresh []*set.Segment) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, s := range segments {
-		h := &held{Segment: s, soonest: s.Expiry()}
+		h := &held{Segment: s, soonest: s.Expiry(), at: at}
 		for position, body := range s.Items() {
 			if id := s.ID(position, body); p.items[id].in == nil {
 				p.items[id], h.open, h.soonest = pooled{h, body.Expiry()}, h.open+1, min(h.soonest, body.Expiry())
 			}
 		}
 		if h.open > 0 {
-			at := sort.Search(len(p.segments), func(i int) bool { return core.CompareSegments(p.segments[i].Segment, s) >= 0 })
-			p.segments, p.bytes, fresh = slices.Insert(p.segments, at, h), p.bytes+len(s.Bodies()), append(fresh, s)
+			place := sort.Search(len(p.segments), func(i int) bool { return core.CompareSegments(p.segments[i].Segment, s) >= 0 })
+			p.segments, p.bytes, fresh = slices.Insert(p.segments, place, h), p.bytes+len(s.Bodies()), append(fresh, s)
 		}
 	}
 	for len(p.segments) > 0 && (len(p.items) > limit || p.bytes > limit*item.MaxSize) {
@@ -73,7 +74,7 @@ func (p *pool) takeOut(h *held, ended func(expiry item.Time) bool) (bodies []ite
 
 // settled is what a batch has done to the pool.
 type settled struct {
-	unannounced int         // its segments that have an item which the pool lacked
+	unannounced int         // its segments that have an item which the stream has not named
 	closed      []item.Body // the items that it lacks, and that no later batch can include
 	forgot      bool        // some such items may have had to make room
 }
@@ -101,20 +102,22 @@ func (p *pool) settle(head chain.Head, b *batch.Batch) (s settled) {
 	return s
 }
 
-// remove takes out the items that a batch includes by way of one segment, and reports whether it had them all. Readers have their turn between two segments.
-func (p *pool) remove(entries []batch.Entry) (had bool) {
+// remove takes out the items that a batch includes by way of one segment, and reports whether all were announced. Readers have their turn between two segments.
+func (p *pool) remove(entries []batch.Entry) (announced bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	had = true
+	announced = true
 	for _, e := range entries {
-		if h := p.items[e.ID].in; e.Body != nil && h != nil {
+		if e.Body == nil {
+			continue
+		}
+		had := p.items[e.ID]
+		if announced = announced && had.in != nil && had.expiry > had.in.at; had.in != nil {
 			delete(p.items, e.ID)
-			h.open--
-		} else if e.Body != nil {
-			had = false
+			had.in.open--
 		}
 	}
-	return had
+	return announced
 }
 
 // find returns the zero value for an item that is not here.
