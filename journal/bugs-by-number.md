@@ -559,3 +559,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1680](bugs/bug-1680-declining-drops-the-block.md) | a builder that declined to lock again dropped the block of its older lock | closed |
 | [1690](bugs/bug-1690-a-relays-column-crashes-a-builder.md) | a relay's column could crash a builder | closed |
 | [1691](bugs/bug-1691-questions-about-orphans-stop-the-loop.md) | questions about orphans stopped a builder's loop | closed |
+| [1692](bugs/bug-1692-a-follower-omits-a-gap.md) | a follower's stream could omit a gap | closed |
+| [1693](bugs/bug-1693-a-follower-keeps-a-damaged-amendment.md) | a running follower never fetched a damaged amendment again | closed |

@@ -31,10 +31,4 @@ All 98,109 items that an answer had called accepted were included, 628 `unconfir
 **The follower** had 5 cores, and its clients and the network 3. Its streams kept their bound, and its reads did not. The clients themselves sent 2.7 s late at p99, so we guessed that they were short of cores.
 **That was wrong, or not all.** With 8 cores for the follower and 16 for the rest, at b8759b43, it answered only about 2,200 reads a second, and used 3.4 cores. That host stole 15%. Something other than cores bounds the reads, at the follower or in the clients, and we took no profile.
 
-## Seen and not traced
-
-Two plays of `conformance/followers.py` failed at 16f08909, once each, after passing earlier.
-
-- In `network`, as its upstream's full disk ended, a follower's follower streamed two final batches with 40 items each that it had not announced, and **no `gap`,** which [its page](../docs/followers.md) promises. No fate or height was wrong.
-  By reading, `Mirror.cover` adds segments to the pool before it announces them, and a batch that is settled between the two finds nothing missing. That may be the cause.
-- In `roster`, a follower whose disk had been damaged answered `roster history` with a 503, and the play ended with no verdict.
+Two plays of `conformance/followers.py` also failed at 16f08909, once each: see bugs [1692](bugs/bug-1692-a-follower-omits-a-gap.md) and [1693](bugs/bug-1693-a-follower-keeps-a-damaged-amendment.md).

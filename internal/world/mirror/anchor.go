@@ -71,6 +71,11 @@ func (a *anchor) resume(ctx context.Context, node *client.Node) error {
 	return err
 }
 
+// mend fetches the amendments again, for those whose files are damaged.
+func (a *anchor) mend(ctx context.Context, node *client.Node) error {
+	return a.roster.Mend(a.m.Commits, history(ctx, node, a.roster.Current().Number()))
+}
+
 // climb asks a node for its newest final head, and goes up to that. It returns by how many heights.
 func (a *anchor) climb(ctx context.Context, node *client.Node) (gained uint64, _ error) {
 	attestation, err := fetchAttestation(ctx, node, 0)

@@ -34,6 +34,9 @@ func (m *Mirror) tendHistory(ctx context.Context) {
 			}
 			searchedAt = time.Now()
 		}
+		if m.anchor.roster.Spoilt() && m.upstreams.ask(ctx, small(m.anchor.mend)) != nil {
+			wait.For(ctx, m.Genesis.Tick().Length())
+		}
 		if tip := a.tip.Load(); tip != nil {
 			m.prune(tip.Head)
 			_ = a.heads.SyncBelow(tip.Height() + 1) // the certificates have them too

@@ -27,7 +27,8 @@ type Roster struct {
 	files   *Batches
 	current atomic.Pointer[chain.Trust]
 	damaged func(error)
-	held    uint32 // the last amendment whose certificate stays in memory
+	spoilt  atomic.Bool // some amendment's file could not be read
+	held    uint32      // the last amendment whose certificate stays in memory
 
 	writing sync.Mutex
 	saved   atomic.Pointer[chain.Checkpoint]
@@ -91,10 +92,39 @@ func (s *Roster) release(a *roster.Amendment) {
 	a.Certificate.Release(func() ([]byte, error) {
 		certificate, err := s.files.Get(uint64(a.Number))
 		if err != nil {
+			s.spoilt.Store(true)
 			s.damaged(err)
 		}
 		return certificate, err
 	})
+}
+
+// Spoilt reports whether there is something to Mend.
+func (s *Roster) Spoilt() bool { return s.spoilt.Load() }
+
+// Mend replaces the files that can't be read with a source's amendments, which it verifies from genesis on.
+func (s *Roster) Mend(v chain.Verifier, source chain.Source) error {
+	saved := s.saved.Load().Amendments
+	own := s.Current()
+	theirs, err := chain.Replay(roster.New(own.Genesis()), saved, v, source)
+	if err != nil {
+		return err
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for i, a := range theirs.Amendments() {
+		if a.Head != own.Amendments()[i].Head {
+			return chain.ErrOtherChain
+		}
+		if _, err := s.files.Get(uint64(a.Number)); err == nil {
+			continue
+		}
+		if err := s.files.Put(uint64(a.Number), a.Certificate.Held()); err != nil {
+			return err
+		}
+	}
+	s.spoilt.Store(false)
+	return nil
 }
 
 // releaseSaved does so for all of a roster's that are. Each part of a node may have made its own copy of an amendment.

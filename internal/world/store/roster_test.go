@@ -101,3 +101,39 @@ func TestHeldAmendmentsOutliveTheirFiles(t *testing.T) {
 		t.Errorf("it read %d of 3: %v", len(got), err)
 	}
 }
+
+func TestADamagedAmendmentIsMendedFromItsOwnChainAlone(t *testing.T) {
+	g, commits := fixture.NewChain(1, 1, time.Second).Genesis, chaintest.Commits{}
+	history := func(host string) (*roster.Roster, chain.Source) {
+		h := chaintest.NewHistory(g, fixture.Now, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
+		for port := range 3 {
+			h.Add(roster.Change{Node: 0, Member: fixture.Key(0).Relay(fmt.Sprint(host, ":", port))})
+		}
+		certificates := fixture.Must(roster.Certificates(h.Roster.Amendments()))
+		return h.Roster, func(after uint32) ([][]byte, error) { return certificates[after:], nil }
+	}
+	own, honest := history("moved")
+	_, other := history("elsewhere")
+	disk := vfs.NewMem()
+	s := fixture.Must(store.OpenRoster(disk, "/roster", roster.New(g), commits, func(error) {}))
+	s.Raise(own)
+	if err := s.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	files := fixture.Must(disk.List("/roster"))
+	if err := disk.Remove("/roster/" + slices.Min(files)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := roster.Certificates(s.Current().Amendments()); err == nil || !s.Spoilt() {
+		t.Fatalf("the loss of one of %v went unnoticed", files)
+	}
+	if err := s.Mend(commits, other); !errors.Is(err, chain.ErrOtherChain) || !s.Spoilt() {
+		t.Errorf("from another chain: %v", err)
+	}
+	if err := s.Mend(commits, honest); err != nil || s.Spoilt() {
+		t.Errorf("from its own: %v", err)
+	}
+	if got, err := roster.Certificates(s.Current().Amendments()); !slices.EqualFunc(got, fixture.Must(honest(0)), bytes.Equal) {
+		t.Errorf("it reads other certificates: %v", err)
+	}
+}
