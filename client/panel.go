@@ -46,20 +46,27 @@ func (w *Wallet) panels() ([]panel, error) {
 // A poll is what nodes have said of one item. Those that gave no answer, or `unknown`, are left out.
 type poll map[*Node]Fate
 
-func (w *Wallet) poll(ctx context.Context, panels []panel, body item.Body) poll {
+// poll asks all the nodes at once, and returns what they said of each item.
+func (w *Wallet) poll(ctx context.Context, panels []panel, bodies ...item.Body) []poll {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	said := poll{}
+	said, questions := make([]poll, len(bodies)), About(bodies...)
+	for i := range said {
+		said[i] = poll{}
+	}
 	for _, p := range panels {
 		for _, node := range p.nodes {
 			asking.Go(func() {
-				fates, err := fatesAtAny(ctx, []*Node{node.WithWait(mostPollPause)}, About(body), cmp.Or(w.UploadTime, uploadTime))
+				fates, err := fatesAtAny(ctx, []*Node{node.WithWait(mostPollPause)}, questions, cmp.Or(w.UploadTime, uploadTime))
 				mu.Lock()
 				defer mu.Unlock()
 				if err != nil {
 					w.complain(ctx, err)
-				} else if fates[0].State != StateUnknown {
-					said[node] = fates[0]
+				}
+				for i, f := range fates {
+					if f.State != StateUnknown {
+						said[i][node] = f
+					}
 				}
 			})
 		}

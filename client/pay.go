@@ -41,6 +41,13 @@ type Payment struct {
 	Lifetime time.Duration
 	// OnItem, unless it is nil, is told of each item that the call waits for, before the item is sent.
 	OnItem func(item.Body)
+
+	// Order, unless it is nil, is a payment that was signed earlier, and takes the place of Name, Item and Lifetime.
+	// It is paid at most once even if its record is lost, or if other machines pay it too. Concurrent calls of one wallet share bundles.
+	Order *item.Order
+	// UnsentUntil is the caller's word that nobody had sent the order before this time, as when it has just come from its signer.
+	// It is needed for an order that is older than the nodes' batches. A retry must give the same time, and never the time of the retry.
+	UnsentUntil time.Time
 }
 
 // Pay gets a payment included exactly once, however often it is called with that name, killed, or run twice at once. It returns the included item's fate.
@@ -49,13 +56,19 @@ type Payment struct {
 // It takes no refusal for proof, and believes an ending only from a node in [Wallet.Trusted], from a third of the builders, or from
 // over a tenth of the relays. docs/paying.md has the record's format, and all that the call trusts.
 //
-// After any error it is safe to call Pay again. ErrExpired means that nothing is paid: every relay rejected the item, and it has ended.
+// After any error it is safe to call Pay again. ErrExpired means that nothing is paid: every relay rejected the item, and it has ended, or an order has [ErrLapsed].
 // With ErrUndecided the payment may be made, so don't make it under another name.
 func (w *Wallet) Pay(ctx context.Context, p Payment) (Fate, error) {
 	return w.pay(ctx, p, text.OnDisk())
 }
 
 func (w *Wallet) pay(ctx context.Context, p Payment, writer text.Writer) (Fate, error) {
+	if p.Order != nil {
+		return w.payOrder(ctx, p, writer)
+	}
+	if w.key == nil {
+		return Fate{}, errNoKey
+	}
 	p.Lifetime = cmp.Or(p.Lifetime, DefaultLifetime)
 	p.Item.Network, p.Item.Sender, p.Item.Kind = w.network, w.key.Sender(), cmp.Or(p.Item.Kind, item.Transaction)
 	if err := w.checkPayment(p); err != nil {
@@ -65,7 +78,7 @@ func (w *Wallet) pay(ctx context.Context, p Payment, writer text.Writer) (Fate, 
 	if err != nil {
 		return Fate{}, err
 	}
-	errand := &errand{wallet: w.WithKey(w.key), payment: p, record: r}
+	errand := &errand{wallet: w.WithSigner(w.key), payment: p, record: r}
 	errand.wallet.first.Store(w.first.Load())
 	for err == nil && (r.last.State != StateIncluded || !p.isMadeBy(r.last.body)) {
 		err = errand.step(ctx)
@@ -77,16 +90,23 @@ func (w *Wallet) pay(ctx context.Context, p Payment, writer text.Writer) (Fate, 
 		return Fate{}, err
 	}
 	w.first.Store(errand.wallet.first.Load())
-	evidence := fmt.Sprintf("/v1/batches/%d/items/%v", r.last.Height, r.last.ID)
-	return Fate{ID: r.last.ID, State: StateIncluded, Final: true, Expiry: r.last.body.Expiry(), Height: r.last.Height, Evidence: evidence}, nil
+	return r.fate(), nil
 }
 
-func (w *Wallet) checkPayment(p Payment) error {
+func (w *Wallet) checkPayer() error {
 	switch {
 	case !w.chain:
 		return ErrNoChain
 	case len(w.relays) == 0:
 		return errors.New("the wallet has no relays")
+	}
+	return nil
+}
+
+func (w *Wallet) checkPayment(p Payment) error {
+	switch err := w.checkPayer(); {
+	case err != nil:
+		return err
 	case p.Item.Expiry != 0:
 		return errors.New("a payment has no expiry, since each of its items gets its own")
 	case p.Lifetime <= w.minLife || p.Lifetime > item.MaxLifetime:
@@ -185,7 +205,7 @@ func (e *errand) settle(ctx context.Context, panels []panel) error {
 			return ctx.Err()
 		}
 		due = time.Now().Add(pause)
-		said = e.wallet.poll(ctx, panels, open.body)
+		said = e.wallet.poll(ctx, panels, open.body)[0]
 		if end, ok := said.ending(panels); ok {
 			open.State, open.Height = end.State, end.Height
 			err := e.record.add(open)
@@ -240,32 +260,10 @@ func (c *courier) sendIfDue(ctx context.Context) (err error) {
 func (e *errand) awaitRelay(ctx context.Context) error {
 	w, pages := e.wallet, e.record.pages
 	for pause := pollInterval; ; pause = min(2*pause, maxPause) {
-		var unfit []error
-		for i := range w.relays {
-			at := (int(w.first.Load()) + i) % len(w.relays)
-			asking, cancel := context.WithTimeout(ctx, answerWithin+uploadTime)
-			status, err := w.relays[at].Status(asking)
-			cancel()
-			switch lead, url := item.TimeOf(time.Now()).Sub(status.Time), w.relays[at].URL(); {
-			case err != nil:
-				w.complain(ctx, err)
-			case status.Network != w.network:
-				unfit = append(unfit, fmt.Errorf("relay %s is of network %v, and not of %v", url, status.Network, w.network))
-			case status.Role == "builder":
-				unfit = append(unfit, fmt.Errorf("%s is a builder, and only relays take items", url))
-			case !status.Ready:
-				w.complain(ctx, fmt.Errorf("relay %s is not ready: %s", url, status.NotReady))
-			case lead > item.MaxLifetime || e.payment.Lifetime+lead <= w.minLife: // each item would be too old when it is made
-				unfit = append(unfit, fmt.Errorf("this machine's clock is %v off that of relay %s; set it, and try again", lead.Round(time.Second), url))
-			default:
-				w.first.Store(int64(at))
-				return nil
-			}
-		}
-		if err := errors.Join(unfit...); len(unfit) == len(w.relays) {
+		// Otherwise each item would be too old when it is made.
+		fits := func(lead time.Duration) bool { return lead <= item.MaxLifetime && e.payment.Lifetime+lead > w.minLife }
+		if found, err := w.findRelay(ctx, fits); found || err != nil {
 			return err
-		} else if err != nil {
-			w.complain(ctx, err)
 		}
 		waited := wait.For(ctx, pause)
 		if err := e.record.read(); err != nil || e.record.pages > pages {
@@ -275,6 +273,38 @@ func (e *errand) awaitRelay(ctx context.Context) error {
 			return fmt.Errorf("no relay was ready: %w", ctx.Err())
 		}
 	}
+}
+
+// findRelay moves the wallet to a relay that is ready, and whose clock this machine's leads by a time that fits. It fails if no relay could ever be such.
+func (w *Wallet) findRelay(ctx context.Context, fits func(lead time.Duration) bool) (found bool, _ error) {
+	var unfit []error
+	for i := range w.relays {
+		at := (int(w.first.Load()) + i) % len(w.relays)
+		asking, cancel := context.WithTimeout(ctx, answerWithin+uploadTime)
+		status, err := w.relays[at].Status(asking)
+		cancel()
+		switch lead, url := item.TimeOf(time.Now()).Sub(status.Time), w.relays[at].URL(); {
+		case err != nil:
+			w.complain(ctx, err)
+		case status.Network != w.network:
+			unfit = append(unfit, fmt.Errorf("relay %s is of network %v, and not of %v", url, status.Network, w.network))
+		case status.Role == "builder":
+			unfit = append(unfit, fmt.Errorf("%s is a builder, and only relays take items", url))
+		case !status.Ready:
+			w.complain(ctx, fmt.Errorf("relay %s is not ready: %s", url, status.NotReady))
+		case !fits(lead):
+			unfit = append(unfit, fmt.Errorf("this machine's clock is %v off that of relay %s; set it, and try again", lead.Round(time.Second), url))
+		default:
+			w.first.Store(int64(at))
+			return true, nil
+		}
+	}
+	err := errors.Join(unfit...)
+	if err != nil && len(unfit) < len(w.relays) {
+		w.complain(ctx, err)
+		return false, nil
+	}
+	return false, err
 }
 
 func (w *Wallet) complain(ctx context.Context, err error) {

@@ -86,6 +86,12 @@ func folderName(name string) string {
 	return escaped.String()
 }
 
+// fate is that of a payment which is made.
+func (r *record) fate() Fate {
+	evidence := fmt.Sprintf("/v1/batches/%d/items/%v", r.last.Height, r.last.ID)
+	return Fate{ID: r.last.ID, State: StateIncluded, Final: true, Expiry: r.last.body.Expiry(), Height: r.last.Height, Evidence: evidence}
+}
+
 func (r *record) sync(dir string) error {
 	folder, err := os.Open(dir)
 	if err != nil {

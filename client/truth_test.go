@@ -93,7 +93,7 @@ func TestEqualPaymentsAreDifferentItemsOrAnError(t *testing.T) {
 			}
 		}
 		for range 2 {
-			s, _ := w.WithKey(w.key).Prove(item.Item{})
+			s, _ := w.WithSigner(w.key).Prove(item.Item{})
 			ids[s.Body.ID()] = true
 		}
 		if err != nil || len(ids) != 12 || len(bundles) < 2 {

@@ -60,7 +60,7 @@ func Failed(err error) bool { return err != nil && !Invalid(err) }
 // concurrent use, and may take a core for a long time. An error that is about
 // their arguments must wrap one of the verdicts above.
 type System interface {
-	// ProveItem is run by the user, who alone has the signature.
+	// ProveItem is run by the user, who alone has the signature. If that is an order's, the proof must show nothing of it.
 	ProveItem(item.Signed) (Proof, error)
 	// VerifyItem checks an item's proof.
 	VerifyItem(item.ID, Proof) error

@@ -30,7 +30,10 @@ type judge struct {
 
 // newJudge takes a file's attestation, and returns the rest.
 func (v *Verifier) newJudge(file []byte) (_ *judge, rest []byte, _ error) {
-	j := &judge{Verifier: v.commits.Under(v.trust.Roster), of: v}
+	j := &judge{of: v}
+	if v.commits != nil {
+		j.Verifier = v.commits.Under(v.trust.Roster)
+	}
 	encoded, rest, err := batch.CutAttestation(file)
 	if encoded != nil {
 		j.attestation = new(chain.Attestation)
@@ -40,6 +43,9 @@ func (v *Verifier) newJudge(file []byte) (_ *judge, rest []byte, _ error) {
 }
 
 func (j *judge) Verify(head chain.Head, commit []byte) error {
+	if j.Verifier == nil {
+		return j.verifyAttested(head)
+	}
 	if err := j.Verifier.Verify(head, commit); err != nil {
 		return markUnknown(err)
 	}
@@ -78,6 +84,16 @@ func (j *judge) Verify(head chain.Head, commit []byte) error {
 		j.Caveat = fmt.Sprintf("a batch that was replaced has such signatures too, and %v", cmp.Or(unattested, trust.Expired(now())))
 	}
 	return nil
+}
+
+// verifyAttested is for a commit that only another program's engine can read.
+func (j *judge) verifyAttested(head chain.Head) error {
+	if j.attestation == nil {
+		return fmt.Errorf(`%w: its commit is another engine's, and %w; fetch it with the header "Prefer: attestation"`, ErrUnknown, errNoAttestation)
+	}
+	err := cmp.Or(j.attestation.Check(head), j.of.trust.CheckAttestation(*j.attestation, j.of.network))
+	j.Final = err == nil
+	return err
 }
 
 var errNoAttestation = errors.New("the file has no attestation that the batch is witnessed")

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 var (
@@ -41,6 +42,20 @@ var (
 	ErrFormerBuilders = chain.ErrFormerBuilders
 )
 
+// ErrProver means that the prover gave no verdict, so the file may be true or false.
+var ErrProver = errors.New("the prover failed")
+
+// fallible tells a prover's failures from its verdicts.
+type fallible struct{ proof.System }
+
+func (f fallible) Verify(s set.Statement, p proof.Proof) error {
+	err := f.System.Verify(s, p)
+	if proof.Failed(err) {
+		return fmt.Errorf("%w: %w", ErrProver, err)
+	}
+	return err
+}
+
 // A Checkpoint is one node's word on the chain. Its text is in that node's status, and UnmarshalText reads it.
 type Checkpoint = chain.Checkpoint
 
@@ -48,7 +63,8 @@ type Checkpoint = chain.Checkpoint
 type Verifier struct {
 	network item.Network
 	prover  proof.System
-	commits *comet.Verifier // nil if there is no chain
+	chain   bool
+	commits *comet.Verifier // nil if there is no chain, or it has another engine
 	trust   chain.Trust
 	// anchored says that the trust began at a checkpoint, and not at genesis.
 	anchored bool
@@ -56,14 +72,22 @@ type Verifier struct {
 	heads    chain.TrailSource // or nil
 }
 
-// New returns a network's verifier, which knows only of genesis.
+// New returns the verifier of a network that has the stand-in prover. It knows only of genesis.
 func New(g *genesis.Genesis) (*Verifier, error) {
 	prover, err := proof.NewStandIn(g)
 	if err != nil {
 		return nil, err
 	}
-	v := &Verifier{network: g.Network(), prover: prover.Unmetered(), trust: chain.TrustIn(roster.New(g))}
-	if g.BlockInterval() > 0 {
+	return NewWith(prover.Unmetered(), g)
+}
+
+// NewWith is [New] with the network's own prover, of which it calls only Verify. Package client/socket has one in another process.
+//
+// If genesis names an engine, the verifier can't read its commits, and goes by the builders' attestation alone. That
+// needs no checkpoint, since such a network's builders never change.
+func NewWith(prover proof.System, g *genesis.Genesis) (_ *Verifier, err error) {
+	v := &Verifier{network: g.Network(), prover: fallible{prover}, chain: g.BlockInterval() > 0, trust: chain.TrustIn(roster.New(g))}
+	if v.chain && g.Engine == "" {
 		if v.commits, err = comet.NewVerifier(g); err != nil {
 			return nil, err
 		}
@@ -76,8 +100,11 @@ func New(g *genesis.Genesis) (*Verifier, error) {
 //
 // The best checkpoint is one that was taken after the files were: no builder that has left can have had a hand in them then.
 func (v *Verifier) Trusting(c Checkpoint, history func(after uint32) ([][]byte, error)) (_ *Verifier, err error) {
-	if v.commits == nil {
+	if !v.chain {
 		return nil, ErrNoChain
+	}
+	if v.commits == nil {
+		return nil, errors.New("this network has an engine of its own, so its builders never change, and it needs no checkpoint or history")
 	}
 	next := *v
 	next.anchored = v.anchored || c != Checkpoint{}
@@ -109,7 +136,7 @@ type Batch struct {
 // The caller must see that Height is the one that it asked for.
 // With ErrUnknown it still returns the batch, whose proof has been checked.
 func (v *Verifier) Batch(file []byte) (Batch, error) {
-	if v.commits == nil {
+	if !v.chain {
 		return Batch{}, ErrNoChain
 	}
 	j, file, err := v.newJudge(file)
@@ -149,7 +176,7 @@ func (v *Verifier) Sealed(file []byte) (*batch.Batch, error) {
 		return nil, errors.New("it has a commit, so check it as a batch on the chain")
 	}
 	b, _, err := batch.Open(bare, v.network, v.prover, nil)
-	if err == nil && v.commits != nil && b.Height != 0 {
+	if err == nil && v.chain && b.Height != 0 {
 		return nil, ErrNoCommit
 	}
 	return b, err
@@ -165,7 +192,7 @@ type Inclusion struct {
 
 // Inclusion checks evidence that an item was included.
 func (v *Verifier) Inclusion(file []byte, of item.ID) (Inclusion, error) {
-	if v.commits == nil {
+	if !v.chain {
 		return Inclusion{}, ErrNoChain
 	}
 	j, file, err := v.newJudge(file)

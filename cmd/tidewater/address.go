@@ -22,6 +22,13 @@ func (a addresses) Validate() error {
 	return nil
 }
 
+func (a addresses) nodes() (nodes []*client.Node) {
+	for _, url := range a {
+		nodes = append(nodes, client.NewNode(url, nil))
+	}
+	return nodes
+}
+
 // shown is a node's address as it may be printed, which is without a gateway's user and password.
 func shown(address string) string {
 	if strings.Contains(address, "@") {

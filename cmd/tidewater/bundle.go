@@ -20,18 +20,23 @@ import (
 
 // bundle makes an item of each line, and folds their proofs into one.
 func (f *senderFlags) bundle(ctx context.Context, wallet *client.Wallet, fields itemFields, in io.Reader) (client.Bundle, error) {
-	var bundle client.Bundle
+	return interruptibly(ctx, func() (client.Bundle, error) { return f.foldLines(wallet, fields, in) })
+}
+
+// interruptibly leaves work behind if ctx ends, since neither a read of standard input nor a fold can be interrupted.
+func interruptibly[T any](ctx context.Context, work func() (T, error)) (none T, _ error) {
+	var result T
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		bundle, err = f.foldLines(wallet, fields, in)
+		result, err = work()
 		done <- err
 	}()
 	select {
 	case err := <-done:
-		return bundle, err
-	case <-ctx.Done(): // neither a read of standard input nor a fold can be interrupted
-		return client.Bundle{}, ctx.Err()
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
 	}
 }
 

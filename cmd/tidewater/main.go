@@ -38,7 +38,8 @@ type cli struct {
 	Version    versionCmd    `cmd:"" group:"Operating a network" help:"Print the version."`
 
 	// Wallets.
-	Submit submitCmd `cmd:"" group:"Sending items" help:"Sign, prove and submit an item or a bundle, and with --wait follow it. With --until-included, pay exactly once."`
+	Submit submitCmd `cmd:"" group:"Sending items" help:"Sign, prove and submit an item or a bundle, and with --wait follow it. With --until-included or --signed, pay exactly once."`
+	Sign   signCmd   `cmd:"" group:"Sending items" help:"Sign an order offline, which submit --signed pays once within up to 7 days."`
 	Fate   fateCmd   `cmd:"" group:"Sending items" help:"Ask any node what has become of some items."`
 	Prove  proveCmd  `cmd:"" group:"Sending items" help:"Sign and prove items for another program to submit."`
 

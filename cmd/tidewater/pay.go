@@ -1,11 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -21,21 +22,66 @@ const undecidedStatus = 3
 // complaintPause keeps a long halt from filling a log with one error.
 const complaintPause = time.Minute
 
+// payerFlags are for whichever command pays exactly once.
+type payerFlags struct {
+	Records string    `placeholder:"DIR" help:"The folder of the payments' records: the name of the key's or the order's file and .payments, or orders.payments for --serve. Without it, --until-included pays again."`
+	Builder addresses `placeholder:"URL" help:"A builder to ask how an item ended. That is believed from a third of the builders, or over a tenth of the relays."`
+	Trust   addresses `placeholder:"URL" help:"A node whose word alone is believed, such as your own."`
+}
+
+func (f payerFlags) given() bool { return f.Records != "" || len(f.Builder)+len(f.Trust) > 0 }
+
+// equip gives a wallet the nodes to ask, and has it print each failure once in a while.
+func (f payerFlags) equip(wallet *client.Wallet, complaints io.Writer) {
+	wallet.Builders, wallet.Trusted = f.Builder.nodes(), f.Trust.nodes()
+	var mu sync.Mutex
+	told, since := map[string]bool{}, time.Now()
+	wallet.OnFailure = func(err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(since) > complaintPause {
+			told, since = map[string]bool{}, time.Now()
+		}
+		if !told[err.Error()] {
+			told[err.Error()] = true
+			fmt.Fprintln(complaints, err)
+		}
+	}
+}
+
+func withMoreNodes(err error) error {
+	if errors.Is(err, client.ErrTooFewNodes) {
+		return fmt.Errorf("%w; give --trust, --builder or more of --relay", err)
+	}
+	return err
+}
+
 // payFlags are those of submit that make a payment exactly once.
 type payFlags struct {
 	UntilIncluded bool      `help:"Pay exactly once, through any halt or kill: record each item, and sign another only once it has expired. Needs --name and --sender. Exits with 3 if the payment may or may not be made."`
 	Name          string    `help:"The payment's name, such as an invoice's number. A second run with that name pays no second time."`
-	Records       string    `placeholder:"DIR" help:"The folder of the payments' records (the key file's name and .payments). Without it, a second run pays again."`
-	Builder       addresses `placeholder:"URL" help:"A builder to ask how an item ended. That is believed from a third of the builders, or over a tenth of the relays."`
-	Trust         addresses `placeholder:"URL" help:"A node whose word alone is believed, such as your own."`
+	Signed        string    `placeholder:"FILE" help:"Pay once each order that 'tidewater sign' wrote to this file, or - for standard input. It needs no key. Exits with 3 if any may or may not be paid."`
+	UnsentUntil   time.Time `placeholder:"TIME" help:"Your word that nobody had submitted these orders before this time, such as 2027-01-31T09:00:00Z. It is needed once they are older than the nodes' batches. Never move it later."`
+	payerFlags    `embed:""`
 }
 
 // Validate implements kong.Validatable.
 func (c *submitCmd) Validate() error {
+	signed := c.Signed != ""
 	switch {
-	case !c.UntilIncluded && (c.Name != "" || c.Records != "" || len(c.Builder)+len(c.Trust) > 0):
+	case signed && (c.keepsKey() || c.Name != "" || c.Bundle || c.itemFields != itemFields{Lifetime: client.DefaultLifetime}):
+		return errors.New("an order has its own sender, terms and name, so --signed takes no flag that gives those")
+	case c.Signed == "-" && c.Records == "":
+		return errors.New("--signed - needs --records")
+	case signed:
+		return nil
+	case !c.UnsentUntil.IsZero():
+		return errors.New("--unsent-until is for --signed")
+	case !c.UntilIncluded && (c.Name != "" || c.payerFlags.given()):
 		return errors.New("--name, --records, --builder and --trust are for --until-included")
-	case c.UntilIncluded && (c.Name == "" || c.Sender == nil):
+	case c.UntilIncluded && c.Signer != "" && c.Records == "":
+		return errors.New("--until-included with --signer needs --records")
+	case c.UntilIncluded && (c.Name == "" || !c.keepsKey()):
 		return errors.New("--until-included needs --name and --sender, by which a second run knows the payment: say --name invoice-17 --sender sender.key, after `tidewater keygen sender`")
 	case strings.ContainsRune(c.Name, utf8.RuneError): // the flags' parser puts that for any byte that is not UTF-8
 		return errors.New("--name must be UTF-8 text, or two names could be taken for one")
@@ -50,30 +96,14 @@ func (c *submitCmd) pay(ctx context.Context, k *kong.Context, wallet *client.Wal
 	if err != nil {
 		return err
 	}
-	for _, url := range c.Builder {
-		wallet.Builders = append(wallet.Builders, client.NewNode(url, nil))
-	}
-	for _, url := range c.Trust {
-		wallet.Trusted = append(wallet.Trusted, client.NewNode(url, nil))
-	}
-	told, since := map[string]bool{}, time.Now()
-	wallet.OnFailure = func(err error) {
-		if time.Since(since) > complaintPause {
-			told, since = map[string]bool{}, time.Now()
-		}
-		if !told[err.Error()] {
-			told[err.Error()] = true
-			fmt.Fprintln(k.Stderr, err)
-		}
+	if c.Records == "" {
+		c.Records = *c.Sender + ".payments"
 	}
 	fate, err := wallet.Pay(ctx, client.Payment{
-		Records: cmp.Or(c.Records, *c.Sender+".payments"), Name: c.Name, Item: it, ZeroNonce: c.Nonce.stated, Lifetime: c.Lifetime,
+		Records: c.Records, Name: c.Name, Item: it, ZeroNonce: c.Nonce.stated, Lifetime: c.Lifetime,
 		OnItem: func(body item.Body) { announce(k.Stdout, body) },
 	})
-	if errors.Is(err, client.ErrTooFewNodes) {
-		err = fmt.Errorf("%w; give --trust, --builder or more of --relay", err)
-	}
-	if errors.Is(err, client.ErrUndecided) {
+	if err = withMoreNodes(err); errors.Is(err, client.ErrUndecided) {
 		return exitError{fmt.Errorf("%w\nrun this again with the same --name, and don't pay in any other way", err), undecidedStatus}
 	}
 	if err == nil {

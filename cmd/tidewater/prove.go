@@ -3,8 +3,8 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -24,15 +24,14 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // senderFlags say who sends, on which network.
 type senderFlags struct {
-	Genesis string  `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
-	Sender  *string `placeholder:"FILE" help:"The sender's key file, from keygen sender. Without one, a new key is used and forgotten."`
+	Genesis    string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	keyFlags   `embed:""`
+	proverFlag `embed:""`
 
-	seed     genesis.Key
 	given    map[item.Time]dated // in the last lifetime
 	lastTurn time.Time
 }
@@ -42,14 +41,15 @@ func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.Sender == nil {
-		rand.Read(f.seed[:])
-	} else if *f.Sender == "" {
-		return nil, exitError{errors.New("--sender is empty: name a key file, or leave it out to sign with a new key"), usageStatus}
-	} else if f.seed, err = genesis.LoadKey(*f.Sender); err != nil {
+	prover, err := f.prover(g)
+	if err != nil {
 		return nil, err
 	}
-	return client.NewWallet(g, item.NewKey(f.seed), relays...)
+	signer, err := f.signer()
+	if err != nil {
+		return nil, err
+	}
+	return client.NewWalletWith(prover, g, signer, relays...), nil
 }
 
 // wide is a number that JSON may give as a string, which is how JavaScript keeps all 64 bits.
@@ -75,25 +75,30 @@ func (n *nonce) UnmarshalJSON(text []byte) error {
 	return n.value.UnmarshalJSON(text)
 }
 
-// itemFields describe an item, as flags or as a line of JSON.
+// termFields describe a payment, as flags or as a line of JSON.
+type termFields struct {
+	Blob    bool      `json:"blob" help:"Make a blob root, not a transaction."`
+	Target  item.Hash `json:"target" placeholder:"HEX" help:"The recipient, or the blob's root: 64 hexadecimal digits."`
+	Amount  wide      `json:"amount" placeholder:"N" help:"What the transaction pays, or the blob's length."`
+	Fee     wide      `json:"fee" placeholder:"N" help:"What the sender offers for inclusion."`
+	Nonce   nonce     `json:"nonce" placeholder:"N" help:"The sender's counter. If it is left out it is random, and rises from line to line."`
+	Payload string    `json:"payload" placeholder:"HEX" help:"Up to 405 bytes, in hexadecimal."`
+}
+
+// itemFields describe one item of a payment.
 type itemFields struct {
-	Blob     bool          `json:"blob" help:"Make a blob root, not a transaction."`
-	Target   item.Hash     `json:"target" placeholder:"HEX" help:"The recipient, or the blob's root: 64 hexadecimal digits."`
-	Amount   wide          `json:"amount" placeholder:"N" help:"What the transaction pays, or the blob's length."`
-	Fee      wide          `json:"fee" placeholder:"N" help:"What the sender offers for inclusion."`
-	Nonce    nonce         `json:"nonce" placeholder:"N" help:"The sender's counter. If it is left out it is random, and rises from line to line."`
-	Payload  string        `json:"payload" placeholder:"HEX" help:"Up to 405 bytes, in hexadecimal."`
-	Lifetime time.Duration `json:"-" default:"${lifetime}" help:"How long from now the item expires (${default}). Relays take 3s to 120s by their own clocks; with blocks over 3s apart, 3s more than that at least."`
-	Expiry   item.Time     `json:"expiry_ms" kong:"-"`
+	termFields `embed:""`
+	Lifetime   time.Duration `json:"-" default:"${lifetime}" help:"How long from now the item expires (${default}). Relays take 3s to 120s by their own clocks; with blocks over 3s apart, 3s more than that at least."`
+	Expiry     item.Time     `json:"expiry_ms" kong:"-"`
 }
 
 // item has the nonce 0 if none is stated.
-func (f itemFields) item() (item.Item, error) {
+func (f termFields) item() (item.Item, error) {
 	payload, err := text.Hex(f.Payload)
 	if err != nil {
 		return item.Item{}, fmt.Errorf("payload: %w", err)
 	}
-	it := item.Item{Target: f.Target, Amount: uint64(f.Amount), Fee: uint64(f.Fee), Nonce: uint64(f.Nonce.value), Payload: payload, Expiry: f.Expiry}
+	it := item.Item{Target: f.Target, Amount: uint64(f.Amount), Fee: uint64(f.Fee), Nonce: uint64(f.Nonce.value), Payload: payload}
 	if f.Blob {
 		it.Kind = item.BlobRoot
 	}
@@ -105,7 +110,7 @@ func (f itemFields) prove(w *client.Wallet) (client.Submission, error) {
 	if err != nil {
 		return client.Submission{}, err
 	}
-	if !f.Nonce.stated {
+	if it.Expiry = f.Expiry; !f.Nonce.stated {
 		it.Nonce = client.NewNonce()
 	}
 	return w.ProveFor(f.Lifetime, it)
@@ -114,10 +119,12 @@ func (f itemFields) prove(w *client.Wallet) (client.Submission, error) {
 type proveCmd struct {
 	senderFlags `embed:""`
 	itemFields  `embed:""`
-	Stdin       bool     `help:"Make one item for each line of JSON on standard input." xor:"mode"`
-	Bundle      bool     `help:"Make those items into one bundle, under one proof." xor:"mode"`
-	Serve       string   `placeholder:"HOST:PORT" help:"Instead, prove the items that wallets have signed themselves, over HTTP." xor:"mode"`
-	AllowOrigin []string `placeholder:"ORIGIN" help:"With --serve, let the pages of these origins call it, or * for all."`
+	Stdin       bool      `help:"Make one item for each line of JSON on standard input." xor:"mode"`
+	Bundle      bool      `help:"Make those items into one bundle, under one proof." xor:"mode"`
+	Serve       string    `placeholder:"HOST:PORT" help:"Instead, prove the items that wallets have signed themselves, over HTTP." xor:"mode"`
+	AllowOrigin []string  `placeholder:"ORIGIN" help:"With --serve, let the pages of these origins call it, or * for all."`
+	Relay       addresses `placeholder:"URL" help:"With --serve, also submit items and pay orders, through this relay. Give several to fail over between them."`
+	payerFlags  `embed:""`
 }
 
 // Help implements kong.HelpProvider.
@@ -132,12 +139,24 @@ With --stdin, each line is answered at once with one such body. To split them, r
 
 With --bundle it reads such lines to their end, up to 1000, and writes the body of POST /v1/bundles?items=LINES. It skips blank lines. If any line is bad, or two make the same item, it writes nothing.
 
-With --serve it holds no key. POST /prove takes an item, its sender's ML-DSA-44 public key and its signature, joined, and answers with the body of POST /v1/items. POST /bundle takes several such, joined, and answers with the body of POST /v1/bundles.`
+With --serve it holds no key. POST /prove takes an item, its sender's ML-DSA-44 public key and its signature, joined, and answers with the body of POST /v1/items. POST /bundle takes several such, joined, and answers with the body of POST /v1/bundles. For another scheme, add ?key_bytes=N&signature_bytes=N.
+
+With --relay too, the proof never goes back to the wallet. POST /submit takes what /prove does, and answers as a relay. POST /pay?start_ms=N takes an order, and pays it once. docs/paying.md has both.`
+}
+
+func (c *proveCmd) Validate() error {
+	switch {
+	case c.Serve == "" && len(c.Relay) > 0:
+		return errors.New("--relay is for --serve; to send an item, use `tidewater submit`")
+	case len(c.Relay) == 0 && c.payerFlags.given():
+		return errors.New("--records, --builder and --trust are for --serve with --relay")
+	}
+	return nil
 }
 
 func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	if c.Serve != "" {
-		return c.serve(ctx, k.Stdout)
+		return c.serve(ctx, k)
 	}
 	defer c.finishTurns()
 	wallet, err := c.wallet()
@@ -171,21 +190,22 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 }
 
-func (c *proveCmd) serve(ctx context.Context, out io.Writer) error {
-	g, err := genesis.Load(c.Genesis)
+func (c *proveCmd) serve(ctx context.Context, k *kong.Context) error {
+	wallet, err := c.wallet(c.Relay.nodes()...)
 	if err != nil {
 		return err
 	}
-	prover, err := proof.NewStandIn(g)
-	if err != nil {
-		return err
+	service := api.ProofService{Wallet: wallet, Origins: c.AllowOrigin}
+	if len(c.Relay) > 0 {
+		c.equip(wallet, k.Stderr)
+		service.Records = cmp.Or(c.Records, "orders.payments")
 	}
 	listener, err := net.Listen("tcp", c.Serve)
 	if err != nil {
 		return fmt.Errorf("--serve: %w", err)
 	}
-	fmt.Fprintf(out, "Proving at http://%s\n", listener.Addr())
-	return api.ServeProofs(ctx, listener, prover, c.AllowOrigin)
+	fmt.Fprintf(k.Stdout, "Proving at http://%s\n", listener.Addr())
+	return service.Serve(ctx, listener)
 }
 
 // proveLines answers every line, so that a program that waits for each answer stays in step.
@@ -248,24 +268,29 @@ func checkFields(line []byte) error {
 	return nil
 }
 
+// decodeLine leaves alone the fields that a line does not have.
+func decodeLine(line []byte, fields any) error {
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(fields); err != nil {
+		return fmt.Errorf("want one JSON object: %w", err)
+	}
+	if rest := bytes.TrimSpace(line[decoder.InputOffset():]); len(rest) > 0 {
+		return fmt.Errorf("want one JSON object, but %.20q follows it", rest)
+	}
+	return checkFields(line)
+}
+
 // proveLine makes the item that a line of JSON describes. The fields fill in what it leaves out.
 func (f *senderFlags) proveLine(wallet *client.Wallet, fields itemFields, line []byte) (client.Submission, error) {
 	request := struct {
 		itemFields
 		Seed *item.Hash `json:"seed"`
 	}{itemFields: fields}
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&request); err != nil {
-		return client.Submission{}, fmt.Errorf("want one JSON object: %w", err)
-	}
-	if rest := bytes.TrimSpace(line[decoder.InputOffset():]); len(rest) > 0 {
-		return client.Submission{}, fmt.Errorf("want one JSON object, but %.20q follows it", rest)
-	}
-	if err := checkFields(line); err != nil {
+	if err := decodeLine(line, &request); err != nil {
 		return client.Submission{}, err
 	}
-	if request.Seed != nil && genesis.Key(*request.Seed) != f.seed { // another sender's, so the key file has no turn for it
+	if request.Seed != nil && (f.Signer != "" || genesis.Key(*request.Seed) != f.seed) { // another sender's, so the key file has no turn for it
 		return request.prove(wallet.WithKey(item.NewKey(*request.Seed)))
 	}
 	return f.proveInTurn(wallet, request.itemFields)

@@ -56,6 +56,7 @@ func (proverServeCmd) Run(ctx context.Context, c *proverCmd) error {
 type proverCheckCmd struct {
 	First  string `arg:"" type:"existingfile" help:"A relay's secret key."`
 	Second string `arg:"" type:"existingfile" help:"That of another relay in its shard."`
+	Signer string `placeholder:"COMMAND" help:"A program that signs as some sender, if the prover's senders are not ML-DSA-44."`
 }
 
 func (proverCheckCmd) Help() string {
@@ -77,7 +78,11 @@ func (k *proverCheckCmd) Run(out *kong.Context, c *proverCmd) error {
 		return exitError{err, usageStatus}
 	}
 	defer client.Close()
-	outcomes, err := relation.Check(client, g, [2]genesis.Key{first, second})
+	sender, err := (&keyFlags{Signer: k.Signer}).signer()
+	if err != nil {
+		return exitError{err, usageStatus}
+	}
+	outcomes, err := relation.CheckAs(sender, client, g, [2]genesis.Key{first, second})
 	if err != nil {
 		return exitError{err, usageStatus}
 	}

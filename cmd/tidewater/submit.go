@@ -20,14 +20,14 @@ type submitCmd struct {
 	Ack         client.Ack     `default:"replicated" enum:"replicated,logged" help:"Succeed once the item is replicated, and so outlives any one disk, or as soon as the relay has logged it."`
 	Wait        bool           `help:"Follow the item until it is included or expires."`
 	Bundle      bool           `help:"Make an item of each line of JSON on standard input, as prove --stdin does, and submit them all under one proof."`
-	Timeout     *time.Duration `placeholder:"DURATION" help:"Give up after this long (150s, which outlasts any item; with --until-included, never)."`
+	Timeout     *time.Duration `placeholder:"DURATION" help:"Give up after this long (150s, which outlasts any item; with --until-included or --signed, never)."`
 	UploadTime  time.Duration  `placeholder:"DURATION" help:"How long one upload may take on a slow line, before another relay is tried (3s, and 10s once a try has run out of time)."`
 	itemFields  `embed:""`
 	payFlags    `embed:""`
 }
 
 func (c *submitCmd) Run(ctx context.Context, k *kong.Context) error {
-	if c.Timeout == nil && c.UntilIncluded {
+	if c.Timeout == nil && (c.UntilIncluded || c.Signed != "") {
 		return c.submit(ctx, k)
 	}
 	timeout := *cmp.Or(c.Timeout, new(150*time.Second))
@@ -52,7 +52,12 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	}
 	wallet.UploadTime = c.UploadTime
 	wallet.OnFailure = func(err error) { fmt.Fprintln(k.Stderr, err) }
+	if c.Signed != "" {
+		c.equip(wallet, k.Stderr)
+		return c.payOrders(ctx, k, wallet)
+	}
 	if c.UntilIncluded {
+		c.equip(wallet, k.Stderr)
 		return c.pay(ctx, k, wallet)
 	}
 	if c.Bundle {

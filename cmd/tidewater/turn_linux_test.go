@@ -17,7 +17,7 @@ import (
 
 // lineReader stands for one run of prove --stdin.
 func lineReader() func(line string) (item.Body, error) {
-	f := senderFlags{Genesis: "genesis.json", Sender: new("sender.key")}
+	f := senderFlags{Genesis: "genesis.json", keyFlags: keyFlags{Sender: new("sender.key")}}
 	wallet := fixture.Must(f.wallet())
 	return func(line string) (item.Body, error) {
 		s, err := f.proveLine(wallet, itemFields{Lifetime: time.Minute}, []byte(line))

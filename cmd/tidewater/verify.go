@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 type verifyCmd struct {
@@ -39,6 +40,7 @@ type verifyCmd struct {
 	HeadsFrom  string `placeholder:"URL" help:"A builder's API address, for a file from before the checkpoint. It supplies the heads that link the two, and need not be trusted."`
 	List       bool   `help:"Print only a batch's IDs, one to a line, in its order. What it says of them goes to standard error."`
 	checkpointFlag
+	proverFlag
 }
 
 // unknownStatus is the exit status for a file that may be true or false.
@@ -64,7 +66,14 @@ func (c *verifyCmd) Validate() error {
 }
 
 func (c *verifyCmd) verifier(g *genesis.Genesis) (*verify.Verifier, error) {
-	verifier, err := verify.New(g)
+	prover, err := c.prover(g)
+	if err != nil {
+		return nil, err
+	}
+	if standIn, ok := prover.(*proof.StandIn); ok {
+		prover = standIn.Unmetered()
+	}
+	verifier, err := verify.NewWith(prover, g)
 	if err != nil || c.Roster == "" && c.Checkpoint == (verify.Checkpoint{}) {
 		return verifier, err
 	}
@@ -126,6 +135,9 @@ func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
 		return exitError{fmt.Errorf("%s is from a node's folder, where a batch is kept without its commit, so it may be true or false: get the batch from a builder's /v1/batches/HEIGHT", c.File.Name()), unknownStatus}
 	}
 	found, err := c.check(verifier, file, c.ProofOnly || g.BlockInterval() == 0)
+	if errors.Is(err, verify.ErrProver) {
+		return exitError{fmt.Errorf("%s may be true or false: %w", c.File.Name(), err), unknownStatus}
+	}
 	if errors.Is(err, verify.ErrUnknown) {
 		fmt.Fprint(words, found.words)
 		return exitError{fmt.Errorf("%s is %w", c.File.Name(), withRemedy(err)), unknownStatus}

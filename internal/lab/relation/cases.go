@@ -79,7 +79,7 @@ func flipped(b []byte, at int) []byte {
 }
 
 func falsehoods() []trial {
-	all := slices.Clone(misuses)
+	all := slices.Concat(misuses, abusedOrders)
 	for _, forgery := range forgeries {
 		all = append(all, trial{"a fold with " + forgery.name, func(w *world) error {
 			f := w.ticked(w.own(0, w.fresh))
@@ -93,15 +93,19 @@ func falsehoods() []trial {
 // misuses are of items, bundles and finished proofs.
 var misuses = []trial{
 	{"an item with another's signature", func(w *world) error {
-		signed := w.sender.Sign(w.body(1))
+		signed := w.sign(w.body(1))
 		signed.Body = w.body(2)
 		return errorOf(w.ProveItem(signed))
 	}},
-	{"an item signed by one who is not its sender", func(w *world) error { return errorOf(w.ProveItem(item.NewKey([32]byte{2}).Sign(w.body(1)))) }},
+	{"an item signed by one who is not its sender", func(w *world) error {
+		anothers := w.body(1).Decode()
+		anothers.Sender[0]++
+		return errorOf(w.ProveItem(w.sign(must(anothers.Encode()))))
+	}},
 	{"an item for another network", func(w *world) error {
 		foreign := w.body(1).Decode()
 		foreign.Network[0]++
-		return errorOf(w.ProveItem(w.sender.Sign(must(foreign.Encode()))))
+		return errorOf(w.ProveItem(w.sign(must(foreign.Encode()))))
 	}},
 	{"one item's proof for another", func(w *world) error { return w.VerifyItem(w.body(2).ID(), w.part(w.body(1)).Proof) }},
 	{"a set's proof for an item", func(w *world) error { return w.VerifyItem(w.ours.Statement().Root, w.ours.Proof) }},

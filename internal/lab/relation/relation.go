@@ -33,7 +33,12 @@ type trial struct {
 
 // Check runs every case. The keys are of two relays in one shard, for whom it signs segments of a tick long past.
 func Check(system proof.System, g *genesis.Genesis, keys [2]genesis.Key) (iter.Seq[Outcome], error) {
-	w, err := newWorld(system, g, keys)
+	return CheckAs(item.NewKey([32]byte{1}), system, g, keys)
+}
+
+// CheckAs is Check with a sender of any scheme.
+func CheckAs(sender item.Signer, system proof.System, g *genesis.Genesis, keys [2]genesis.Key) (iter.Seq[Outcome], error) {
+	w, err := newWorld(sender, system, g, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -48,6 +53,7 @@ func Check(system proof.System, g *genesis.Genesis, keys [2]genesis.Key) (iter.S
 				return
 			}
 		}
+		yield(w.try("proves "+ordersItems.name, ordersItems, false)) // last, since only wallets that pay orders need it
 	}, nil
 }
 
@@ -76,7 +82,7 @@ type world struct {
 	proof.System
 	g       *genesis.Genesis
 	network item.Network
-	sender  *item.Key
+	sender  item.Signer
 	relays  [2]relay
 	err     error // the first in preparing a case
 
@@ -90,8 +96,8 @@ type relay struct {
 	sign proof.Signer
 }
 
-func newWorld(system proof.System, g *genesis.Genesis, keys [2]genesis.Key) (*world, error) {
-	w := &world{System: system, g: g, network: g.Network(), sender: item.NewKey([32]byte{1}), parts: map[item.ID]proof.Part{}}
+func newWorld(sender item.Signer, system proof.System, g *genesis.Genesis, keys [2]genesis.Key) (*world, error) {
+	w := &world{System: system, g: g, network: g.Network(), sender: sender, parts: map[item.ID]proof.Part{}}
 	for i, key := range keys {
 		n, listed := g.Find(key.Signer().Public().Hash())
 		if !listed || !g.IsRelay(n) {
@@ -149,9 +155,15 @@ func (w *world) prepared(err error) {
 	}
 }
 
+func (w *world) sign(body item.Body) item.Signed {
+	signed, err := item.Sign(w.sender, body)
+	w.prepared(err)
+	return signed
+}
+
 func (w *world) part(body item.Body) proof.Part {
 	if _, proven := w.parts[body.ID()]; !proven {
-		p, err := w.ProveItem(w.sender.Sign(body))
+		p, err := w.ProveItem(w.sign(body))
 		w.prepared(err)
 		w.parts[body.ID()] = proof.Part{IDs: []item.ID{body.ID()}, Proof: p}
 	}

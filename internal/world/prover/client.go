@@ -128,11 +128,9 @@ func (c *Client) Verify(s set.Statement, p proof.Proof) error {
 
 // ProveItem implements proof.System.
 func (c *Client) ProveItem(s item.Signed) (proof.Proof, error) {
-	request := &pb.ProveItemRequest{Network: c.network[:], Body: s.Body, Signature: s.Signature}
-	if s.Key != nil {
-		request.PublicKey = s.Key.Bytes()
-	}
-	return prove(c, c.remote.ProveItem, request)
+	return prove(c, c.remote.ProveItem, &pb.ProveItemRequest{
+		Network: c.network[:], Body: s.Body, PublicKey: s.Key, Signature: s.Signature, Start: int64(s.Term.Start), Deadline: int64(s.Term.Deadline),
+	})
 }
 
 // Bundle implements proof.System.

@@ -11,7 +11,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -112,11 +111,8 @@ func (s *server) Verify(_ context.Context, r *pb.VerifyRequest) (*pb.Answer, err
 }
 
 func (s *server) ProveItem(_ context.Context, r *pb.ProveItemRequest) (*pb.Answer, error) {
-	signed := item.Signed{Body: r.Body, Signature: r.Signature}
-	if key := new(mldsa44.PublicKey); key.UnmarshalBinary(r.PublicKey) == nil {
-		signed.Key = key
-	}
-	return answer(s.system.ProveItem(signed))
+	term := item.Term{Start: item.Time(r.Start), Deadline: item.Time(r.Deadline)}
+	return answer(s.system.ProveItem(item.Signed{Body: r.Body, Key: r.PublicKey, Signature: r.Signature, Term: term}))
 }
 
 func (s *server) Bundle(_ context.Context, r *pb.BundleRequest) (*pb.Answer, error) {

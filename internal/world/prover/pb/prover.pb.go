@@ -344,9 +344,12 @@ type ProveItemRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Network []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
 	Body    []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
-	// ML-DSA-44.
-	PublicKey     []byte `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// In your scheme for senders. The stand-in's is ML-DSA-44.
+	PublicKey []byte `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Both are 0, unless the signature is of an order with this term. It is then a secret: log and keep nothing of it, and let the proof show nothing of it.
+	Start         int64 `protobuf:"varint,5,opt,name=start,proto3" json:"start,omitempty"`
+	Deadline      int64 `protobuf:"varint,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +410,20 @@ func (x *ProveItemRequest) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *ProveItemRequest) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *ProveItemRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
 }
 
 type BundleRequest struct {
@@ -1114,13 +1131,15 @@ const file_prover_proto_rawDesc = "" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x16\n" +
 	"\x06cutoff\x18\x03 \x01(\x03R\x06cutoff\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"}\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xaf\x01\n" +
 	"\x10ProveItemRequest\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"Z\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x14\n" +
+	"\x05start\x18\x05 \x01(\x03R\x05start\x12\x1a\n" +
+	"\bdeadline\x18\x06 \x01(\x03R\bdeadline\"Z\n" +
 	"\rBundleRequest\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.tidewater.prover.v1.PartR\x05parts\"c\n" +

@@ -1,0 +1,232 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// maxOrderLine holds an order with the largest key and signature that the proving service takes.
+const maxOrderLine = 256 << 10
+
+type signCmd struct {
+	Genesis    string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	keyFlags   `embed:""`
+	termFields `embed:""`
+	Deadline   time.Duration `required:"" placeholder:"DURATION" help:"How long from its start the order can be paid: up to 168h."`
+	Start      time.Time     `placeholder:"TIME" help:"When it starts, such as 2027-01-31T09:00:00Z (now, by this machine's clock)."`
+	Stdin      bool          `help:"Sign one order for each line of JSON on standard input, as prove --stdin reads them."`
+	Out        string        `placeholder:"FILE" help:"Write a new file that only you can read, in place of standard output."`
+}
+
+// Help implements kong.HelpProvider.
+func (*signCmd) Help() string {
+	return `It needs no network and no prover. Carry the order to another machine, and pay it there:
+
+    tidewater sign --sender sender.key --target HEX --amount 250 --deadline 72h --out rent.order
+    tidewater submit --relay URL --signed rent.order
+
+Keep the order secret until its deadline. This wallet pays it once, but a thief could pay it every 100 s.`
+}
+
+func (c *signCmd) Validate() error {
+	switch {
+	case c.Deadline < item.OrderStep || c.Deadline > item.MaxTerm:
+		return fmt.Errorf("--deadline: want %v to 168h, which is 7 days", item.OrderStep)
+	case !c.keepsKey():
+		return errors.New("an order needs --sender or --signer")
+	}
+	return nil
+}
+
+func (c *signCmd) Run(ctx context.Context, k *kong.Context) error {
+	g, err := genesis.Load(c.Genesis)
+	if err != nil {
+		return err
+	}
+	signer, err := c.signer()
+	if err != nil {
+		return err
+	}
+	start := item.TimeOf(cmp.Or(c.Start, time.Now()))
+	term := item.Term{Start: start, Deadline: start.Add(c.Deadline)}
+	payments, err := interruptibly(ctx, c.payments)
+	if err != nil {
+		return err
+	}
+	orders, err := interruptibly(ctx, func() ([]item.Order, error) { return signAll(g.Network(), signer, payments, term) })
+	if err := cmp.Or(err, checkDistinctOrders(orders)); err != nil {
+		return err
+	}
+	var file bytes.Buffer
+	for _, o := range orders {
+		_ = json.NewEncoder(&file).Encode(o) // it has been checked
+	}
+	if c.Out == "" {
+		_, err = file.WriteTo(k.Stdout)
+	} else {
+		err = text.OnDisk().Create(c.Out, file.Bytes(), 0o600)
+	}
+	if err == nil {
+		fmt.Fprintf(k.Stderr, "Signed %d from %v, to be paid between %s and %s.\n", len(orders), signer.Sender(), utc(term.Start), utc(term.Deadline))
+	}
+	return err
+}
+
+func (c *signCmd) payments() (all []item.Item, _ error) {
+	add := func(f termFields) error {
+		it, err := f.item()
+		if !f.Nonce.stated {
+			it.Nonce = client.NewNonce()
+		}
+		all = append(all, it)
+		return err
+	}
+	if !c.Stdin {
+		err := add(c.termFields)
+		return all, err
+	}
+	err := eachLine(text.Reader(os.Stdin), func(line []byte) error {
+		fields := c.termFields
+		if err := decodeLine(line, &fields); err != nil {
+			return err
+		}
+		return add(fields)
+	})
+	return all, err
+}
+
+func signAll(network item.Network, signer item.Signer, payments []item.Item, term item.Term) ([]item.Order, error) {
+	orders := make([]item.Order, len(payments))
+	var signing errgroup.Group
+	signing.SetLimit(runtime.GOMAXPROCS(0))
+	for i, it := range payments {
+		signing.Go(func() (err error) {
+			if orders[i], err = client.SignOrder(network, signer, it, term); err != nil {
+				return fmt.Errorf("order %d: %w", i+1, err)
+			}
+			return nil
+		})
+	}
+	if err := signing.Wait(); err != nil {
+		return nil, err
+	}
+	return orders, nil
+}
+
+// eachLine passes over blank lines, and fails if there is no other.
+func eachLine(in io.Reader, take func([]byte) error) error {
+	lines, n, empty := bufio.NewScanner(in), 1, true
+	for lines.Buffer(nil, maxOrderLine); lines.Scan(); n++ {
+		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+			continue
+		}
+		if err := take(lines.Bytes()); err != nil {
+			return fmt.Errorf("line %d: %w", n, err)
+		}
+		empty = false
+	}
+	if err := lines.Err(); err != nil {
+		return fmt.Errorf("line %d: %w", n, err)
+	} else if empty {
+		return errors.New("the input has no lines")
+	}
+	return nil
+}
+
+func checkDistinctOrders(orders []item.Order) error {
+	places := map[item.Hash]int{}
+	for i, o := range orders {
+		if first := places[o.ID()]; first != 0 {
+			return fmt.Errorf("orders %d and %d are the same order, which would be paid once; give each its own nonce", first, i+1)
+		}
+		places[o.ID()] = i + 1
+	}
+	return nil
+}
+
+func readOrders(path string) (orders []item.Order, err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return nil, err
+		}
+		defer file.Close()
+	}
+	err = eachLine(text.Reader(file), func(line []byte) error {
+		orders = append(orders, item.Order{})
+		return orders[len(orders)-1].UnmarshalJSON(line)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return orders, checkDistinctOrders(orders)
+}
+
+// payOrders prints a line of JSON for each order as it ends.
+func (c *submitCmd) payOrders(ctx context.Context, k *kong.Context, wallet *client.Wallet) error {
+	orders, err := interruptibly(ctx, func() ([]item.Order, error) { return readOrders(c.Signed) })
+	if err != nil {
+		return fmt.Errorf("--signed: %w", err)
+	}
+	var mu sync.Mutex
+	var paying errgroup.Group
+	paying.SetLimit(client.MaxOrders)
+	failures := make([]error, len(orders))
+	for i := range orders {
+		paying.Go(func() error {
+			fate, err := wallet.Pay(ctx, client.Payment{Records: cmp.Or(c.Records, c.Signed+".payments"), Order: &orders[i], UnsentUntil: c.UnsentUntil})
+			mu.Lock()
+			defer mu.Unlock()
+			failures[i] = err
+			return json.NewEncoder(k.Stdout).Encode(client.OutcomeOf(orders[i].ID(), fate, err))
+		})
+	}
+	if err := paying.Wait(); err != nil {
+		return exitError{err, undecidedStatus}
+	}
+	return sumUp(failures)
+}
+
+// sumUp gives the gravest of the orders' errors, with what to do about it.
+func sumUp(failures []error) error {
+	var gravest error
+	unpaid := 0
+	for _, err := range failures {
+		if err == nil {
+			continue
+		}
+		if unpaid++; gravest == nil || errors.Is(err, client.ErrUndecided) && !errors.Is(gravest, client.ErrUndecided) {
+			gravest = err
+		}
+	}
+	if gravest == nil {
+		return nil
+	}
+	err := fmt.Errorf("%d of %d orders are paid: %w", len(failures)-unpaid, len(failures), withMoreNodes(gravest))
+	switch {
+	case errors.Is(err, client.ErrUnvouched):
+		now := time.Now().UTC().Format(time.RFC3339)
+		return exitError{fmt.Errorf("%w\nif you know that nobody has ever submitted it, add --unsent-until %s, and keep that same time for any later run", err, now), undecidedStatus}
+	case errors.Is(err, client.ErrUndecided):
+		return exitError{fmt.Errorf("%w\nrun this again, and don't pay in any other way", err), undecidedStatus}
+	}
+	return err
+}
