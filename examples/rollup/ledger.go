@@ -32,10 +32,17 @@ type ledger struct {
 	height   uint64
 	time     item.Time
 	balances map[item.Hash]uint64
+	used     map[payment]bool // a set, since nonces may be random. It only grows
+}
+
+// A payment is executed once, whichever of its items come.
+type payment struct {
+	sender item.Hash
+	nonce  uint64
 }
 
 func newLedger(bank item.Hash, own, builder *client.Node) *ledger {
-	return &ledger{bank: bank, own: own, builder: builder, balances: map[item.Hash]uint64{bank: supply}}
+	return &ledger{bank: bank, own: own, builder: builder, balances: map[item.Hash]uint64{bank: supply}, used: map[payment]bool{}}
 }
 
 // objection says why an item can't be executed now, or returns "".
@@ -43,6 +50,8 @@ func (l *ledger) objection(it item.Item) string {
 	switch has := l.balances[it.Sender]; {
 	case it.Kind != item.Transaction:
 		return "this chain carries only payments"
+	case l.used[payment{it.Sender, it.Nonce}]:
+		return fmt.Sprintf("the sender has used nonce %d", it.Nonce)
 	case it.Amount > has || it.Fee > has-it.Amount:
 		return fmt.Sprintf("the sender has %d, and can't pay %d and a fee of %d", has, it.Amount, it.Fee)
 	}
@@ -115,7 +124,7 @@ func (l *ledger) Order(_ context.Context, draft *batch.Batch) (batch.Order, erro
 	return order, nil
 }
 
-// execute checks each item again: its sender may have spent the money since, or its relay may not have asked.
+// execute checks each item again: its sender may have spent the money or the nonce since, or its relay may not have asked.
 func (l *ledger) execute(b *batch.Batch) {
 	ordered := b.Ordered()
 	l.mu.Lock()
@@ -124,6 +133,7 @@ func (l *ledger) execute(b *batch.Batch) {
 		if it := e.Body.Decode(); l.objection(it) == "" {
 			l.balances[it.Sender] -= it.Amount + it.Fee // the fee is burnt
 			l.balances[it.Target] += it.Amount
+			l.used[payment{it.Sender, it.Nonce}] = true
 		}
 	}
 	l.height, l.time = b.Height, b.Time

@@ -102,3 +102,22 @@ func declinesOnlyAtTwo(t *testing.T, l *ledger) {
 		}
 	}
 }
+
+func TestANonceIsExecutedOnceAndThenDeclined(t *testing.T) {
+	bank, shop := item.Hash{1}, item.Hash{2}
+	l := newLedger(bank, nodeAt(t, 1), nodeAt(t, 1))
+	paying := func(from, to item.Hash, nonce uint64, expiry item.Time) batch.Entry {
+		body := must(item.Item{Kind: item.Transaction, Sender: from, Target: to, Amount: 10, Nonce: nonce, Expiry: expiry}.Encode())
+		return batch.Entry{ID: body.ID(), Body: body}
+	}
+	entries := []batch.Entry{paying(bank, shop, 77, 1), paying(bank, shop, 77, 2), paying(bank, shop, 5, 1)}
+	l.execute(&batch.Batch{Height: 1, Time: item.TimeOf(time.Now()), Parts: []batch.Part{{Entries: entries}}})
+	if l.balances[shop] != 20 {
+		t.Errorf("three items with two nonces paid %d", l.balances[shop])
+	}
+	for want, e := range map[string]batch.Entry{"the sender has used nonce 77": paying(bank, shop, 77, 3), "": paying(shop, bank, 77, 3)} {
+		if reason, err := l.Check(t.Context(), e.Body); reason != want || err != nil {
+			t.Errorf("it says %q and %v, want %q", reason, err, want)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/client/socket"
 	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/embed"
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -27,6 +28,8 @@ var (
 	api                      = flag.String("api", "127.0.0.1:7400", "the `address` for Tidewater's API")
 	balances                 = flag.String("balances", "127.0.0.1:0", "the `address` at which to tell balances")
 	source                   = flag.String("batches", "", "the `URL` of a builder's API, from which to fetch final batches")
+	proverSocket             = flag.String("prove-at", "", "run no node, and serve the chain's prover to wallets at this `socket`")
+	senderFile               = flag.String("sign-with", "", "run no node, and be a wallet's --signer for the key in this `file`")
 	bank                     item.Hash
 	checkpoint               verify.Checkpoint
 	goneBuilders, goneRelays []int
@@ -37,7 +40,13 @@ func main() {
 	flag.Func("checkpoint", "the operator's `word` on the chain", func(text string) error { return checkpoint.UnmarshalText([]byte(text)) })
 	flag.Func("give-up-on", "the `seat` of a builder whose disk is gone for good; it may be repeated", addTo(&goneBuilders))
 	flag.Func("give-up-on-relays", "the `seat` of such a relay", addTo(&goneRelays))
-	if flag.Parse(); *source == "" || bank == (item.Hash{}) {
+	if flag.Parse(); *senderFile != "" {
+		if err := signLines(*senderFile, os.Stdin, os.Stdout); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	if *proverSocket == "" && (*source == "" || bank == item.Hash{}) {
 		log.Fatal("-batches and -bank are required")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -60,6 +69,13 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	system, err := proverOf(g)
+	if err != nil {
+		return err
+	}
+	if *proverSocket != "" {
+		return socket.Serve(ctx, g, *proverSocket, system)
+	}
 	key, err := genesis.LoadKey(*keyFile)
 	if err != nil {
 		return err
@@ -72,7 +88,7 @@ func run(ctx context.Context) error {
 	node := embed.Config{
 		Genesis: g, Key: key, KeyFile: *keyFile, Dir: *dir, API: *api,
 		Checkpoint: checkpoint, GiveUpOn: goneBuilders, GiveUpOnRelays: goneRelays,
-		Checker: accounts, Orderer: accounts, Engine: sequencer{g, key},
+		Checker: accounts, Orderer: accounts, Prover: system, Engine: sequencer{g, key},
 	}
 	go accounts.follow(ctx, node)
 	go http.Serve(listener, accounts)

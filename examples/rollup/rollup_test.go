@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/embed"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
@@ -42,7 +44,7 @@ type network struct {
 	ctx      context.Context
 	dir      string
 	genesis  *genesis.Genesis
-	bank     *item.Key
+	bank     sender
 	nodes    []*client.Node
 	balances []string
 	running  []*exec.Cmd
@@ -69,11 +71,11 @@ func freeAddresses(n int) (addresses []string) {
 func newNetwork(t *testing.T) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	n := &network{T: t, ctx: ctx, dir: t.TempDir(), bank: item.NewKey([32]byte{}), running: make([]*exec.Cmd, relays+1)}
+	n := &network{T: t, ctx: ctx, dir: t.TempDir(), bank: newSender([32]byte{}), running: make([]*exec.Cmd, relays+1)}
 	if out, err := exec.Command("go", "build", "-o", filepath.Join(n.dir, "rollup"), ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	n.genesis = &genesis.Genesis{Name: "rollup", Prover: "rated", RatedItemsPerS: 400, BlockIntervalMs: 1000, Engine: "rollup"}
+	n.genesis = &genesis.Genesis{Name: "rollup", Prover: "rated", RatedItemsPerS: 400, BlockIntervalMs: 1000, Engine: "rollup", ProofSystem: proofSystem}
 	for addresses := range slices.Chunk(freeAddresses(3*len(n.running)), 3) {
 		var key genesis.Key
 		rand.Read(key[:])
@@ -104,8 +106,8 @@ func (n *network) start(i int) {
 func kill(cmd *exec.Cmd) { _, _ = cmd.Process.Kill(), cmd.Wait() }
 
 // wallet tries every relay, beginning with one.
-func (n *network) wallet(key *item.Key, first int) *client.Wallet {
-	return must(client.NewWallet(n.genesis, key, slices.Concat(n.nodes[first:relays], n.nodes[:first])...))
+func (n *network) wallet(key sender, first int) *client.Wallet {
+	return client.NewWalletWith(must(proverOf(n.genesis)), n.genesis, key, slices.Concat(n.nodes[first:relays], n.nodes[:first])...)
 }
 
 // pay returns the height at which the very relay that accepted a payment says that it is included.
@@ -172,7 +174,7 @@ func TestEveryPaymentIsExecutedOnceThoughNodesAreKilled(t *testing.T) {
 	var wallets []*client.Wallet
 	var failovers atomic.Int64
 	for i := range users {
-		key := item.NewKey([32]byte{1, byte(i)})
+		key := newSender([32]byte{1, byte(i)})
 		wallets = append(wallets, n.wallet(key, i%relays))
 		wallets[i].OnFailure = func(error) { failovers.Add(1) }
 		paid.add(n, bank, item.Item{Nonce: uint64(i), Target: key.Sender(), Amount: grant})
@@ -217,11 +219,45 @@ func TestEveryPaymentIsExecutedOnceThoughNodesAreKilled(t *testing.T) {
 	}
 }
 
+// The relays refuse a second item of the order, as from a thief. Its first is shown to be final by a verifier that knows no engine.
+func TestAnOrderIsPaidOnceAndVerified(t *testing.T) {
+	n, shop, now := newNetwork(t), item.Hash{1}, item.TimeOf(time.Now())
+	order := must(client.SignOrder(n.genesis.Network(), n.bank, item.Item{Target: shop, Amount: 7, Nonce: client.NewNonce()}, item.Term{Start: now, Deadline: now.Add(item.OrderStep + time.Second)}))
+	system := must(proverOf(n.genesis))
+	holder := client.NewWalletWith(system, n.genesis, nil, n.nodes[:relays]...)
+	fate := must(holder.Pay(n.ctx, client.Payment{Records: t.TempDir(), Order: &order}))
+	for node := range relays {
+		if got := n.balance(node, shop, fate.Height); got != 7 {
+			t.Errorf("the shop has %d", got)
+		}
+	}
+	_, err := holder.Submit(n.ctx, must(holder.ProveSigned(n.ctx, order.Item(1))))
+	if p := client.AsProblem(err); p == nil || !strings.Contains(p.Detail, "has used nonce") {
+		t.Errorf("a second item: %v", err)
+	}
+
+	verifier, file := must(verify.NewWith(system, n.genesis)), must(n.nodes[theSequencer].FinalBatch(n.ctx, fate.Height))
+	if b, err := verifier.Batch(file); err != nil || !b.Final || b.Ordered()[0].ID != fate.ID {
+		t.Errorf("its batch: %+v, %v", b, err)
+	}
+	if in, err := verifier.Inclusion(must(n.nodes[0].Inclusion(n.ctx, fate.Height, fate.ID)), fate.ID); err != nil || !in.Final {
+		t.Errorf("its evidence: %+v, %v", in, err)
+	}
+	attestation, bare, _ := batch.CutAttestation(file)
+	if _, err := verifier.Batch(bare); !errors.Is(err, verify.ErrUnknown) {
+		t.Errorf("with no attestation: %v", err)
+	}
+	attestation[len(attestation)-100] ^= 1 // in a signature
+	if _, err := verifier.Batch(file); err == nil {
+		t.Error("a false attestation passed")
+	}
+}
+
 // reordered verifies the batches up to a height, and counts those that have the bank's items and then others.
 func (n *network) reordered(top uint64) (count int) {
 	for height := uint64(1); height <= top; height++ {
 		file := must(n.nodes[theSequencer].FinalBatch(n.ctx, height))
-		ordered := must(embed.OpenFinal(embed.Config{Genesis: n.genesis, Engine: sequencer{genesis: n.genesis}}, file)).Ordered()
+		ordered := must(embed.OpenFinal(embed.Config{Genesis: n.genesis, Prover: must(proverOf(n.genesis)), Engine: sequencer{genesis: n.genesis}}, file)).Ordered()
 		ofBank := func(e batch.Entry) bool { return e.Body.Sender() == n.bank.Sender() }
 		if other := slices.IndexFunc(ordered, func(e batch.Entry) bool { return !ofBank(e) }); other > 0 && !slices.ContainsFunc(ordered[other:], ofBank) {
 			count++

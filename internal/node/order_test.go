@@ -19,9 +19,6 @@ import (
 // Every node is down for three days, with an item of each order on its way. If the machines restart too,
 // builders take two minutes to trust their clocks, and never close the expiries of the outage within this test.
 func TestOrdersOutlastAnOutageOfThreeDays(t *testing.T) {
-	if !virtual.Active() {
-		t.Skip("it takes three days")
-	}
 	const day = 24 * time.Hour
 	for name, c := range map[string]struct {
 		reboots bool
@@ -29,6 +26,9 @@ func TestOrdersOutlastAnOutageOfThreeDays(t *testing.T) {
 	}{"of the processes": {false, 30 * time.Second}, "of the machines": {true, 15 * time.Minute}} {
 		t.Run(name, func(t *testing.T) {
 			w := networkOf(t, fixture.NewChain(2, 1, time.Second))
+			if !virtual.Active() {
+				t.Skip("it takes three days")
+			}
 			nodes, stops, disks := make([]*client.Node, 3), make([]func(), 3), []vfs.FS{vfs.NewMem(), vfs.NewMem(), vfs.NewMem()}
 			for n := range nodes {
 				nodes[n], stops[n] = w.start(n, disks[n])

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 const (
@@ -65,8 +66,11 @@ func (d *orderDesk) take(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// Its terms are public, so only its signature may get it a place and a record.
-	if _, err := d.service.Wallet.ProveSigned(r.Context(), p.Order.Item(0)); err != nil {
-		turnDown(w, statusOfProver(err), err)
+	if _, err := d.service.Wallet.ProveSigned(r.Context(), p.Order.Item(0)); proof.Failed(err) {
+		turnDown(w, http.StatusServiceUnavailable, err)
+		return
+	} else if err != nil {
+		answerWithJSON(w, "application/json", http.StatusOK, client.OutcomeOf(p.Order.ID(), client.Fate{}, err))
 		return
 	}
 	if held := d.begin(p); held == nil {

@@ -21,6 +21,7 @@ from .answers import (
 )
 from .errors import (
     Forgotten,
+    Lapsed,
     NameTaken,
     NoAnswer,
     NotAccepted,
@@ -30,9 +31,11 @@ from .errors import (
     TidewaterError,
     Undecided,
     Unreachable,
+    Unvouched,
 )
 from .items import Body, Bundle, Kind, Payment
 from .node import Ack, Filter, Node
+from .orders import Order, Outcome
 from .prover import CommandProver, Prover, ServiceProver
 from .record import Issue, Record
 from .stream import subscribe
@@ -40,6 +43,6 @@ from .wallet import OutOfOrder, Stopped, Wallet
 
 __all__ = [
     "Ack", "Alive", "Batch", "Bodies", "Body", "Bundle", "CommandProver", "Endings", "Event", "Fate", "Fees", "Filter", "Forgotten", "Gap", "Halt", "Issue",
-    "Kind", "NameTaken", "NoAnswer", "Node", "NotAccepted", "NotPaid", "OutOfOrder", "Payment", "PoolItem", "Problem", "Prover", "ProverError",
-    "Question", "Record", "ServiceProver", "Stopped", "Story", "TidewaterError", "Undecided", "Unreachable", "Wallet", "subscribe",
+    "Kind", "Lapsed", "NameTaken", "NoAnswer", "Node", "NotAccepted", "NotPaid", "Order", "OutOfOrder", "Outcome", "Payment", "PoolItem", "Problem", "Prover", "ProverError",
+    "Question", "Record", "ServiceProver", "Stopped", "Story", "TidewaterError", "Undecided", "Unreachable", "Unvouched", "Wallet", "subscribe",
 ]  # fmt: skip

@@ -88,8 +88,16 @@ class Forgotten(Undecided):
     """Nodes no longer keep the batches that could show whether a payment was made. No other item is issued for it."""
 
 
+class Unvouched(Forgotten):
+    """An order is older than the nodes' batches, and nothing shows that it was not paid then. If you know that, give `unsent_until_ms`."""
+
+
 class NotPaid(TidewaterError):
     """Some line of a payment is not paid, and none is on its way. `Record.lines` tells which. It is safe to call again."""
+
+
+class Lapsed(NotPaid):
+    """An order's deadline has passed. It is not paid, and never can be."""
 
 
 class NameTaken(TidewaterError):

@@ -63,6 +63,13 @@ class Node:
         """The same with the path, by which a gateway may tell its nodes apart."""
         self.timeout = timeout
 
+    @property
+    def url(self) -> str:
+        """The whole address, with any password, for another program. It raises `ValueError` if that would not be enough to reach the node."""
+        if not self._owns_http:
+            raise ValueError(f"{self.name} has an HTTP client of your own, which no command can use; give its URL, or use a ServiceProver")
+        return self._base
+
     def close(self) -> None:
         if self._owns_http:
             self._http.close()

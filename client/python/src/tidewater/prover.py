@@ -1,22 +1,50 @@
 """Signing and proving, which the `tidewater` binary does, here or on another machine."""
 
 import json
+import logging
+import math
 import os
 import subprocess
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from hashlib import sha256
 
 from .distinct import Dater, Nonces, check_distinct
 from .errors import ProverError, TidewaterError
-from .items import DEFAULT_LIFETIME, MAX_BUNDLE, Bundle, Kind, Payment, encode
+from .failover import MAX_PAUSE
+from .items import (
+    DEFAULT_LIFETIME,
+    MAX_BUNDLE,
+    Bundle,
+    Kind,
+    Payment,
+    encode,
+    hash_text,
+)
 from .node import Node, nodes_of
+from .orders import (
+    MAX_TERM,
+    MIN_TERM,
+    ORDER_CONTEXT,
+    Order,
+    Outcome,
+    Payer,
+    outcomes_of,
+)
 from .turn import in_turns
 
 Path = str | os.PathLike[str]
 SIGNING_CONTEXT = b"tidewater/item"
 DATER, NONCES = Dater(), Nonces()  # one for all provers, since several may have the same key
+AT_ONCE = 32  # requests to a service
+ORDER_HOLD = 20  # seconds for which a service holds a question about an order
+
+log = logging.getLogger(__name__)
 
 
 class Prover(ABC):
@@ -50,17 +78,38 @@ class Prover(ABC):
         """Gives payments the nonces and expiries that they lack, and signs nothing."""
         return DATER.date(NONCES.fill(payments), lifetime)
 
+    def sign_orders(self, *payments: Payment, deadline: timedelta) -> list[Order]:
+        """Signs each payment once, for `Wallet.pay` to pay within `deadline` from now. It needs no network."""
+        if not MIN_TERM <= deadline.total_seconds() <= MAX_TERM:
+            raise ValueError(f"a deadline of {deadline}, want {MIN_TERM} s to 7 days")
+        if not payments or not self.keeps_key or any(payment.expiry_ms for payment in payments):
+            raise ValueError("an order needs a prover with a key, and a payment with no expiry")
+        check_distinct(numbered := NONCES.fill(payments))
+        return self._sign_orders(numbered, deadline // timedelta(milliseconds=1))
+
+    def _sign_orders(self, payments: list[Payment], deadline_ms: int) -> list[Order]:
+        raise ProverError("this prover signs no orders")
+
+    def pay_orders(self, orders: Sequence[Order], payer: Payer) -> list[Outcome]:
+        """Does the work of `Wallet.pay_orders`."""
+        raise ProverError("this prover pays no orders")
+
     @abstractmethod
     def _prove(self, payments: list[Payment]) -> bytes:
         """Returns the encoded items, and then their proof."""
 
 
 class CommandProver(Prover):
-    """Runs `tidewater prove`. `sender` is a file from `tidewater keygen sender`; without one, each bundle has a new key."""
+    """Runs `tidewater`. `sender` is a file from `tidewater keygen sender`, and `signer` a command that signs in its place; with neither, each bundle has a new key.
 
-    def __init__(self, genesis: Path, sender: Path | None = None, *, program: Path = "tidewater") -> None:
-        self._command = [program, "prove", "--bundle", "--genesis", genesis, *(["--sender", sender] if sender is not None else [])]
-        self._sender, self.keeps_key = sender, sender is not None
+    `socket` is that of the network's prover, if that is not the stand-in.
+    """
+
+    def __init__(self, genesis: Path, sender: Path | None = None, *, program: Path = "tidewater", signer: str | None = None, socket: Path | None = None) -> None:
+        self._program, self._genesis = program, genesis
+        self._key_flags = _flags(sender=sender, signer=signer)
+        self._prover_flags = _flags(prover_socket=socket)
+        self._sender, self.keeps_key = sender, bool(self._key_flags)
 
     def complete(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
         if self._sender is None or not os.path.isfile(self._sender) or not os.access(self._sender, os.R_OK):  # the command says what is wrong
@@ -68,37 +117,106 @@ class CommandProver(Prover):
         return in_turns(self._sender, payments, partial(super().complete, lifetime=lifetime))
 
     def _prove(self, payments: list[Payment]) -> bytes:
+        return self._output(["prove", "--bundle", *self._key_flags, *self._prover_flags], payments)
+
+    def _sign_orders(self, payments: list[Payment], deadline_ms: int) -> list[Order]:
+        return Order.parse(self._output(["sign", "--stdin", f"--deadline={deadline_ms}ms", *self._key_flags], payments))
+
+    def pay_orders(self, orders: Sequence[Order], payer: Payer) -> list[Outcome]:
+        unsent = datetime.fromtimestamp(payer.unsent_until_ms / 1000, UTC).isoformat() if payer.unsent_until_ms else None
+        timeout = f"{max(0, payer.timeout):f}s" if math.isfinite(payer.timeout) else None
+        flags = _flags(signed="-", records=payer.records, ack=payer.ack, unsent_until=unsent, timeout=timeout)
+        for flag, nodes in ("relay", payer.relays), ("builder", payer.builders), ("trust", payer.trusted):
+            flags += [f"--{flag}={node.url.replace(',', '%2C')}" for node in nodes]
+        run = self._run(["submit", *flags, *self._prover_flags], "".join(order.line() for order in orders))
+        told = [Outcome.of(json.loads(line)) for line in run.stdout.split(b"\n")[:-1]]  # a kill may cut the last line
+        complaints = run.stderr.decode(errors="replace").strip()
+        if not told and run.returncode in (1, 2):
+            raise ProverError(complaints)
+        if complaints:
+            log.warning("%s", complaints)
+        return outcomes_of(orders, told, f"the command ended with status {run.returncode}")
+
+    def _output(self, arguments: list[str], payments: list[Payment]) -> bytes:
         lines = (
             json.dumps({"blob": p.kind == Kind.BLOB_ROOT, "target": p.target, "amount": p.amount, "fee": p.fee,
-                        "nonce": p.nonce, "payload": p.payload.hex(), "expiry_ms": p.expiry_ms})
+                        "nonce": p.nonce, "payload": p.payload.hex()} | ({"expiry_ms": p.expiry_ms} if p.expiry_ms else {}))
             for p in payments
         )  # fmt: skip
+        if (run := self._run(arguments, "\n".join(lines))).returncode:
+            raise ProverError(run.stderr.decode(errors="replace").strip())
+        return run.stdout
+
+    def _run(self, arguments: list[str], lines: str) -> subprocess.CompletedProcess[bytes]:
         try:
-            return subprocess.run(self._command, input="\n".join(lines).encode(), capture_output=True, check=True).stdout
-        except subprocess.CalledProcessError as error:
-            raise ProverError(error.stderr.decode(errors="replace").strip()) from error
+            return subprocess.run([self._program, *arguments, "--genesis", self._genesis], input=lines.encode(), capture_output=True, check=False)
         except OSError as error:
             raise ProverError(f"{error}; put tidewater on the PATH, or pass its path as program") from error
 
 
-class ServiceProver(Prover):
-    """Signs with your own ML-DSA-44 key, and has `tidewater prove --serve` make the proof. The service sees no secret.
+def _flags(**values: Path | None) -> list[str]:
+    return [f"--{name.replace('_', '-')}={os.fspath(value)}" for name, value in values.items() if value is not None]
 
-    `network` is the network's ID, from a source that you trust. `sign` takes a message and a context string.
+
+class ServiceProver(Prover):
+    """Signs with your own key, and has `tidewater prove --serve` make the proof. The service sees no secret, but for the orders that it is given to pay.
+
+    `network` is the network's ID, from a source that you trust. `sign` takes a message and a context string, in the scheme that the
+    network's prover checks, which for the stand-in is ML-DSA-44. Give `sender` if in that scheme it is not the key's SHA-256.
     """
 
-    def __init__(self, service: str | Node, network: str, public_key: bytes, sign: Callable[[bytes, bytes], bytes], *, timeout: float = 60.0) -> None:
+    def __init__(
+        self, service: str | Node, network: str, public_key: bytes, sign: Callable[[bytes, bytes], bytes], *, timeout: float = 60.0, sender: str | None = None
+    ) -> None:
         self._service, self._network, self._timeout = nodes_of(service)[0], bytes.fromhex(network), timeout
         self._public_key, self._sign = public_key, sign
-        self.sender = sha256(public_key).hexdigest()
+        self.sender = hash_text(sender) if sender else sha256(public_key).hexdigest()
 
     def _prove(self, payments: list[Payment]) -> bytes:
         bodies = [encode(payment, self._network.hex(), self.sender) for payment in payments]
-        signed = b"".join(body + self._public_key + self._sign(body, SIGNING_CONTEXT) for body in bodies)
+        signatures = [self._sign(body, SIGNING_CONTEXT) for body in bodies]
+        if len(set(map(len, signatures))) > 1:
+            raise ProverError("a bundle's signatures must have one length, so pad them")
+        signed = b"".join(body + self._public_key + signature for body, signature in zip(bodies, signatures))
         try:
-            proven = self._service.call("POST", "/bundle", content=signed, timeout=self._timeout)
+            proven = self._service.call("POST", "/bundle", _sizes(self._public_key, signatures[0]), content=signed, timeout=self._timeout)
         except TidewaterError as error:
             raise ProverError(str(error)) from error
         if not proven.startswith(b"".join(bodies)):
             raise ProverError(f"{self._service.name} answered with other items")
         return proven
+
+    def _sign_orders(self, payments: list[Payment], deadline_ms: int) -> list[Order]:
+        start = int(1000 * time.time())
+        lasts = (encode(replace(payment, expiry_ms=start + deadline_ms), self._network.hex(), self.sender) for payment in payments)
+        unsigned = (Order(last, start, self._public_key, b"") for last in lasts)
+        return [replace(order, signature=self._sign(order.message, ORDER_CONTEXT)) for order in unsigned]
+
+    def pay_orders(self, orders: Sequence[Order], payer: Payer) -> list[Outcome]:
+        """The service uses its own relays and records. It goes on paying after the time is up."""
+        deadline = time.monotonic() + payer.timeout
+        with ThreadPoolExecutor(AT_ONCE) as pool:  # it has all before any is waited for, so that they share bundles
+            told = list(pool.map(lambda order: self._ask(order, payer, "POST", 0), orders))
+        for at, order in enumerate(orders):
+            while told[at].state in ("pending", "undecided") and (left := deadline - time.monotonic()) > 0:
+                asked, due = told[at].state == "pending", time.monotonic() + min(left, MAX_PAUSE)
+                told[at] = self._ask(order, payer, "GET" if asked else "POST", int(min(left, ORDER_HOLD)))
+                if told[at].state in ("pending", "undecided"):
+                    time.sleep(max(0, due - time.monotonic()))
+        return [replace(outcome, state="undecided", detail="the service is still paying it") if outcome.state == "pending" else outcome for outcome in told]
+
+    def _ask(self, order: Order, payer: Payer, method: str, wait: int) -> Outcome:
+        path, query, content = f"/orders/{order.id}", {"wait": wait}, b""
+        if method == "POST":
+            path, content = "/pay", order.last + order.key + order.signature
+            query |= {"start_ms": order.start_ms, "unsent_until_ms": payer.unsent_until_ms or 0} | _sizes(order.key, order.signature)
+        try:
+            outcome = Outcome.of(json.loads(self._service.call(method, path, query, content=content, timeout=self._timeout + wait)))
+        except (TidewaterError, ValueError, LookupError, TypeError) as error:
+            log.warning("order %s: %s", order.id, error)
+            return Outcome(order.id, "undecided", detail=str(error))
+        return outcome if outcome.order == order.id else Outcome(order.id, "undecided", detail=f"{self._service.name} told of another order")
+
+
+def _sizes(key: bytes, signature: bytes) -> dict[str, int]:
+    return {"key_bytes": len(key), "signature_bytes": len(signature)}

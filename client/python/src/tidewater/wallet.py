@@ -25,6 +25,7 @@ from .errors import (
 from .failover import MIN_PAUSE, Failover
 from .items import DEFAULT_LIFETIME, MAX_LIFE, MIN_LIFE, Body, Bundle, Payment
 from .node import Ack, Node, nodes_of
+from .orders import Order, Outcome, Payer
 from .panel import panels_of
 from .prover import Prover
 from .record import Record
@@ -109,8 +110,9 @@ class Wallet:
         self.close()
 
     def pay(
-        self, record: Record, payment: Payment, *, prover: Prover, genesis: str | os.PathLike[str], lifetime: float = DEFAULT_LIFETIME, timeout: float = math.inf
-    ) -> Fate:
+        self, record: Record | str | os.PathLike[str], payment: Payment | Order, *,
+        prover: Prover, genesis: str | os.PathLike[str] | None = None, lifetime: float = DEFAULT_LIFETIME, timeout: float = math.inf, unsent_until_ms: int | None = None,
+    ) -> Fate:  # fmt: skip
         """Gets a payment included exactly once, however often it is called with that record, killed, or run twice at once.
 
         It records each item before it signs it, and issues another only once the last one's fate is a final `never`. So it outlasts any halt.
@@ -118,8 +120,25 @@ class Wallet:
         the relays. `genesis` is the network's file, which says how many those are. docs/paying.md has all that the call trusts.
 
         After any error it is safe to call again. After `Undecided` the payment may be made, so don't make it under another name.
+
+        An `Order` is its own name, so it takes the records' folder in place of a `Record`, and no `genesis`. See `pay_orders`.
         """
+        if isinstance(payment, Order) and not isinstance(record, Record):
+            return self.pay_orders(record, [payment], prover=prover, timeout=timeout, unsent_until_ms=unsent_until_ms)[0].fate()
+        if isinstance(payment, Order) or not isinstance(record, Record) or genesis is None or unsent_until_ms is not None:
+            raise ValueError("a Payment needs a Record and genesis; an Order needs a folder in place of the Record, and it alone takes unsent_until_ms")
         return self.pay_all(record, [payment], prover=prover, genesis=genesis, lifetime=lifetime, timeout=timeout)[0]
+
+    def pay_orders(
+        self, records: str | os.PathLike[str], orders: Sequence[Order], *, prover: Prover, timeout: float = math.inf, unsent_until_ms: int | None = None
+    ) -> list[Outcome]:
+        """Pays each order at most once, even if its record is lost or others pay it too. They share bundles, and are included in any order. The prover needs no key.
+
+        An order that is older than the nodes' batches needs `unsent_until_ms`: your word that nobody had sent it before that time,
+        as when it has just come from its signer. A retry must give the same time, and never the time of the retry.
+        """
+        check_distinct(order.id for order in orders)
+        return prover.pay_orders(orders, Payer(Path(records), self.relays, self.builders, self.trusted, self.ack, unsent_until_ms, timeout)) if orders else []
 
     def pay_all(
         self, record: Record, payments: Sequence[Payment], *,
