@@ -185,23 +185,18 @@ func (e *orderErrand) questions() (indices []int, span int) {
 // survey asks about the order's items, passes those that have ended, and returns what was said of the first.
 func (e *orderErrand) survey(ctx context.Context) (poll, error) {
 	indices, span := e.questions()
-	bodies := make([]item.Body, len(indices))
-	for i, index := range indices {
-		bodies[i] = e.body(index)
+	open := e.record.last.State == stateIssued && e.recorded() == e.next
+	q := inquiry{byDates: !open && lifeLeft(e.body(e.next)) < 0} // an item that is known to be issued must end as `never`
+	for _, index := range indices {
+		q.bodies = append(q.bodies, e.body(index))
 	}
-	said, err := e.wallet.pollTogether(ctx, e.panels, bodies)
+	said, err := e.wallet.pollTogether(ctx, e.panels, q)
 	if err != nil {
 		return nil, err
 	}
 	if len(said[0]) == 0 { // silence may be a mistake of the caller's
 		_, err = e.findRelay(ctx)
 		return said[0], err
-	}
-	open := e.record.last.State == stateIssued && e.recorded() == e.next
-	if open {
-		passOverUnseen(said[1:])
-	} else {
-		passOverUnseen(said)
 	}
 	for i, index := range indices {
 		if end, _ := said[i].ending(e.panels); end.State == StateIncluded {
@@ -246,21 +241,6 @@ func (e *orderErrand) pass(indices []int, said []poll, span int) {
 func (e *orderErrand) vouchedFor(index int) bool {
 	expiry := time.UnixMilli(int64(e.term.Expiry(index)))
 	return !expiry.After(e.payment.UnsentUntil) && time.Since(expiry) > storyRetention/2
-}
-
-// passOverUnseen takes a node's `unseen` for `never` if, in the same answer, it says `never` of a later item. The chain has then gone past
-// the item without it. After an outage of the builders' machines, nodes hold back the `never` of such items for as long as the outage lasted, in
-// case their dates are false. An item that the record has as issued is never passed in this way.
-func passOverUnseen(said []poll) {
-	beyond := map[*Node]bool{}
-	for _, one := range slices.Backward(said) {
-		for node, f := range one {
-			if f.State == StateUnseen && beyond[node] {
-				one[node] = Fate{ID: f.ID, State: StateNever, Final: true, Expiry: f.Expiry}
-			}
-			beyond[node] = beyond[node] || f.State == StateNever && f.Final
-		}
-	}
 }
 
 // note brings the record up to an item's state, unless another process has taken it further. Every earlier item must have ended as `never`.

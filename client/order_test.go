@@ -30,7 +30,7 @@ const day = 24 * time.Hour
 type orderChain struct {
 	*ledger
 	halts    time.Time // until resumes
-	rebooted bool      // so it holds back the `never` of what expired in the halt, for as long again
+	rebooted bool      // so it holds back the `never` of what expired in the halt, for good
 	declines func(item.Body) bool
 	received []byte
 	uploads  int
@@ -111,7 +111,11 @@ func (c *orderChain) RoundTrip(req *http.Request) (*http.Response, error) {
 	defer c.mu.Unlock()
 	switch req.URL.Path {
 	case "/v1/status":
-		return c.ledger.RoundTrip(req)
+		final := time.Now().Add(-3 * time.Second)
+		if final.After(c.halts.Add(-3*time.Second)) && final.Before(c.resumes) {
+			final = c.halts.Add(-3 * time.Second)
+		}
+		return reply(req, 200, Status{Network: c.genesis.Network(), Ready: true, Time: item.TimeOf(time.Now()), Chain: &Chain{FinalTime: item.TimeOf(final)}})
 	case "/v1/fates":
 		return tellingAll(req, c.state)
 	}

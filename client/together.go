@@ -107,21 +107,58 @@ func partsMayDoBetter(err error) bool {
 	return p != nil && (rejects(err) || slices.Contains([]string{"over_quota", "no_credit", "fee_too_low", "checker_failing"}, p.Code))
 }
 
-// pollTogether is poll for concurrent callers, who ask about 1,000 items at most. Each node hears all of one caller's in one request.
-func (w *Wallet) pollTogether(ctx context.Context, panels []panel, bodies []item.Body) ([]poll, error) {
-	return w.polls.join(ctx, bodies, func(ctx context.Context, asked [][]item.Body) [][]poll {
-		answers := make([][]poll, 0, len(asked))
-		for len(asked) > 0 {
-			callers, questions := 0, 0
-			for ; callers < len(asked) && questions+len(asked[callers]) <= item.MaxBundle; callers++ {
-				questions += len(asked[callers])
+// An inquiry is one caller's part of a poll.
+type inquiry struct {
+	bodies []item.Body
+	// byDates takes a node's `unseen` for `never` if, before it was asked, it had a final batch that is dated after the item's expiry. The two
+	// differ only after an outage of the builders' machines. Nodes then hold `never` back for as long as the outage lasted, in case all their clocks are wrong.
+	byDates bool
+}
+
+// pollTogether is poll for concurrent callers.
+func (w *Wallet) pollTogether(ctx context.Context, panels []panel, q inquiry) ([]poll, error) {
+	return w.polls.join(ctx, q, func(ctx context.Context, asked []inquiry) (answers [][]poll) {
+		var dates map[*Node]item.Time
+		if slices.ContainsFunc(asked, func(q inquiry) bool { return q.byDates }) {
+			dates = finalDates(ctx, panels)
+		}
+		var bodies []item.Body
+		for _, q := range asked {
+			bodies = append(bodies, q.bodies...)
+		}
+		said := w.poll(ctx, panels, bodies...)
+		for _, q := range asked {
+			for i, body := range q.bodies {
+				for node, f := range said[i] {
+					if q.byDates && f.State == StateUnseen && dates[node] > body.Expiry() && lifeLeft(body) < 0 {
+						said[i][node] = Fate{ID: f.ID, State: StateNever, Final: true, Expiry: f.Expiry}
+					}
+				}
 			}
-			said := w.poll(ctx, panels, slices.Concat(asked[:callers]...)...)
-			for _, own := range asked[:callers] {
-				answers, said = append(answers, said[:len(own)]), said[len(own):]
-			}
-			asked = asked[callers:]
+			answers, said = append(answers, said[:len(q.bodies)]), said[len(q.bodies):]
 		}
 		return answers
 	})
+}
+
+// finalDates asks each node for the date of its newest final batch.
+func finalDates(ctx context.Context, panels []panel) map[*Node]item.Time {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin+uploadTime)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	dates := map[*Node]item.Time{}
+	for _, p := range panels {
+		for _, node := range p.nodes {
+			asking.Go(func() {
+				if status, err := node.Status(ctx); err == nil && status.Chain != nil {
+					mu.Lock()
+					defer mu.Unlock()
+					dates[node] = status.Chain.FinalTime
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return dates
 }

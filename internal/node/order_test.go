@@ -16,8 +16,8 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// Every node is down for three days, with an item of each order on its way. If the machines restart too,
-// builders take two minutes to trust their clocks, and never close the expiries of the outage within this test.
+// Every node is down for three days, with an item of each order on its way. If the machines restart too, an idle chain
+// waits for ten minutes before it trusts its clocks, and does not close the expiries of the outage.
 func TestOrdersOutlastAnOutageOfThreeDays(t *testing.T) {
 	const day = 24 * time.Hour
 	for name, c := range map[string]struct {
@@ -37,23 +37,30 @@ func TestOrdersOutlastAnOutageOfThreeDays(t *testing.T) {
 			stops[theBuilder]()
 
 			wallet, began := fixture.Must(client.NewWallet(w.Genesis, nil, nodes[:2]...)), item.TimeOf(time.Now())
-			pay := func(deadline time.Duration) (item.Order, chan error) {
-				o := fixture.Must(client.SignOrder(w.ID, w.Sender, item.Item{Nonce: client.NewNonce()}, item.Term{Start: began, Deadline: began.Add(deadline)}))
-				ctx, cancel := context.WithTimeout(t.Context(), 3*day+time.Minute+c.within)
-				ended, records := make(chan error, 1), t.TempDir()
+			sign := func(deadline time.Duration) *item.Order {
+				return new(fixture.Must(client.SignOrder(w.ID, w.Sender, item.Item{Nonce: client.NewNonce()}, item.Term{Start: began, Deadline: began.Add(deadline)})))
+			}
+			long, short, records := sign(7*day), sign(time.Hour), t.TempDir()
+			pay := func(o *item.Order, limit time.Duration) chan error {
+				ended := make(chan error, 1)
 				go func() {
+					ctx, cancel := context.WithTimeout(t.Context(), limit)
 					defer cancel()
-					_, err := wallet.Pay(ctx, client.Payment{Records: records, Order: &o})
+					_, err := wallet.Pay(ctx, client.Payment{Records: records, Order: o})
 					ended <- err
 				}()
-				return o, ended
+				return ended
 			}
-			long, longEnded := pay(7 * day)
-			short, shortEnded := pay(time.Hour)
+			longEnded, shortEnded := pay(long, time.Hour), pay(short, time.Hour) // the wallet is then killed, and comes back an hour before the nodes
 			time.Sleep(time.Minute)
 			stops[0]()
 			stops[1]()
-			time.Sleep(3 * day)
+			if err := errors.Join(<-longEnded, <-shortEnded); !errors.Is(err, client.ErrUndecided) || errors.Is(err, client.ErrExpired) {
+				t.Errorf("in the outage: %v", err)
+			}
+			time.Sleep(3*day - time.Hour)
+			longEnded, shortEnded = pay(long, time.Hour+c.within), pay(short, time.Hour+c.within)
+			time.Sleep(time.Hour)
 			for n, node := range nodes {
 				w.start(n, disks[n], func(o *Options) {
 					o.APIListener.Close()
@@ -67,7 +74,7 @@ func TestOrdersOutlastAnOutageOfThreeDays(t *testing.T) {
 				t.Errorf("the order of seven days: %v", err)
 			}
 			t.Logf("paid %v after the nodes' return", time.Since(back))
-			if err := <-shortEnded; !errors.Is(err, client.ErrLapsed) && (!c.reboots || !errors.Is(err, client.ErrUndecided)) {
+			if err := <-shortEnded; !errors.Is(err, client.ErrLapsed) {
 				t.Errorf("the order of an hour: %v", err)
 			}
 			time.Sleep(2 * item.OrderStep)
@@ -78,7 +85,7 @@ func TestOrdersOutlastAnOutageOfThreeDays(t *testing.T) {
 	}
 }
 
-func included(t *testing.T, builder *client.Node, o item.Order) (count int) {
+func included(t *testing.T, builder *client.Node, o *item.Order) (count int) {
 	var bodies []item.Body
 	for i := range o.Term().Items() {
 		bodies = append(bodies, o.Item(i).Body)
