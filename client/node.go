@@ -144,7 +144,7 @@ func (n *Node) post(ctx context.Context, path string, items, proof []byte) (*htt
 		return nil, err
 	}
 	req.GetBody = func() (io.ReadCloser, error) {
-		return io.NopCloser(io.MultiReader(tripwire{n.uploads}, &net.Buffers{items, proof})), nil
+		return &payload{net.Buffers{items, proof}, n.uploads}, nil
 	}
 	req.Body, _ = req.GetBody()
 	req.ContentLength = int64(len(items) + len(proof))
@@ -156,16 +156,6 @@ func (n *Node) post(ctx context.Context, path string, items, proof []byte) (*htt
 	}
 	req.Header["Idempotency-Key"] = nil // not sent: it tells net/http that the request may be repeated
 	return n.do(req)
-}
-
-// A tripwire is an empty reader that counts its reads.
-type tripwire struct{ reads *atomic.Int32 }
-
-func (t tripwire) Read([]byte) (int, error) {
-	if t.reads != nil {
-		t.reads.Add(1)
-	}
-	return 0, io.EOF
 }
 
 // Story tells what this node knows of an item. A relay knows the items that it accepted,
