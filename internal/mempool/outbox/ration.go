@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"sort"
+
 	"github.com/tidewater-chain/tidewater/internal/mempool/ingress"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -22,10 +24,9 @@ func (o *Outbox) ration() ingress.Ration {
 	if !o.mindsCrowding() || folder.Strain() < rationedAt && !o.overwhelmed() {
 		return ingress.Ration{}
 	}
-	parts := 0
-	for parts < o.mostParts() && folder.Stretched(1+parts+1, o.delays.beyondUsual(2)) <= tick.Of(timelyFold) {
-		parts++
-	}
+	parts := sort.Search(o.mostParts(), func(parts int) bool {
+		return folder.Stretched(1+parts+1, o.delays.beyondUsual(2)) > tick.Of(timelyFold)
+	})
 	if parts == 0 && (int(o.closings())+o.cfg.Self)%meshEvery == 0 {
 		return ingress.Ration{Starved: true, Submissions: 1}
 	}
