@@ -210,7 +210,8 @@ type Status struct {
 	BannedBy  []Ban        `json:"banned_by,omitempty"` // of this node, as peers have told it
 	Links     []Link       `json:"links"`
 
-	Upstream string `json:"upstream,omitempty"` // the node whose stream a follower takes
+	Unreachable string `json:"unreachable,omitempty"` // why others can't dial it, or it can't link
+	Upstream    string `json:"upstream,omitempty"`    // the node whose stream a follower takes
 
 	Chain *Chain `json:"chain,omitempty"` // nil if the network has none
 	Disk  *Disk  `json:"disk,omitempty"`

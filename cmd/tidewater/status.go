@@ -113,6 +113,9 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if s.Shedding != "" {
 		state += "; " + s.Shedding
 	}
+	if s.Unreachable != "" {
+		state += "; " + s.Unreachable
+	}
 	if s.Damage > 0 {
 		state += "; " + describeDamage(s)
 	}

@@ -40,7 +40,8 @@ type Status struct {
 	BannedBy  []Ban          `json:"banned_by,omitempty"` // of this node, as peers have told it
 	Links     []LinkStatus   `json:"links"`
 
-	Upstream string `json:"upstream,omitempty"` // the node whose stream a follower takes
+	Unreachable string `json:"unreachable,omitempty"` // why others can't dial it, or it can't link
+	Upstream    string `json:"upstream,omitempty"`    // the node whose stream a follower takes
 
 	Chain *ChainStatus `json:"chain,omitempty"` // filled in by the node, if there is a chain
 	Disk  *DiskStatus  `json:"disk,omitempty"`

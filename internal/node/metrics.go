@@ -197,6 +197,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		emit(counter, "items_ended_total", ended, prometheus.Labels{"state": "expired"}, float64(s.Expired))
 	}
 	emit(gauge, "banned_by_peers", "Peers that have told this node that they keep it out. Its status says why.", nil, float64(len(s.BannedBy)))
+	emit(gauge, "unreachable", "1 if others can't dial this node, or none of its handshakes ends. Its status says which.", nil, oneIf(s.Unreachable != ""))
 	const twins = "Keys that two processes have used at once in the last five minutes: this node's, or its peers'."
 	own := oneIf(slices.Contains(s.Twins, c.self))
 	emit(gauge, "twins", twins, prometheus.Labels{"of": "self"}, own)

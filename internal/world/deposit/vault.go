@@ -126,6 +126,18 @@ func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(gen
 	return v, nil
 }
 
+// Dealers lists the builders that deal to this relay. It is safe for concurrent use.
+func (v *Vault) Dealers() (dealers []genesis.Node) {
+	own, relays := overlay.Dealers(v.g, v.self), len(v.g.Relays)
+	for index := range v.g.Builders {
+		mayBeGuest := index >= relays || !v.seated(index)
+		if builder := relays + index; (mayBeGuest || slices.Contains(own, builder)) && slices.Contains(v.group(builder), v.self) {
+			dealers = append(dealers, builder)
+		}
+	}
+	return dealers
+}
+
 // Rate sizes the vault for a rating.
 func (v *Vault) Rate(g *genesis.Genesis) { v.rated.Store(g) }
 

@@ -37,6 +37,7 @@ func (h *Host) greet(raw net.Conn) {
 		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		h.noteCall(c)
 		switch {
 		case c.service == introductionService: // its key has no seat here
 			h.tasks.Go(func() { h.hearIntroduction(c) })

@@ -5,10 +5,14 @@ import (
 	"errors"
 	"math/bits"
 	"net"
+	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
@@ -39,10 +43,12 @@ type door struct {
 	waiting      *edge.Pool
 	turns, spare *edge.Turns
 	quota        *DialQuota // under Host.mu
+	// holders has a quota of its own for each relay that keeps this builder's pieces, however far the layout has it. It may have to stand by. Under Host.mu.
+	holders map[genesis.Node]*rate.Limiter
 }
 
 func newDoor(handshakes int, quota *DialQuota) door {
-	return door{edge.NewPool(handshakes), edge.NewTurns(handshakeTurns, maxHandshakes), edge.NewTurns(SpareTurns, maxHandshakes), quota}
+	return door{edge.NewPool(handshakes), edge.NewTurns(handshakeTurns, maxHandshakes), edge.NewTurns(SpareTurns, maxHandshakes), quota, map[genesis.Node]*rate.Limiter{}}
 }
 
 // enter gives a connection its slot, and returns the function with which it waits for its turn.
@@ -88,5 +94,14 @@ func (h *Host) admit(ctx context.Context, peer genesis.Node) error {
 func (h *Host) takeQuota(peer genesis.Node) (wait time.Duration, detour int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.door.quota.Take(time.Now(), peer), h.door.quota.Detour(peer)
+	detour = h.door.quota.Detour(peer)
+	if g := h.cfg.Genesis; detour > 0 && g.IsRelay(peer) && slices.Contains(overlay.Dealers(g, peer), h.cfg.Self) {
+		if h.door.holders[peer] == nil {
+			h.door.holders[peer] = rate.NewLimiter(rate.Every(standbyRound/2), 2)
+		}
+		if h.door.holders[peer].Allow() {
+			return 0, detour
+		}
+	}
+	return h.door.quota.Take(time.Now(), peer), detour
 }

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -113,6 +114,7 @@ type Host struct {
 	handshaker                 *handshaker
 	door                       door
 	unreached                  unreached
+	called, closed             atomic.Bool // see [Host.Unreachable]
 	challenges                 *edge.Pool
 	introductions              *edge.Pool
 	bequests, buildersBequests *edge.Pool
@@ -266,13 +268,21 @@ func (h *Host) connectTo(ctx context.Context, peer genesis.Node, member *genesis
 		return nil, errVacant
 	}
 	raw, err := h.reach(ctx, member.Address)
-	if service == linkService && h.unreached.note(time.Now(), peer, err != nil) {
-		h.cfg.Log.Warn("cannot connect", "peer", h.cfg.Genesis.Describe(peer), "address", member.Address, "err", err)
+	note := func(err error) {
+		if service == linkService && h.unreached.note(time.Now(), peer, err) {
+			h.cfg.Log.Warn("cannot connect", "peer", h.cfg.Genesis.Describe(peer), "address", member.Address, "err", err)
+		}
 	}
 	if err != nil {
+		note(err)
 		return nil, fmt.Errorf("connect: %w", err)
 	}
 	c, err := h.handshaker.outbound(ctx, raw, peer, member.MemberKey, service, column)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		note(errEndless)
+	} else {
+		note(nil)
+	}
 	// A builder that is starting refuses its services for a moment. What lasts shows on the link too.
 	if refusal, refused := errors.AsType[Refusal](err); refused && service == linkService {
 		h.logRefusal(peer, refusal)
@@ -322,7 +332,7 @@ func (h *Host) adopt(c *conn) bool {
 		h.tasks.Go(c.close)
 		return h.seated(c)
 	}
-	h.unreached.note(time.Now(), c.peer, false)
+	h.unreached.note(time.Now(), c.peer, nil)
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
 	link.wrote, link.passed = h.cfg.Wrote, h.cfg.Passed
 	link.spacing = h.spacingOf(c.peer)

@@ -34,10 +34,12 @@ func (h *Host) HandleRelays(service string, handler func(peer genesis.Node, c ne
 	h.services[service], h.forRelays = handler, append(h.forRelays, service)
 }
 
-// Open makes a new connection to another node's service.
+// Open makes a new connection to another node's service. It dials a relay even if that stands by, so that the relay learns whether it can be dialled.
 func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
-	if c := h.callStandby(ctx, peer, service, false); c != nil {
-		return c, nil
+	if !h.cfg.Genesis.IsRelay(peer) {
+		if c := h.callStandby(ctx, peer, service, false); c != nil {
+			return c, nil
+		}
 	}
 	c, err := h.connect(ctx, peer, service, wire.Column{})
 	if err != nil {
@@ -74,6 +76,18 @@ func (h *Host) serve(c *conn) {
 	h.tasks.Go(func() { handler(c.peer, call) })
 }
 
+// isCalling reports whether a peer has a connection to one of this node's services.
+func (h *Host) isCalling(peer genesis.Node) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for c := range h.calls {
+		if c.peer == peer && h.services[c.service] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // call is a connection to a service. It ends when the host closes, at the latest.
 type call struct {
 	net.Conn
@@ -87,6 +101,7 @@ func (h *Host) newCall(c *conn, closed func()) *call {
 		h.tasks.Go(c.close)
 	}
 	c.socket.meter.Store(&h.traffic.Services)
+	h.watchSilence(c, !h.cfg.Genesis.IsRelay(h.cfg.Self) && !h.cfg.Genesis.IsRelay(c.peer))
 	release := context.AfterFunc(h.ctx, c.close)
 	return &call{Conn: c.stream, conn: c, closed: func() {
 		release()

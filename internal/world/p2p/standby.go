@@ -13,9 +13,9 @@ import (
 )
 
 // standbyService is a connection that waits for the node that took it to name a service of the dialler's.
-// Only a block can mend a wrong address in the roster, and that block may need calls to the builder that has it.
+// A relay may be behind NAT. And only a block can mend a wrong address in the roster, which may need calls to the builder that has it.
 //
-// Invariant: a builder that can dial another can be called by it. One whose address leads to it makes no such connection.
+// Invariant: a node that can dial a builder which has work for it can be called by that builder. One that is being called makes no such connection.
 const standbyService = "standby"
 
 const (
@@ -25,28 +25,26 @@ const (
 	standbyRound = 10 * time.Second
 )
 
-// standby is what one builder has left with this one.
+// standby is what a peer has left with this builder.
 type standby struct {
 	idle chan net.Conn // the newest, until a call takes it
 	last time.Time     // when that came
 }
 
-// StandBy has a builder take the others' standby connections, and make its own while its address does not lead to it.
+// StandBy has a builder take standby connections, and make its own while its address does not lead to it.
 // It then also dials its feeds, which would otherwise dial it: it may not vote until it has heard from them.
 func (h *Host) StandBy(feeds func() []genesis.Node) {
-	h.Handle(standbyService, h.keepStandby)
+	h.HandleRelays(standbyService, h.keepStandby)
 	h.tasks.Go(func() {
-		proven, reported, key := "", "", h.handshaker.signer.Public().Hash()
+		proven, key := "", h.handshaker.signer.Public().Hash()
 		for wait.For(h.ctx, standbyPause) {
 			switch seat := h.handshaker.members.Load().seats[h.cfg.Self]; {
-			case seat.MemberKey != key, seat.Address == proven:
-			case h.whoIsAtHome() != Unsure:
+			case seat.MemberKey != key:
+			case !h.neverCalled() && (seat.Address == proven || h.whoIsAtHome() != Unsure):
 				proven = seat.Address
+				h.noteClosed(false)
 			default:
-				if seat.Address != reported {
-					reported = seat.Address
-					h.cfg.Log.Warn("it cannot reach itself at its address in the roster; if that is wrong, move it", "address", seat.Address)
-				}
+				h.noteClosed(true)
 				for _, relay := range feeds() {
 					h.Dial(relay)
 				}
@@ -54,6 +52,46 @@ func (h *Host) StandBy(feeds func() []genesis.Node) {
 			}
 		}
 	})
+}
+
+// StandByDealers has a relay stand by for each builder that should have a stream to it, and has had none for a block's time.
+// Once a dealer has had to use such a connection, the relay knows that its port is closed, and no longer waits.
+func (h *Host) StandByDealers(dealers func() []genesis.Node) {
+	patience := h.cfg.Genesis.BlockInterval() + 2*standbyPause
+	h.tasks.Go(func() {
+		absent := map[genesis.Node]time.Time{} // since when
+		var standing sync.Map
+		for pause := standbyPause; wait.For(h.ctx, pause); {
+			if pause = patience / 2; h.closed.Load() {
+				pause = standbyPause
+			}
+			for _, dealer := range dealers() {
+				if h.isCalling(dealer) || absent[dealer].IsZero() {
+					absent[dealer] = time.Now()
+				}
+				if h.isCalling(dealer) || time.Since(absent[dealer]) < patience && !h.closed.Load() {
+					continue
+				}
+				if _, already := standing.LoadOrStore(dealer, true); !already {
+					h.tasks.Go(func() {
+						defer standing.Delete(dealer)
+						h.standByDealer(dealer)
+					})
+				}
+			}
+		}
+	})
+}
+
+// standByDealer tries only once in a round if the dealer is the one that seems to be out of reach.
+func (h *Host) standByDealer(dealer genesis.Node) {
+	ctx, cancel := context.WithTimeout(h.ctx, standbyRound)
+	defer cancel()
+	if h.standByFor(ctx, dealer) {
+		h.noteClosed(true)
+	} else if !h.closed.Load() {
+		<-ctx.Done()
+	}
 }
 
 // standByForAll lasts one round.
@@ -79,6 +117,7 @@ func (h *Host) standByFor(ctx context.Context, peer genesis.Node) bool {
 	if err != nil {
 		return false
 	}
+	h.watchSilence(c, true)
 	spare := context.AfterFunc(ctx, c.close)
 	if c.service, err = readName(c.stream); err == nil {
 		_, err = c.stream.Write([]byte{0})

@@ -10,7 +10,7 @@ func TestTheOperatorHearsOnceOfEachLongSpellOfFailedDials(t *testing.T) {
 	var u unreached
 	var told []int64
 	for second := range int64(100) {
-		if u.note(time.Unix(second, 0), 3, second != 10 && second != 50) {
+		if u.note(time.Unix(second, 0), 3, map[bool]error{true: errEndless}[second != 10 && second != 50]) {
 			told = append(told, second)
 		}
 	}
