@@ -257,6 +257,10 @@ type Link struct {
 	LeastRoundTripMs float64 `json:"least_round_trip_ms"`
 	QueueBytes       int     `json:"queue_bytes"`
 	Slow             bool    `json:"slow,omitempty"`
+
+	// Control should be "bbr" where packets are lost. ResentShare is of all the bytes that the node has sent on the link. Both are known only on Linux.
+	Control     string  `json:"congestion_control,omitempty"`
+	ResentShare float64 `json:"resent_share"`
 }
 
 // Disk is how a node's disk is doing. The sizes are 0 if they are unknown.

@@ -93,6 +93,8 @@ type LinkStatus struct {
 	LeastRoundTripMs float64 `json:"least_round_trip_ms"`
 	QueueBytes       int     `json:"queue_bytes"`
 	Slow             bool    `json:"slow,omitempty"`
+	Control          string  `json:"congestion_control,omitempty"`
+	ResentShare      float64 `json:"resent_share"`
 }
 
 // DiskStatus is how a node's disk is doing. The sizes are 0 if they are unknown.

@@ -218,6 +218,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		peer := prometheus.Labels{"peer": c.genesis.Describe(link.Peer)}
 		emit(gauge, "link_round_trip_seconds", "The link's recent round trip, by the kernel.", peer, link.RoundTripMs/1000)
 		emit(gauge, "link_queue_bytes", "What waits to be sent on the link.", peer, float64(link.QueueBytes))
+		emit(gauge, "link_resent_share", "The share of the link's bytes that TCP has sent again, which is about its loss.", peer, link.ResentShare)
 		emit(gauge, "link_slow", "1 if the link's round trip is 100 ms above its least, or its queue is over 1 MiB.", peer, oneIf(link.Slow))
 		if peers[link.State]++; link.State == "healthy" {
 			uses[link.Use]++

@@ -26,6 +26,7 @@ func (n *node) measure(s *core.Status) {
 		link := &s.Links[i]
 		pace := n.host.Pace(link.Peer)
 		link.RoundTripMs, link.LeastRoundTripMs, link.QueueBytes = milliseconds(pace.RoundTrip), milliseconds(pace.LeastRoundTrip), pace.QueueBytes
+		link.Control, link.ResentShare = pace.Control, pace.ResentShare
 	}
 	s.Slow = judgeSpeed(s)
 }

@@ -150,6 +150,9 @@ func (l *line) SetDeadline(t time.Time) error {
 	return l.SetReadDeadline(t)
 }
 
+// NetConn leads to the kernel's socket.
+func (l *line) NetConn() net.Conn { return l.Conn }
+
 func (l *line) Close() error {
 	l.mu.Lock()
 	l.closed = true

@@ -19,7 +19,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/quiet"
 	"github.com/tidewater-chain/tidewater/internal/wait"
-	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 )
 
 // A Meter counts the bytes that crossed a node's sockets.
@@ -84,7 +83,7 @@ func (e *End) Listen(addr string) (net.Listener, error) {
 // Metered counts the bytes of whoever connects to l, and does nothing else.
 func Metered(l net.Listener, m *Meter) net.Listener {
 	return listener{l, func(raw net.Conn) (net.Conn, error) {
-		return &metered{raw.(*net.TCPConn), func() (*Meter, error) { return m, nil }}, nil
+		return &metered{raw.(*net.TCPConn), raw, func() (*Meter, error) { return m, nil }}, nil
 	}}
 }
 
@@ -102,13 +101,11 @@ func (l listener) Accept() (net.Conn, error) {
 }
 
 func (e *End) wrap(raw net.Conn, peer func() (int, error)) (net.Conn, error) {
-	// A node would do these two things to its bare connection itself.
-	p2p.KeepUnsentSmall(raw)
-	bare := quiet.Conn(raw).(socket)
+	bare := quiet.Conn(raw).(socket) // as a node would do itself
 	if e.Down != nil {
 		bare = throttle(bare, e.Down, e.Up)
 	}
-	c := &metered{bare, func() (*Meter, error) {
+	c := &metered{bare, raw, func() (*Meter, error) {
 		other, err := peer()
 		return e.Meter(other), err
 	}}
@@ -134,8 +131,12 @@ type socket interface {
 // metered counts a connection's bytes, leaving out the caller's name.
 type metered struct {
 	socket
+	raw   net.Conn
 	meter func() (*Meter, error)
 }
+
+// NetConn lets a node tune and measure the kernel's socket, as it would outside the lab.
+func (c *metered) NetConn() net.Conn { return c.raw }
 
 func (c *metered) Read(p []byte) (int, error) {
 	meter, err := c.meter()

@@ -3,8 +3,12 @@ package api
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"net"
 	"slices"
+	"sync"
+
+	"github.com/tidewater-chain/tidewater/internal/tcp"
 )
 
 // net/http bounds the bytes of what it parses, and not what those become: over HTTP/1, four make a header
@@ -18,15 +22,22 @@ const (
 
 var errTooManyLines = errors.New("a request has too many lines of headers")
 
-type clientListener struct{ net.Listener }
+type clientListener struct {
+	net.Listener
+	log     *slog.Logger
+	untuned sync.Once // its warning
+}
 
-func (l clientListener) Accept() (net.Conn, error) {
+func (l *clientListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	switch {
 	case errors.Is(err, net.ErrClosed):
 		return nil, err
 	case err != nil:
 		return nil, passingError{err}
+	}
+	if err := tcp.BearLoss(socket); err != nil { // a stream of bodies or batches needs it as a link does
+		l.untuned.Do(func() { l.log.Warn("answers will be slow on lines that lose packets", "err", err) })
 	}
 	return &clientConn{Conn: socket, socket: socket}, nil
 }

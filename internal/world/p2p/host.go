@@ -115,6 +115,7 @@ type Host struct {
 	door                       door
 	unreached                  unreached
 	called, closed             atomic.Bool // see [Host.Unreachable]
+	untuned                    sync.Once   // its warning
 	challenges                 *edge.Pool
 	introductions              *edge.Pool
 	bequests, buildersBequests *edge.Pool
@@ -333,6 +334,9 @@ func (h *Host) adopt(c *conn) bool {
 		return h.seated(c)
 	}
 	h.unreached.note(time.Now(), c.peer, nil)
+	if err := c.socket.untuned; err != nil {
+		h.untuned.Do(func() { h.cfg.Log.Warn("links will be slow on lines that lose packets", "err", err) })
+	}
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
 	link.wrote, link.passed = h.cfg.Wrote, h.cfg.Passed
 	link.spacing = h.spacingOf(c.peer)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/tcp"
 )
 
 // Pace is how quickly a link carries what it is given.
@@ -12,6 +13,9 @@ type Pace struct {
 	RoundTrip, LeastRoundTrip time.Duration
 	// QueueBytes have yet to be written to the socket.
 	QueueBytes int
+	// Control is the congestion control of what this end sends, and ResentShare how much of that was sent again.
+	Control     string
+	ResentShare float64
 }
 
 // Pace measures the link with a peer. It is zero if there is none.
@@ -22,6 +26,7 @@ func (h *Host) Pace(peer genesis.Node) (p Pace) {
 	if link != nil {
 		f := flowOf(link.conn.socket.raw)
 		p.RoundTrip, p.LeastRoundTrip = f.recent, f.least
+		p.Control, p.ResentShare = tcp.Control(link.conn.socket.raw), f.resentShare
 		p.QueueBytes = link.queue.bytes()
 	}
 	return p

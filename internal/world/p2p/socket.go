@@ -2,8 +2,10 @@ package p2p
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater-chain/tidewater/internal/quiet"
+	"github.com/tidewater-chain/tidewater/internal/tcp"
 )
 
 const (
@@ -28,21 +31,11 @@ const (
 	unsentBytes = 64 << 10
 )
 
-// KeepUnsentSmall has a TCP connection's writes wait while the kernel has unsentBytes
-// still to send. Whoever hands the host a wrapped connection should call it on the bare one.
-func KeepUnsentSmall(c net.Conn) {
-	onTCP(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
-}
-
-// onTCP tunes a connection if it can. Without that, a link is only slower.
-func onTCP(c net.Conn, tune func(fd int)) {
-	tcp, ok := c.(*net.TCPConn)
-	if !ok {
-		return
-	}
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { tune(int(fd)) })
-	}
+// tune readies a connection for a real line. Where the kernel refuses, a link is only slower.
+func tune(c net.Conn) error {
+	return errors.Join(tcp.BearLoss(c), tcp.On(c, func(fd int) error {
+		return os.NewSyscallError("TCP_NOTSENT_LOWAT", unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes))
+	}))
 }
 
 // socket is a raw connection that counts its bytes and saves system calls.
@@ -56,6 +49,7 @@ type socket struct {
 	own    atomic.Pointer[Meter] // has all of its bytes: see CountIn
 	// roundTrip is by the kernel, or 0.
 	roundTrip time.Duration
+	untuned   error // what the kernel refused
 
 	// mu orders writes: TLS also writes, on its own account, while it reads.
 	mu sync.Mutex
@@ -64,8 +58,7 @@ type socket struct {
 }
 
 func newSocket(raw net.Conn, meter *Meter) *socket {
-	KeepUnsentSmall(raw)
-	s := &socket{Conn: quiet.Conn(raw), raw: raw}
+	s := &socket{Conn: quiet.Conn(raw), raw: raw, untuned: tune(raw)}
 	s.roundTrip = flowOf(raw).least
 	s.ration = io.LimitedReader{R: s.Conn, N: maxHandshakeBytes}
 	s.source = &s.ration
@@ -106,8 +99,8 @@ func (s *socket) send(p []byte) (int, error) {
 func (s *socket) Close() error {
 	if s.mu.TryLock() {
 		s.mu.Unlock()
-	} else if tcp, ok := s.raw.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // or else it only takes longer
+	} else if bare := tcp.Bare(s.raw); bare != nil {
+		_ = bare.SetLinger(0) // or else it only takes longer
 	}
 	return s.Conn.Close()
 }

@@ -26,6 +26,8 @@ type flow struct {
 	inFlight bool          // some were sent, and are not acknowledged
 	recent   time.Duration // round trip
 	least    time.Duration // round trip
+
+	resentShare float64 // of the bytes sent
 }
 
 // stalls waits until a connection has left its line idle, or the context ends, and reports whether it was the former.

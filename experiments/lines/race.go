@@ -1,0 +1,137 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
+)
+
+// settling proofs of each connection are not counted, but for the first.
+const settling = 10
+
+var (
+	roundTrips = []time.Duration{20 * time.Millisecond, 60 * time.Millisecond, 110 * time.Millisecond, 200 * time.Millisecond}
+	began      = time.Now()
+)
+
+// A design makes a stream from one site to another.
+type design func(from, to *site) (io.Writer, io.Reader)
+
+var designs = map[string]design{"cubic": tcp("cubic"), "reno": tcp("reno"), "bbr": tcp("bbr")}
+
+func tcp(control string) design {
+	return func(from, to *site) (io.Writer, io.Reader) {
+		var listener net.Listener
+		var conn net.Conn
+		to.do(func() { listener = must(net.Listen("tcp", to.address.String()+":0")) })
+		from.do(func() { conn = must(net.Dial("tcp", listener.Addr().String())) })
+		check(must(conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+			check(unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, control))
+		}))
+		return conn, must(listener.Accept())
+	}
+}
+
+type race struct {
+	Line
+	Designs []string      `default:"cubic,bbr"`
+	Streams int           `default:"4" help:"For each design and round trip."`
+	Ticks   int           `default:"60" help:"How many proofs each stream carries."`
+	Tick    time.Duration `default:"500ms"`
+	Bytes   int           `default:"131072" help:"The size of a proof."`
+	Fillers bool          `default:"true" negatable:"" help:"Send a link's fillers between proofs."`
+}
+
+// A heat is one design at one round trip. Its times are beyond half of that.
+type heat struct {
+	design    string
+	roundTrip time.Duration
+
+	mu           sync.Mutex
+	first, later []time.Duration
+}
+
+func (r *race) Run() error {
+	sites := r.connect(len(roundTrips)+1, func(a, b int) time.Duration { return roundTrips[max(a, b, 1)-1] })
+	var heats []*heat
+	for _, name := range r.Designs {
+		if designs[name] == nil {
+			return fmt.Errorf("there is no design %q", name)
+		}
+		for i, roundTrip := range roundTrips {
+			h := &heat{design: name, roundTrip: roundTrip}
+			heats = append(heats, h)
+			for range r.Streams {
+				w, reader := designs[name](sites[0], sites[i+1])
+				go r.send(w, roundTrip)
+				go h.receive(reader, r.Ticks)
+			}
+		}
+	}
+	time.Sleep(time.Duration(r.Ticks+settling) * r.Tick)
+	fmt.Println("| design | round trip, ms | extra ms: first proof | median | p90 | p99 | worst |")
+	for _, h := range heats {
+		h.mu.Lock() // for good
+		later := r.Streams * (r.Ticks - settling)
+		fmt.Printf("| %s | %d | %s | %s | %s | %s | %s |\n", h.design, h.roundTrip.Milliseconds(), rank(h.first, r.Streams/2),
+			rank(h.later, later/2), rank(h.later, later*9/10), rank(h.later, later*99/100), rank(h.later, later-1))
+	}
+	return nil
+}
+
+// rank counts the proofs that have not come as the slowest.
+func rank(times []time.Duration, n int) string {
+	if n >= len(times) {
+		return "behind"
+	}
+	return fmt.Sprint(slices.Sorted(slices.Values(times))[n].Milliseconds())
+}
+
+// A message begins with its length and the time at which it was due to be sent.
+type header struct {
+	Bytes int64
+	Due   time.Duration
+}
+
+func (r *race) send(w io.Writer, roundTrip time.Duration) {
+	write := func(due time.Duration, bytes int) {
+		time.Sleep(due - time.Since(began))
+		must(w.Write(append(must(binary.Append(nil, binary.BigEndian, header{int64(bytes), due})), make([]byte, bytes)...)))
+	}
+	every := p2p.FillerEvery(roundTrip)
+	for due := time.Since(began) + rand.N(r.Tick); ; due += r.Tick {
+		write(due, r.Bytes)
+		for later := every; r.Fillers && later < r.Tick; later += every {
+			write(due+later, 0)
+		}
+	}
+}
+
+func (h *heat) receive(r io.Reader, counted int) {
+	for proofs := 0; ; {
+		var m header
+		check(binary.Read(r, binary.BigEndian, &m))
+		if must(io.CopyN(io.Discard, r, m.Bytes)) == 0 {
+			continue
+		}
+		extra := time.Since(began) - m.Due - h.roundTrip/2
+		h.mu.Lock()
+		if proofs++; proofs == 1 {
+			h.first = append(h.first, extra)
+		} else if proofs > settling && proofs <= counted {
+			h.later = append(h.later, extra)
+		}
+		h.mu.Unlock()
+	}
+}
