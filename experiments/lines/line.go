@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,14 +21,18 @@ const (
 	mtu    = 1500
 	// destination is the last byte of an IPv4 packet's second address.
 	destination = 19
-	// pathPackets may be on their way from one site to another. A path has no other limit on its rate.
-	pathPackets = 1 << 14
+	// pathPackets may be on their way from one site to another.
+	pathPackets = 1 << 12
+
+	homeUpBytesPerS, homeDownBytesPerS = 25e6 / 8, 50e6 / 8
+	longestQueue                       = 100 * time.Millisecond
 )
 
 // Line is what lies between any two sites.
 type Line struct {
 	Loss    float64 `help:"The percentage of packets that are lost, each way."`
 	Control string  `default:"cubic" help:"The congestion control of a socket that asks for none."`
+	Thin    []int   `placeholder:"SITE" help:"These sites, from 0, have a home line: 25 Mbit/s up and 50 down, with a queue of 100 ms each way."`
 }
 
 // A site is a network namespace whose only way out is a TUN device.
@@ -34,6 +40,28 @@ type site struct {
 	address net.IP
 	device  *os.File
 	work    chan func()
+
+	up, down *neck // or nil
+}
+
+// A neck passes so many bytes a second, and drops a packet that would wait for longer than longestQueue.
+type neck struct {
+	bytesPerS int
+	mu        sync.Mutex
+	free      time.Time
+}
+
+func (n *neck) pass(bytes int, at time.Time) (left time.Time, passed bool) {
+	if n == nil {
+		return at, true
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	wait := max(0, n.free.Sub(at))
+	if wait <= longestQueue {
+		n.free = at.Add(wait + time.Duration(bytes)*time.Second/time.Duration(n.bytesPerS))
+	}
+	return n.free, wait <= longestQueue
 }
 
 // connect makes sites, and carries their packets until the program ends.
@@ -41,6 +69,9 @@ func (l Line) connect(count int, roundTrip func(a, b int) time.Duration) []*site
 	sites := make([]*site, count)
 	for i := range sites {
 		sites[i] = newSite(net.IPv4(192, 0, 2, byte(i+1)), l.Control)
+		if slices.Contains(l.Thin, i) {
+			sites[i].up, sites[i].down = &neck{bytesPerS: homeUpBytesPerS}, &neck{bytesPerS: homeDownBytesPerS}
+		}
 	}
 	for a, from := range sites {
 		paths := map[byte]chan<- packet{}
@@ -81,31 +112,51 @@ func (s *site) do(f func()) {
 
 type packet struct {
 	bytes []byte
-	sent  time.Time
+	left  time.Time // its site
 }
 
 func (s *site) forward(paths map[byte]chan<- packet, lossShare float64) {
 	for {
 		p := make([]byte, mtu)
-		if p = p[:must(s.device.Read(p))]; p[0]>>4 == 4 && rand.Float64() >= lossShare {
-			select {
-			case paths[p[destination]] <- packet{p, time.Now()}:
-			default:
-			}
+		if p = p[:must(s.device.Read(p))]; p[0]>>4 != 4 {
+			continue
+		}
+		if left, passed := s.up.pass(len(p), time.Now()); passed && rand.Float64() >= lossShare {
+			offer(paths[p[destination]], packet{p, left})
 		}
 	}
 }
 
 // path delivers packets to the site, in order.
 func (s *site) path(delay time.Duration) chan<- packet {
-	path := make(chan packet, pathPackets)
+	deliver := func(p []byte) { must(s.device.Write(p)) }
+	if s.down == nil {
+		return delayed(delay, deliver)
+	}
+	queue := delayed(0, deliver)
+	return delayed(delay, func(p []byte) {
+		if left, passed := s.down.pass(len(p), time.Now()); passed {
+			offer(queue, packet{p, left})
+		}
+	})
+}
+
+func delayed(delay time.Duration, then func([]byte)) chan<- packet {
+	packets := make(chan packet, pathPackets)
 	go func() {
-		for p := range path {
-			time.Sleep(delay - time.Since(p.sent))
-			must(s.device.Write(p.bytes))
+		for p := range packets {
+			time.Sleep(delay - time.Since(p.left))
+			then(p.bytes)
 		}
 	}()
-	return path
+	return packets
+}
+
+func offer(to chan<- packet, p packet) {
+	select {
+	case to <- p:
+	default:
+	}
 }
 
 func command(name string, args ...string) *exec.Cmd {

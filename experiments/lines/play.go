@@ -26,11 +26,20 @@ type play struct {
 	Audit    []string `arg:"" optional:"" passthrough:"" help:"Flags for the audit."`
 }
 
+// position has the hosts alternate between the ends of the row, so that the first few, which get the builders, are far apart.
+func (p *play) position(host int) int {
+	if host%2 == 0 {
+		return host / 2
+	}
+	return p.Sites - 1 - host/2
+}
+
 func (p *play) Run() error {
 	if p.Sites < 3 || p.Sites > 250 {
 		return fmt.Errorf("--sites is %d, want 3 to 250", p.Sites)
 	}
 	sites := p.connect(p.Sites, func(a, b int) time.Duration {
+		a, b = p.position(a), p.position(b)
 		return nearest + (farthest-nearest)*time.Duration(max(a-b, b-a)-1)/time.Duration(p.Sites-2)
 	})
 	folder := must(os.MkdirTemp("", "lines"))

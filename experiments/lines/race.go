@@ -17,8 +17,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 )
 
-// settling proofs of each connection are not counted, but for the first.
-const settling = 10
+// slackTicks after the last proof was due, those that have not come are behind.
+const slackTicks = 10
 
 var (
 	roundTrips = []time.Duration{20 * time.Millisecond, 60 * time.Millisecond, 110 * time.Millisecond, 200 * time.Millisecond}
@@ -48,6 +48,7 @@ type race struct {
 	Designs []string      `default:"cubic,bbr"`
 	Streams int           `default:"4" help:"For each design and round trip."`
 	Ticks   int           `default:"60" help:"How many proofs each stream carries."`
+	Settle  int           `default:"10" help:"So many of them are not counted, but for the first."`
 	Tick    time.Duration `default:"500ms"`
 	Bytes   int           `default:"131072" help:"The size of a proof."`
 	Fillers bool          `default:"true" negatable:"" help:"Send a link's fillers between proofs."`
@@ -75,15 +76,15 @@ func (r *race) Run() error {
 			for range r.Streams {
 				w, reader := designs[name](sites[0], sites[i+1])
 				go r.send(w, roundTrip)
-				go h.receive(reader, r.Ticks)
+				go r.receive(reader, h)
 			}
 		}
 	}
-	time.Sleep(time.Duration(r.Ticks+settling) * r.Tick)
+	time.Sleep(time.Duration(r.Ticks+slackTicks) * r.Tick)
 	fmt.Println("| design | round trip, ms | extra ms: first proof | median | p90 | p99 | worst |")
 	for _, h := range heats {
 		h.mu.Lock() // for good
-		later := r.Streams * (r.Ticks - settling)
+		later := r.Streams * (r.Ticks - r.Settle)
 		fmt.Printf("| %s | %d | %s | %s | %s | %s | %s |\n", h.design, h.roundTrip.Milliseconds(), rank(h.first, r.Streams/2),
 			rank(h.later, later/2), rank(h.later, later*9/10), rank(h.later, later*99/100), rank(h.later, later-1))
 	}
@@ -118,18 +119,18 @@ func (r *race) send(w io.Writer, roundTrip time.Duration) {
 	}
 }
 
-func (h *heat) receive(r io.Reader, counted int) {
+func (r *race) receive(from io.Reader, h *heat) {
 	for proofs := 0; ; {
 		var m header
-		check(binary.Read(r, binary.BigEndian, &m))
-		if must(io.CopyN(io.Discard, r, m.Bytes)) == 0 {
+		check(binary.Read(from, binary.BigEndian, &m))
+		if must(io.CopyN(io.Discard, from, m.Bytes)) == 0 {
 			continue
 		}
 		extra := time.Since(began) - m.Due - h.roundTrip/2
 		h.mu.Lock()
 		if proofs++; proofs == 1 {
 			h.first = append(h.first, extra)
-		} else if proofs > settling && proofs <= counted {
+		} else if proofs > r.Settle && proofs <= r.Ticks {
 			h.later = append(h.later, extra)
 		}
 		h.mu.Unlock()
