@@ -78,6 +78,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [heirs](heirs.md) | Can other relays do that? *Superseded by [orphans](orphans.md).* |
 | [repair](repair.md) | How does the overlay stay short while peers die? |
 | [repair-budget](repair-budget.md), [slow-disks](slow-disks.md), [full-lines](full-lines.md) | How is lateness kept from making work? |
+| [real-lines](real-lines.md) | Do six ticks hold on lines that lose packets, and by which transport? |
 | [slow-start](slow-start.md) | What does TCP do to a link that is silent between proofs? |
 
 ## Decisions: finality

@@ -3,7 +3,7 @@
 **Problem.** A link sends 128 KB once a tick, and is nearly silent between. TCP shrinks its window in silence, so each proof might take up to three more round trips.
 Nothing of ours could show that: the simulator had no window, and the lab adds its distance above TCP.
 
-**How we measured.** [`experiments/slowstart`](../experiments/slowstart) sends a proof each tick over the kernel's own TCP (Linux 7.3), through a TUN device that holds each packet for half a round trip. Packets have 1,500 bytes, and the line has no limit on its rate.
+**How we measured.** `experiments/slowstart`, which is now [`lines race`](../experiments/lines), sends a proof each tick over the kernel's own TCP (Linux 7.3), through a TUN device that holds each packet for half a round trip. Packets have 1,500 bytes, and the line has no limit on its rate.
 It uses bare sockets, with the timing of a link's fillers. No whole node has run over it.
 
 | median extra time for a proof, ms; 50 proofs | round trip 20 ms | 60 | 110 | 200 |
@@ -21,7 +21,7 @@ It uses bare sockets, with the timing of a link's fillers. No whole node has run
 **Choice: fillers.** Linux halves the window for each timeout of silence, and a timeout is at least a round trip and 200 ms. So after a large write, a link sends five bytes whenever it has been silent for nearly that long.
 That is one or two more small writes a tick on each link that carries proofs: about 0.001 core at a relay, by arithmetic. Links under 5 ms send none. **So the lab's real processes send none, and their figures have neither slow start nor this cost.**
 
-We did not choose `bbr` for the socket. It paces a burst over about half a round trip, and a program can only have it where root has loaded it. Nor do we force `cubic`, which is worse on a path that loses packets.
+We did not choose `bbr` for the socket, [until we raced it under loss](real-lines.md). It paces a burst over about half a round trip, and a program can only have it where root has loaded it. Nor do we force `cubic`, which is worse on a path that loses packets.
 
 **Not cured:** a link's first proof, one after some seconds without any, and loss.
 

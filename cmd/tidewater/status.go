@@ -168,11 +168,12 @@ func describePace(table io.Writer, s client.Status) {
 	if s.Role == "relay" {
 		fmt.Fprintf(table, "; %d of its items were included, and %d expired", s.Included, s.Expired)
 	}
-	fmt.Fprintln(table, "\nPEER\tUSE\tROUND TRIP\tLEAST\tQUEUE\tSTATE")
+	fmt.Fprintln(table, "\nPEER\tUSE\tROUND TRIP\tLEAST\tQUEUE\tRESENT\tTCP\tSTATE")
 	for _, link := range s.Links {
 		if link.Slow {
 			link.State += ", slow"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%.1f ms\t%.1f ms\t%d KB\t%s\n", link.Peer, link.Use, link.RoundTripMs, link.LeastRoundTripMs, link.QueueBytes/1000, link.State)
+		fmt.Fprintf(table, "%d\t%s\t%.1f ms\t%.1f ms\t%d KB\t%.1f%%\t%s\t%s\n",
+			link.Peer, link.Use, link.RoundTripMs, link.LeastRoundTripMs, link.QueueBytes/1000, 100*link.ResentShare, cmp.Or(link.Control, "-"), link.State)
 	}
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -28,7 +29,23 @@ var (
 // A design makes a stream from one site to another.
 type design func(from, to *site) (io.Writer, io.Reader)
 
-var designs = map[string]design{"cubic": tcp("cubic"), "reno": tcp("reno"), "bbr": tcp("bbr")}
+var designs = map[string]design{"cubic": tcp("cubic"), "reno": tcp("reno"), "bbr": tcp("bbr"), "link": link}
+
+// link is BBR with a link's fresh starts.
+func link(from, to *site) (io.Writer, io.Reader) {
+	w, r := tcp("bbr")(from, to)
+	return &freshened{conn: w.(net.Conn)}, r
+}
+
+type freshened struct {
+	p2p.Freshness
+	conn net.Conn
+}
+
+func (f *freshened) Write(p []byte) (int, error) {
+	check(f.Before(f.conn, len(p)))
+	return f.conn.Write(p)
+}
 
 func tcp(control string) design {
 	return func(from, to *site) (io.Writer, io.Reader) {
@@ -45,13 +62,14 @@ func tcp(control string) design {
 
 type race struct {
 	Line
-	Designs []string      `default:"cubic,bbr"`
-	Streams int           `default:"4" help:"For each design and round trip."`
-	Ticks   int           `default:"60" help:"How many proofs each stream carries."`
-	Settle  int           `default:"10" help:"So many of them are not counted, but for the first."`
-	Tick    time.Duration `default:"500ms"`
-	Bytes   int           `default:"131072" help:"The size of a proof."`
-	Fillers bool          `default:"true" negatable:"" help:"Send a link's fillers between proofs."`
+	Designs  []string      `default:"cubic,bbr,link" enum:"cubic,reno,bbr,link"`
+	Streams  int           `default:"4" help:"For each design and round trip."`
+	Ticks    int           `default:"60" help:"How many proofs each stream carries."`
+	Settle   int           `default:"10" help:"So many of them are not counted, but for the first."`
+	Tick     time.Duration `default:"500ms"`
+	Bytes    int           `default:"131072" help:"The size of a proof."`
+	Chatter  time.Duration `help:"The time between small messages; by default, between a link's fillers."`
+	Together bool          `help:"Send all of a tick's proofs at once, as a relay does."`
 }
 
 // A heat is one design at one round trip. Its times are beyond half of that.
@@ -67,9 +85,6 @@ func (r *race) Run() error {
 	sites := r.connect(len(roundTrips)+1, func(a, b int) time.Duration { return roundTrips[max(a, b, 1)-1] })
 	var heats []*heat
 	for _, name := range r.Designs {
-		if designs[name] == nil {
-			return fmt.Errorf("there is no design %q", name)
-		}
 		for i, roundTrip := range roundTrips {
 			h := &heat{design: name, roundTrip: roundTrip}
 			heats = append(heats, h)
@@ -110,10 +125,13 @@ func (r *race) send(w io.Writer, roundTrip time.Duration) {
 		time.Sleep(due - time.Since(began))
 		must(w.Write(append(must(binary.Append(nil, binary.BigEndian, header{int64(bytes), due})), make([]byte, bytes)...)))
 	}
-	every := p2p.FillerEvery(roundTrip)
-	for due := time.Since(began) + rand.N(r.Tick); ; due += r.Tick {
+	every, phase := cmp.Or(r.Chatter, p2p.FillerEvery(roundTrip)), rand.N(r.Tick)
+	if r.Together {
+		phase = 0
+	}
+	for due := time.Since(began).Truncate(r.Tick) + r.Tick + phase; ; due += r.Tick {
 		write(due, r.Bytes)
-		for later := every; r.Fillers && later < r.Tick; later += every {
+		for later := every; later < r.Tick; later += every {
 			write(due+later, 0)
 		}
 	}

@@ -2,6 +2,7 @@
 package tcp
 
 import (
+	"cmp"
 	"net"
 )
 
@@ -31,4 +32,10 @@ func On(c net.Conn, f func(fd int) error) (err error) {
 // BearLoss gives what c sends to LossControl. If the kernel refuses, c works as before, and the error tells an operator what to do.
 func BearLoss(c net.Conn) error {
 	return On(c, func(fd int) error { return setControl(fd, LossControl) })
+}
+
+// StartAfresh has LossControl forget what it has measured of c's line. The congestion window stays.
+func StartAfresh(c net.Conn) error {
+	// The kernel ignores a change to the same control. Every kernel has reno.
+	return On(c, func(fd int) error { return cmp.Or(setControl(fd, "reno"), setControl(fd, LossControl)) })
 }

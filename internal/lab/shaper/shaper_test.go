@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/tcp"
 )
 
 // bench is nodes 1 and 2, with a delay from 1 to 2 that a test can change.
@@ -117,5 +119,11 @@ func TestBlockedReadEnds(t *testing.T) {
 		if _, err := two.Read(make([]byte, 1)); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
+	}
+}
+
+func TestANodeReachesTheKernelsSocketThroughTheLab(t *testing.T) {
+	if one, two := newBench(t).connect(t); tcp.Bare(one) == nil || tcp.Bare(two) == nil {
+		t.Error("a node in the lab could not tune its links, and would send no fillers")
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 )
 
-// These are the round trips that experiments/slowstart measured on real TCP, beyond the half that any message takes.
+// These are the round trips that experiments/lines measured on real TCP, beyond the half that any message takes.
 func TestSlowStartTakesTheRoundTripsThatWereMeasured(t *testing.T) {
 	const ms = time.Millisecond
 	for _, want := range []struct {

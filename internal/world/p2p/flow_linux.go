@@ -15,7 +15,7 @@ func flowOf(c net.Conn) (f flow) {
 		if err == nil && info.Rtt > 0 {
 			f.moved, f.inFlight = info.Bytes_acked+info.Bytes_received, info.Unacked > 0
 			f.recent, f.least = time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Min_rtt)*time.Microsecond
-			f.resentShare = float64(info.Bytes_retrans) / float64(max(1, info.Bytes_sent))
+			f.sentBytes, f.resentBytes, f.busy = info.Bytes_sent, info.Bytes_retrans, info.Notsent_bytes > 0 || info.Ca_state != 0
 		}
 		return err
 	})

@@ -335,10 +335,10 @@ func (h *Host) adopt(c *conn) bool {
 	}
 	h.unreached.note(time.Now(), c.peer, nil)
 	if err := c.socket.untuned; err != nil {
-		h.untuned.Do(func() { h.cfg.Log.Warn("links will be slow on lines that lose packets", "err", err) })
+		h.warnUntuned(err)
 	}
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
-	link.wrote, link.passed = h.cfg.Wrote, h.cfg.Passed
+	link.wrote, link.passed, link.untuned = h.cfg.Wrote, h.cfg.Passed, h.warnUntuned
 	link.spacing = h.spacingOf(c.peer)
 	link.quota, h.links[c.peer] = h.quotas[c.peer], link
 	if old != nil {

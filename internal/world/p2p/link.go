@@ -43,6 +43,7 @@ type Link struct {
 	since   time.Time
 	quota   *ReadQuota    // the peer's
 	passed  func(Passage) // or nil
+	untuned func(error)   // is told what the kernel refused
 	counted int           // of the bytes read from the socket: those that were messages', or have been charged as framing
 
 	ctx    context.Context
@@ -51,11 +52,12 @@ type Link struct {
 	wake   chan struct{} // the queue is not empty
 
 	// These belong to the writer.
-	wrote    func(genesis.Node, wire.Message) // or nil
-	spacing  *spacing                         // the peer's, or nil for none
-	early    *wire.Proof
-	earlyDue <-chan time.Time
-	warmth   warmth
+	wrote     func(genesis.Node, wire.Message) // or nil
+	spacing   *spacing                         // the peer's, or nil for none
+	early     *wire.Proof
+	earlyDue  <-chan time.Time
+	warmth    warmth
+	freshness *Freshness // or nil
 
 	queue sendQueue
 }
@@ -63,6 +65,9 @@ type Link struct {
 func newLink(ctx context.Context, c *conn, decoder *wire.Decoder, traffic *Traffic) *Link {
 	l := &Link{conn: c, decoder: decoder, traffic: traffic, since: time.Now(), counted: c.socket.read, ended: make(chan struct{}), wake: make(chan struct{}, 1)}
 	l.warmth.every = FillerEvery(c.socket.roundTrip)
+	if c.socket.roundTrip >= nearRoundTrip && c.socket.untuned == nil {
+		l.freshness = new(Freshness)
+	}
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	return l
 }
@@ -236,6 +241,9 @@ func (l *Link) writeRun(run []queued, size int) error {
 }
 
 func (l *Link) writeBytes(frames []byte) error {
+	if err := l.freshness.Before(l.conn.socket.raw, len(frames)); err != nil {
+		l.untuned(err)
+	}
 	_ = l.conn.stream.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only if the write will
 	_, err := l.conn.stream.Write(frames)
 	l.warmth.wrote(len(frames))

@@ -26,7 +26,7 @@ func (h *Host) Pace(peer genesis.Node) (p Pace) {
 	if link != nil {
 		f := flowOf(link.conn.socket.raw)
 		p.RoundTrip, p.LeastRoundTrip = f.recent, f.least
-		p.Control, p.ResentShare = tcp.Control(link.conn.socket.raw), f.resentShare
+		p.Control, p.ResentShare = tcp.Control(link.conn.socket.raw), float64(f.resentBytes)/float64(max(1, f.sentBytes))
 		p.QueueBytes = link.queue.bytes()
 	}
 	return p

@@ -38,6 +38,11 @@ func tune(c net.Conn) error {
 	}))
 }
 
+// warnUntuned tells the operator once.
+func (h *Host) warnUntuned(err error) {
+	h.untuned.Do(func() { h.cfg.Log.Warn("links will be slow on lines that lose packets", "err", err) })
+}
+
 // socket is a raw connection that counts its bytes and saves system calls.
 type socket struct {
 	net.Conn

@@ -27,7 +27,8 @@ type flow struct {
 	recent   time.Duration // round trip
 	least    time.Duration // round trip
 
-	resentShare float64 // of the bytes sent
+	sentBytes, resentBytes uint64 // the first includes the second
+	busy                   bool   // bytes wait to be sent, or a loss is being mended
 }
 
 // stalls waits until a connection has left its line idle, or the context ends, and reports whether it was the former.

@@ -16,7 +16,7 @@ const (
 	LeastTimeout = 200 * time.Millisecond
 	// fillerMargin is how late a filler may be.
 	fillerMargin = 30 * time.Millisecond
-	// Below nearRoundTrip, fillers would save too little to pay for waking both ends.
+	// Below nearRoundTrip, fillers and fresh starts would save too little to pay for their system calls.
 	nearRoundTrip = 5 * time.Millisecond
 	// mostFillers follow one large write, so that a link which carries no more proofs falls quiet.
 	mostFillers = 8
