@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -42,10 +44,8 @@ func (n *node) serveOpening(ctx context.Context, clients net.Listener) (stop fun
 		if !wait.For(ctx, slowOpening) {
 			return
 		}
-		if lent := duplicate(clients); lent != nil {
-			defer n.serveRefusals(ctx, lent, errOpening)()
-			<-ctx.Done()
-		}
+		defer n.serveMeanwhile(ctx, clients, errOpening)()
+		<-ctx.Done()
 	})
 	return func() {
 		cancel()
@@ -53,9 +53,40 @@ func (n *node) serveOpening(ctx context.Context, clients net.Listener) (stop fun
 	}
 }
 
+// lastRequests is time for a request to follow a connection that has just been accepted. A server that stops would leave it unanswered.
+const lastRequests = 200 * time.Millisecond
+
+// serveMeanwhile refuses clients on a listener that stays open. When stop returns, new connections are left to its next server.
+func (n *node) serveMeanwhile(ctx context.Context, clients net.Listener, why *core.Refusal) (stop func()) {
+	again := duplicate(clients)
+	if again == nil {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	ended := n.serveRefusals(ctx, lent{again, ctx.Done()}, why)
+	return func() {
+		_ = again.Close()
+		time.AfterFunc(lastRequests, func() { cancel(); ended() })
+	}
+}
+
+// lent is a listener that may be closed before its server has stopped.
+type lent struct {
+	net.Listener
+	stopped <-chan struct{}
+}
+
+func (l lent) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if errors.Is(err, net.ErrClosed) {
+		<-l.stopped
+	}
+	return conn, err
+}
+
 // duplicate returns another listener on the same socket, or nil.
 func duplicate(clients net.Listener) (again net.Listener) {
-	if socket, ok := clients.(*net.TCPListener); ok {
+	if socket, ok := clients.(interface{ File() (*os.File, error) }); ok {
 		if file, err := socket.File(); err == nil {
 			again, _ = net.FileListener(file)
 			_ = file.Close()

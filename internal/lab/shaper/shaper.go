@@ -10,9 +10,11 @@ package shaper
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,6 +92,14 @@ func Metered(l net.Listener, m *Meter) net.Listener {
 type listener struct {
 	net.Listener
 	wrap func(net.Conn) (net.Conn, error)
+}
+
+// File lets a node lend its socket to another server, as it would a bare one.
+func (l listener) File() (*os.File, error) {
+	if socket, ok := l.Listener.(*net.TCPListener); ok {
+		return socket.File()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (l listener) Accept() (net.Conn, error) {

@@ -131,6 +131,7 @@ type Mesh struct {
 
 	behind      bool // it has started, stalled or been cut off, and has not caught up since
 	behindSince time.Duration
+	waited      time.Duration // before its start, until it has caught up
 	graceEnds   time.Duration // until then it is not alone: links may be held up for as long, and be alive
 	resumedAt   time.Duration // when its last stall ended
 }
@@ -177,7 +178,7 @@ func (m *Mesh) Takes(relay, from genesis.Node) bool {
 func (m *Mesh) Advance(now core.Now) {
 	stalled, starting := now.Steady-m.now.Steady, !m.started
 	if m.now = now; starting {
-		m.started, m.clock = true, clock.New(now)
+		m.started, m.waited, m.clock = true, m.cfg.Waited, clock.New(now)
 		m.tickAt = now.Steady - m.pastPhase(now.Steady)
 		m.provenAt = m.tickAt
 	}

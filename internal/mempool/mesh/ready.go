@@ -23,6 +23,12 @@ const (
 	mostPatience, outwaitedAfter = 2 * genesis.LongestTick, 8 * time.Second
 )
 
+// Leisure is how long a node may put off its start. What is left of its 10 s is about twice what a return usually takes.
+func Leisure(g *genesis.Genesis) time.Duration {
+	const promised, needed = 10 * time.Second, set.Ticks(13)
+	return max(0, promised-max(g.Tick().Of(needed), set.DefaultCadence.Of(needed)))
+}
+
 func (m *Mesh) fallBehind() {
 	was := m.behind
 	m.behind, m.behindSince = true, m.now.Steady
@@ -80,7 +86,9 @@ func (m *Mesh) checkCaughtUp() {
 	if m.alone() {
 		m.fallBehind()
 	} else if m.behind && m.HasPeer() {
-		m.behind = !m.role.CaughtUp()
+		if m.behind = !m.role.CaughtUp(); !m.behind {
+			m.waited = 0
+		}
 	}
 }
 
@@ -105,7 +113,7 @@ func (m *Mesh) Enough(t Tally) bool {
 
 // Outwaited reports whether a node has waited for its inputs as long as it may. Hostile ones have many ways to
 // look as if they were about to bring something, so by then its role must have another way to tell.
-func (m *Mesh) Outwaited() bool { return m.now.Steady-m.behindSince >= outwaitedAfter }
+func (m *Mesh) Outwaited() bool { return m.now.Steady-m.behindSince+m.waited >= outwaitedAfter }
 
 // HeardSinceBehind reports whether what a peer last said is from after the node fell behind.
 func (m *Mesh) HeardSinceBehind(p *peers.Peer) bool {

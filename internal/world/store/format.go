@@ -119,6 +119,12 @@ func (o Owner) Check(disk vfs.FS, path string) error {
 	return nil
 }
 
+// Claimed reports whether some node has run on a folder.
+func Claimed(disk vfs.FS, path string) bool {
+	text, _ := folder{disk, path}.label(seatFile) // Check reports any error
+	return text != ""
+}
+
 // Claim marks a folder that has passed Check, unless it is marked.
 func (o Owner) Claim(disk vfs.FS, path string) error {
 	dir := folder{disk, path}
