@@ -45,6 +45,28 @@ func BenchmarkByKey(b *testing.B) {
 	}
 }
 
+func TestAFilterPassesItsKeysAndFewOthers(t *testing.T) {
+	draws := rand.New(rand.NewPCG(1, 2))
+	for _, n := range []int{0, 1, 5, 2500} {
+		entries := make([]entry, n)
+		for i := range entries {
+			entries[i].key = draws.Uint64()
+		}
+		f, passed := filterOf(entries), 0
+		if slices.ContainsFunc(entries, func(e entry) bool { return !f.mayHave(e.key) }) {
+			t.Errorf("a filter of %d keys lacks one", n)
+		}
+		for range 10_000 {
+			if f.mayHave(draws.Uint64()) {
+				passed++
+			}
+		}
+		if passed > 150 {
+			t.Errorf("a filter of %d keys passes %d of 10,000 others", n, passed)
+		}
+	}
+}
+
 // BenchmarkAQuestionOfEveryTable looks for an item in the tables of a minute at the rated load.
 func BenchmarkAQuestionOfEveryTable(b *testing.B) {
 	x := index{}
@@ -53,7 +75,7 @@ func BenchmarkAQuestionOfEveryTable(b *testing.B) {
 		for i := range entries {
 			entries[i].key = rand.Uint64()
 		}
-		x.tables = append(x.tables, &table{sorted: sorted{entries: byKey(entries)}})
+		x.tables = append(x.tables, &table{sorted: sorted{entries: byKey(entries), filter: filterOf(entries)}})
 	}
 	var id item.ID
 	for b.Loop() {
