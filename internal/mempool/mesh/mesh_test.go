@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/mempool/publish"
+	"github.com/tidewater-chain/tidewater/internal/mempool/mesh"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -201,31 +202,49 @@ func TestAWipedNodeCatchesUpBeforeItIsReady(t *testing.T) {
 	}
 }
 
+// ageBeats has the first so many nodes date their beats to a victim a minute back.
+func ageBeats(s *stage.Stage, relays, victim int) {
+	const back = time.Minute
+	rewrite(s, func(from, to int, m wire.Message) wire.Message {
+		beat, ok := m.(*wire.Beat)
+		if !ok {
+			return m
+		}
+		lie := *beat
+		if from < relays && to == victim {
+			lie.Time = beat.Time.Add(-back)
+		} else if from == victim && to < relays && beat.Echo != 0 {
+			lie.Echo = beat.Echo.Add(back)
+		}
+		return &lie
+	})
+}
+
 func TestRelaysWhoseBeatsAreAllOldKeepNobodyFromBeingReady(t *testing.T) {
-	const relays, builders, back = 6, 4, time.Minute
+	const relays, builders = 6, 4
 	for _, victim := range []int{0, relays} {
 		s := stage.New(fixture.NewChain(relays, builders, 0))
 		s.Submit(1, s.Body(1))
 		s.Ticks(4)
 		s.Kill(victim)
 		s.Start(victim)
-		rewrite(s, func(from, to int, m wire.Message) wire.Message {
-			beat, ok := m.(*wire.Beat)
-			if !ok {
-				return m
-			}
-			lie := *beat
-			if from < relays && to == victim {
-				lie.Time = beat.Time.Add(-back)
-			} else if from == victim && to < relays && beat.Echo != 0 {
-				lie.Echo = beat.Echo.Add(back)
-			}
-			return &lie
-		})
+		ageBeats(s, relays, victim)
 		s.Ticks(18)
 		if status := s.Nodes[victim].Status(); !status.Ready || status.Items != 1 {
 			t.Errorf("%s has %d items, and is not ready: %s", s.Genesis.Describe(victim), status.Items, status.NotReady)
 		}
+	}
+}
+
+func TestTheWaitForATurnCountsTowardsTheTenSecondsOfAReturn(t *testing.T) {
+	const relays, builders = 6, 4
+	s := stage.New(fixture.NewChain(relays, builders, 0))
+	s.Kill(0)
+	s.Nodes[0].Waited = mesh.Leisure(s.Genesis)
+	s.Start(0)
+	ageBeats(s, relays, 0)
+	if s.Pass(9*time.Second - s.Nodes[0].Waited); !s.Nodes[0].Status().Ready {
+		t.Errorf("after 9 s in all, %s", s.Nodes[0].Status().NotReady)
 	}
 }
 

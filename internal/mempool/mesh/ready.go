@@ -113,7 +113,7 @@ func (m *Mesh) Enough(t Tally) bool {
 
 // Outwaited reports whether a node has waited for its inputs as long as it may. Hostile ones have many ways to
 // look as if they were about to bring something, so by then its role must have another way to tell.
-func (m *Mesh) Outwaited() bool { return m.now.Steady-m.behindSince+m.waited >= outwaitedAfter }
+func (m *Mesh) Outwaited() bool { return m.waited+m.now.Steady-m.behindSince >= outwaitedAfter }
 
 // HeardSinceBehind reports whether what a peer last said is from after the node fell behind.
 func (m *Mesh) HeardSinceBehind(p *peers.Peer) bool {
