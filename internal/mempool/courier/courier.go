@@ -84,7 +84,7 @@ func (c *Courier) Covered(segments []*set.Segment) { c.issuer.covered(segments) 
 // Synced takes segments that the builder has synced under a verified proof, in this life or an earlier one. It vouches for no others.
 func (c *Courier) Synced(segments []*set.Segment) {
 	for _, s := range segments {
-		c.issuer.add(waiter{s, c.mesh.Ticks()})
+		c.issuer.add(waiter{Segment: s, since: c.mesh.Ticks()})
 	}
 }
 

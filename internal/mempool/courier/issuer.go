@@ -62,8 +62,8 @@ func (is *issuer) add(s waiter) {
 	if live := is.mesh.Live(name); live == nil || live.Digest() != s.Digest() || origins.Has(name.Origin) {
 		return
 	}
-	if earlier, waits := is.awaited(s.Segment); waits {
-		is.unready[earlier] = append(is.unready[earlier], s)
+	if earlier, until, waits := is.awaited(s.Segment); waits {
+		is.unready[earlier] = append(is.unready[earlier], waiter{s.Segment, s.since, until})
 		return
 	}
 	defer is.release(name)
@@ -156,7 +156,7 @@ func (is *issuer) tick(own *wire.Beat) {
 	maps.DeleteFunc(is.synced, func(id set.RowID, _ set.Bitmap) bool { return is.mesh.Pool().Find(id).Live.Empty() })
 	maps.DeleteFunc(is.checks, func(id set.RowID, _ []chain.Check) bool { return !is.mesh.Pool().Fresh(id) })
 	is.decided.forget(is.mesh.Chain().Witnessed().Height())
-	is.releaseAll()
+	is.releaseDue()
 	is.heard(is.cfg.Self, own)
 	is.send(is.cfg.Self)
 }
