@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // No head commits to what is in no batch yet, so that can only be somebody's word.
@@ -27,7 +28,7 @@ type canvass struct {
 
 	denials []wire.Denial
 	shortAt uint64 // the last tick in which it had too few
-	polled  map[*peer]bool
+	polled  set.Bitmap // the builders that have been asked on their present links, by index
 	awaited int
 }
 
@@ -69,7 +70,7 @@ func (t *teller) deny(c *canvass) {
 		t.reply(c)
 		return
 	}
-	c.began, c.polled, t.canvassing = h.ticks, make(map[*peer]bool), append(t.canvassing, c)
+	c.began, t.canvassing = h.ticks, append(t.canvassing, c)
 	t.poll()
 }
 
@@ -91,8 +92,8 @@ func (t *teller) poll() {
 		if !enough {
 			c.shortAt = h.ticks
 		}
-		allAnswered := c.awaited == 0 && !slices.ContainsFunc(builders, func(p *peer) bool { return !c.polled[p] })
-		over := enough && (c.onlyLaggardsOwe(builders, h.ticks) || h.ticks > c.shortAt && c.agreeing() >= deniers) ||
+		allAnswered := c.awaited == 0 && !slices.ContainsFunc(builders, func(p *peer) bool { return !c.polled.Has(t.index(p)) })
+		over := enough && (t.onlyLaggardsOwe(c, builders) || h.ticks > c.shortAt && c.agreeing() >= deniers) ||
 			h.ticks > c.shortAt+1 || allAnswered || h.ticks-c.began >= canvassTicks || !h.linked(c.from)
 		if over {
 			t.reply(c)
@@ -101,13 +102,16 @@ func (t *teller) poll() {
 	})
 	for _, p := range builders {
 		for _, c := range t.canvassing {
-			if !c.polled[p] && p.take(c, h.ticks) {
-				c.polled[p], c.awaited = true, c.awaited+1
+			if !c.polled.Has(t.index(p)) && p.take(c, h.ticks) {
+				c.polled.Add(t.index(p))
+				c.awaited++
 				h.send(p, c.asked)
 			}
 		}
 	}
 }
+
+func (t *teller) index(builder *peer) int { return builder.node - len(t.desk.follower.genesis.Relays) }
 
 // agreeing counts the denials that say the same as this builder's.
 func (c *canvass) agreeing() (count int) {
@@ -121,10 +125,11 @@ func (c *canvass) agreeing() (count int) {
 
 // onlyLaggardsOwe reports whether each builder that has yet to answer an inquiry is already late with an earlier one.
 // A client has 2 s, so one builder that hangs must not add a tick or two to every inquiry.
-func (c *canvass) onlyLaggardsOwe(builders []*peer, tick uint64) bool {
+func (t *teller) onlyLaggardsOwe(c *canvass, builders []*peer) bool {
+	tick := t.desk.follower.ticks
 	return !slices.ContainsFunc(builders, func(p *peer) bool {
 		lags := len(p.seconds) > 0 && tick-p.seconds[0].began > HedgeTicks && p.seconds[0] != c
-		return !lags && (!c.polled[p] || slices.Contains(p.seconds, c))
+		return !lags && (!c.polled.Has(t.index(p)) || slices.Contains(p.seconds, c))
 	})
 }
 

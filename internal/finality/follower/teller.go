@@ -131,6 +131,11 @@ func (t *teller) forget(gone *peer) {
 	for t.desk.forget(gone); len(gone.seconds) > 0; {
 		gone.seconded(nil)
 	}
+	if index := t.index(gone); index >= 0 {
+		for _, c := range t.canvassing {
+			c.polled.Remove(index)
+		}
+	}
 }
 
 // Consult gives a builder's follower a way to tell the expiry of an item that is in the pool. For any other, that gives 0.
