@@ -59,6 +59,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [aligning](aligning.md) | How can a relay's proof land just before its builder's export? *Its times are superseded by [short-critical-path](short-critical-path.md).* |
 | [latecomers](latecomers.md) | What can a proof that misses the cut be spared, and how short can an export's folds be? |
 | [leaving-a-slow-builder](leaving-a-slow-builder.md) | How can feeds leave a slow builder, with no gap and nothing for a liar to steer? |
+| [a-gentle-return](a-gentle-return.md) | What does it cost the others when a third of the nodes come back at once, and how is that cut and spread? |
 | [one-second-on-real-machines](one-second-on-real-machines.md), [full-size-third-time](full-size-third-time.md), [full-size-fourth-time](full-size-fourth-time.md) | Does the aligned schedule meet a p99 of one second at full size, on real machines? |
 | [worst-pairs](worst-pairs.md) | What makes the latest pairs under attack, and what gives them slack? |
 | [short-critical-path](short-critical-path.md) | Where does the rest of the wait go on real machines, and what cuts it? |
