@@ -27,7 +27,7 @@ type canvass struct {
 	own   wire.Denial
 
 	denials []wire.Denial
-	shortAt uint64 // the last tick in which it had too few
+	shortAt uint64     // the last tick in which it had too few
 	polled  set.Bitmap // the builders that have been asked on their present links, by index
 	awaited int
 }
