@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -28,6 +29,16 @@ func newClaimant(t *testing.T) *claimant {
 	return c
 }
 
+// newVeteran returns one whose disk shows a former life, and has no checkpoint due.
+func newVeteran(t *testing.T) *claimant {
+	c := newFounder(t)
+	c.signsAsExcess(1)
+	c.blocks(30)
+	restart(c.Stage, 0)
+	c.blocks(2)
+	return c
+}
+
 func newFounder(t *testing.T) *claimant {
 	n := fixture.NewChain(3, 1, time.Second)
 	n.Genesis.MaxProofBytes = 4 << 10
@@ -43,8 +54,8 @@ func newFounder(t *testing.T) *claimant {
 
 func (c *claimant) outlastClaims() { c.blocks(bequest.ClaimTicks(c.Genesis) / 2) }
 
-// signsAsExcess has the relay accept a bundle that lives for 20 s.
-func (c *claimant) signsAsExcess(items int) bool {
+// accept has the relay accept a bundle that lives for 20 s, and returns its first item.
+func (c *claimant) accept(items int) item.ID {
 	c.t.Helper()
 	var bodies []item.Body
 	for range items {
@@ -58,8 +69,14 @@ func (c *claimant) signsAsExcess(items int) bool {
 	if code := sendBundle(c.t, c.Stage, bundle); code != "" {
 		c.t.Fatalf("a bundle of %d was refused: %s", items, code)
 	}
+	return bodies[0].ID()
+}
+
+func (c *claimant) signsAsExcess(items int) bool {
+	c.t.Helper()
+	id := c.accept(items)
 	c.blocks(2)
-	story, _ := c.Relay(0).Story(bodies[0].ID())
+	story, _ := c.Relay(0).Story(id)
 	return c.Relay(0).Segment(story.Segment).Excess()
 }
 
@@ -171,4 +188,121 @@ func TestAClaimCountsThoughItsSegmentExpiredWhileTheRelayWasDown(t *testing.T) {
 	if c.blocks(6); c.signsAsExcess(50) || !c.signsAsExcess(500) {
 		t.Error("the relay must claim room for 50 further items, and not for 500")
 	}
+}
+
+// signAgain kills the relay before its next checkpoint, and returns the segment in which its next life has an item.
+func (c *claimant) signAgain(id item.ID) *set.Segment {
+	restart(c.Stage, 0)
+	for range 10 {
+		c.Ticks(1)
+		if story, _ := c.Relay(0).Story(id); c.Relay(0).Segment(story.Segment) != nil {
+			return c.Relay(0).Segment(story.Segment)
+		}
+	}
+	c.t.Fatal("the relay has not signed its log again")
+	return nil
+}
+
+// Each life signs the log's items in a new segment, and hostile builders may hold back all of those.
+func TestARelayThatIsKilledAgainAndAgainClaimsNoMoreForItsLog(t *testing.T) {
+	t.Parallel()
+	c := newVeteran(t)
+	id := c.accept(300)
+	c.Ticks(2)
+	var excess []bool
+	for range 4 {
+		excess = append(excess, c.signAgain(id).Excess())
+	}
+	if want := []bool{false, false, true, true}; !slices.Equal(excess, want) {
+		t.Errorf("a claim holds three such segments, and of the second to the fifth these are excess: %v", excess)
+	}
+}
+
+func TestALogWhoseSegmentComesBackCostsNoClaim(t *testing.T) {
+	t.Parallel()
+	c := newVeteran(t)
+	c.Intercept = nil
+	id := c.accept(500)
+	c.Ticks(2)
+	c.signAgain(id)
+	if c.blocks(6); c.signsAsExcess(item.MaxBundle) {
+		t.Error("the builder has had all that the relay signed, and the relay lacks its claim")
+	}
+}
+
+// The relay mends its disk as it starts, so its next life sees no damage.
+func TestARelayThatIsKilledSoonAfterItsDiskWasDamagedHasOnlyAYoungClaim(t *testing.T) {
+	t.Parallel()
+	c := newVeteran(t)
+	c.Nodes[0].Disk.Damage = 1
+	restart(c.Stage, 0)
+	c.Ticks(3)
+	c.Nodes[0].Disk.Damage = 0
+	restart(c.Stage, 0)
+	if c.blocks(6); !c.signsAsExcess(500) {
+		t.Error("the relay has its whole claim back")
+	}
+}
+
+func TestARelayClaimsNothingUntilItsDiskHasWhatItsFormerLivesSpent(t *testing.T) {
+	t.Parallel()
+	c := newVeteran(t)
+	id, hide := c.accept(10), c.Intercept
+	c.Intercept = func(from int, e core.Effect) core.Effect {
+		if _, saves := e.(core.Checkpoint); saves && from == 0 {
+			return nil
+		}
+		return hide(from, e)
+	}
+	if c.Ticks(2); !c.signAgain(id).Excess() {
+		t.Error("it claims room that its next life would not know of")
+	}
+}
+
+// The tests below have the cases of bug 520. In each, the twin's bundle could stand in a queue with no room kept for it.
+
+func TestARelayOnAnOldDiskThatDoesNotShowClaimsItsAllowanceOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c := newVeteran(t)
+	old := c.Nodes[0].Disk
+	old.Items, old.Stories = slices.Clone(old.Items), slices.Clone(old.Stories)
+	if c.signsAsExcess(item.MaxBundle) {
+		t.Fatal("the first bundle is excess")
+	}
+	c.Nodes[0].Disk = old
+	restart(c.Stage, 0)
+	c.blocks(6)
+	knownbug.Expect(t, 520, !c.signsAsExcess(item.MaxBundle), "it claims room for a second bundle")
+}
+
+func TestARelayThatLosesItsDiskOftenClaimsNoMoreThanItsAllowance(t *testing.T) {
+	t.Parallel()
+	const items = 60
+	c, claimed := newClaimant(t), 0
+	for range 4 {
+		c.Nodes[0].Disk = core.Recovered{}
+		restart(c.Stage, 0)
+		if c.blocks(6); !c.signsAsExcess(items) {
+			claimed += items * bequest.ItemWeight
+		}
+	}
+	room := 2*bequest.YoungClaim(c.Genesis) + bequest.BaseClaim(c.Genesis)/16
+	knownbug.Expect(t, 520, claimed > room, "its young lives claim %d bytes, and the allowance has %d beside two whole claims", claimed, room)
+}
+
+func TestABuilderThatRestartsInACutVouchesAtOnceForNoOriginThatItKnewToBeStrained(t *testing.T) {
+	t.Parallel()
+	network := fixture.NewChain(hostileBuilder, 4, time.Second)
+	network.Genesis.RatedItemsPerS = 1000
+	s := stage.New(network)
+	s.Kill(0)
+	maker := burstStage{Stage: s}
+	twins := []*set.Segment{maker.segmentFor(4*time.Second, ripeName(s, 0), item.MaxBundle)}
+	give(s, hostileBuilder, bequest.Under(nil, maker.prove(twins).Input(), twins))
+	if s.Ticks(9); vouchesAtOnce(s) {
+		t.Fatal("the origin is not strained")
+	}
+	restart(s, len(s.Nodes)-1)
+	s.Ticks(6)
+	knownbug.Expect(t, 520, vouchesAtOnce(s), "it has forgotten what the origin has drawn")
 }

@@ -39,7 +39,9 @@ func (c *Custody) nextLease() set.Tick {
 func (c *Custody) owesFold() bool { return c.savedFolds != c.outbox.SparedFolds() }
 
 // hurried reports whether a checkpoint is due, however recent the last is.
-func (c *Custody) hurried() bool { return c.owesFold() || c.busy() && !c.failed && !c.MaySpare() }
+func (c *Custody) hurried() bool {
+	return c.owesFold() || !c.failed && (c.outbox.OwesSpent() || c.busy() && !c.MaySpare())
+}
 
 // EndStep begins a checkpoint that clients wait for, as soon as the last has ended.
 func (c *Custody) EndStep() {

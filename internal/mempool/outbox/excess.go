@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
@@ -22,6 +23,11 @@ type exposure struct {
 	fadedAt uint64         // in ticks
 	before  int            // what its disk says that its former lives have spent
 	forgot  bool           // that disk was empty, damaged or a copy
+	saved   int            // what its disk says now
+
+	// relogged has the weights of the log's records, by their first items. Its last life may have signed them, in segments that have yet to come back.
+	relogged map[item.ID]int
+	reclaim  int // their sum
 }
 
 // A claim is a weight for which the builders may have drawn on the allowance, and the last tick in which one that vouches may not know it.
@@ -36,7 +42,7 @@ func (o *Outbox) isExcess(weight int) bool {
 		return false
 	}
 	left := o.claimLeft()
-	return weight > left+o.own.exposure.load/3 // the builders' count may have faded by the time that it is needed
+	return o.OwesSpent() || weight > left+o.own.exposure.load/3 // the builders' count may have faded by the time that it is needed
 }
 
 // Delivers implements ingress.Outbox. A builder takes from an appeal only what it has room for, and liars can keep the room for excess full.
@@ -69,11 +75,43 @@ func (o *Outbox) spentBefore() int {
 	case o.mesh.Ticks() > uint64(bequest.ClaimTicks(g)):
 		return 0
 	case x.forgot:
-		return max(x.before, bequest.BaseClaim(g)-bequest.YoungClaim(g))
+		return max(x.before, bequest.BaseClaim(g)-bequest.YoungClaim(g)) + x.reclaim
 	default:
-		return x.before
+		return x.before + x.reclaim
 	}
 }
+
+// inherit counts the log's records as claims of the relay's last life, since no checkpoint has their segments.
+func (x *exposure) inherit(records []core.Log) {
+	x.relogged = make(map[item.ID]int, len(records))
+	for _, r := range records {
+		id, bytes := r.Bodies[0].ID(), 0
+		for _, body := range r.Bodies {
+			bytes += len(body)
+		}
+		weight := bequest.WeightOf(len(r.Bodies), bytes)
+		x.relogged[id], x.reclaim = x.relogged[id]+weight, x.reclaim+weight
+	}
+}
+
+// returned is for a segment of a former life, which counts for itself from now on.
+func (x *exposure) returned(s *set.Segment) {
+	if x.reclaim == 0 {
+		return
+	}
+	for _, id := range s.EachID() {
+		x.reclaim -= x.relogged[id]
+		delete(x.relogged, id)
+	}
+}
+
+// OwesSpent reports whether the disk has yet to say what former lives have spent. The relay claims nothing until then, or its next life would claim that room again.
+func (o *Outbox) OwesSpent() bool {
+	return o.cfg.Genesis.BlockInterval() > 0 && o.spentBefore() > o.own.exposure.saved
+}
+
+// SavedSpent takes the Spent of a checkpoint that is on the disk.
+func (o *Outbox) SavedSpent(weight int) { o.own.exposure.saved = weight }
 
 // DoubtDisk is for a relay whose folder is a copy, and so may lack its last claims.
 func (o *Outbox) DoubtDisk() { o.own.exposure.forgot = true }
