@@ -66,10 +66,6 @@ func (b *Builder) offered(e bequest.Offered) {
 	b.replicas.Overdue(b.will.ReleasedBy(e))
 }
 
-func (b *Builder) strained(seat genesis.Seat) bool {
-	return b.survey.Stale() || b.orphans.Strained(seat)
-}
-
 func (b *Builder) equivocates(seat genesis.Seat) bool {
 	return b.mesh.Pool().Shard(seat.Shard).Equivocators.Has(seat.Origin)
 }

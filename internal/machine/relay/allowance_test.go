@@ -145,3 +145,37 @@ func TestABuilderThatRestartsLearnsWhoHasDrawnAnAllowance(t *testing.T) {
 		}
 	}
 }
+
+// Hostile relays share what is repaid, so that comes to less than a claim. A relay that claims again then finds its room, whatever its voucher knows.
+func TestWhatAnOriginHasDrawnLapsesBeforeItsRelayClaimsAgain(t *testing.T) {
+	t.Parallel()
+	network := fixture.NewChain(hostileBuilder, 4, time.Second)
+	network.Genesis.RatedItemsPerS, network.Genesis.SegmentItems = 200, item.MaxBundle
+	s := stage.NewWith(network, func(n int) bool { return n > 0 && n < 9 || n > hostileBuilder })
+	s.Ticks(8)
+	maker, giver := burstStage{Stage: s}, bequest.Giver{Seat: hostileBuilder}
+	bundles := func(origin int) (assets []bequest.Asset) {
+		name := ripeName(s, origin)
+		for range 2 {
+			name.Tick--
+			assets = append(assets, forge(s, name, item.MaxBundle, newItems(s))...)
+		}
+		return assets
+	}
+	rooms := func() int {
+		answer, _ := s.Builder().Answer(giver, bequest.Offer{Assets: bundles(0)}.Listed())
+		return answer.Room.Len()
+	}
+	for _, origin := range append([]int{0}, hostileTenth...) {
+		for _, a := range bundles(origin) {
+			s.Post(len(s.Nodes)-1, bequest.Received{From: giver, Bequest: bequest.Bequest{Input: maker.prove([]*set.Segment{a.Segment}).Input()}})
+		}
+	}
+	if s.Ticks(bequest.DebtTicks(s.Genesis) - 10); rooms() == 2 {
+		t.Fatal("the origin has its whole allowance back early")
+	}
+	s.Ticks(bequest.ClaimTicks(s.Genesis) - ticksIn(item.MaxLifetime) - bequest.DebtTicks(s.Genesis) + 12)
+	if got := rooms(); got != 2 {
+		t.Errorf("the builder has room for %d of two processes' bundles", got)
+	}
+}

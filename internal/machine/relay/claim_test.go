@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
@@ -98,7 +97,7 @@ func TestARelayThatLosesItsDiskDoesNotClaimItsAllowanceAgain(t *testing.T) {
 	}
 }
 
-func TestAClaimCountsUntilEveryVoucherMustKnowOfItThroughRestartsToo(t *testing.T) {
+func TestAClaimCountsUntilItsDebtMustHaveLapsedThroughRestartsToo(t *testing.T) {
 	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		c := newClaimant(t)
@@ -112,27 +111,6 @@ func TestAClaimCountsUntilEveryVoucherMustKnowOfItThroughRestartsToo(t *testing.
 		c.blocks(30)
 		if c.outlastClaims(); c.signsAsExcess(item.MaxBundle) {
 			t.Errorf("restarts: %v; the relay never has its claim back", restarts)
-		}
-	}
-}
-
-// Half of the builders are down, which the last one can't tell from a cut in which the others draw on every allowance.
-func TestABuilderThatHasLongHeardNoQuorumVouchesForNothingAtOnce(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		halt, since time.Duration
-		want        bool
-	}{{roster.ExitDelay, 0, true}, {roster.ExitDelay + time.Minute, 0, false}, {roster.ExitDelay + time.Minute, 10 * time.Second, true}} {
-		s := stage.New(fixture.NewChain(hostileBuilder, 4, time.Second))
-		s.Kill(0)
-		s.Kill(hostileBuilder + 1)
-		s.Kill(hostileBuilder + 2)
-		if s.Pass(c.halt); c.since > 0 {
-			s.Start(hostileBuilder + 1)
-			s.Pass(c.since)
-		}
-		if got := vouchesAtOnce(s); got != c.want {
-			t.Errorf("%v after a halt of %v, the builder vouches at once: %v", c.since, c.halt, got)
 		}
 	}
 }
@@ -288,21 +266,4 @@ func TestARelayThatLosesItsDiskOftenClaimsNoMoreThanItsAllowance(t *testing.T) {
 	}
 	room := 2*bequest.YoungClaim(c.Genesis) + bequest.BaseClaim(c.Genesis)/16
 	knownbug.Expect(t, 520, claimed > room, "its young lives claim %d bytes, and the allowance has %d beside two whole claims", claimed, room)
-}
-
-func TestABuilderThatRestartsInACutVouchesAtOnceForNoOriginThatItKnewToBeStrained(t *testing.T) {
-	t.Parallel()
-	network := fixture.NewChain(hostileBuilder, 4, time.Second)
-	network.Genesis.RatedItemsPerS = 1000
-	s := stage.New(network)
-	s.Kill(0)
-	maker := burstStage{Stage: s}
-	twins := []*set.Segment{maker.segmentFor(4*time.Second, ripeName(s, 0), item.MaxBundle)}
-	give(s, hostileBuilder, bequest.Under(nil, maker.prove(twins).Input(), twins))
-	if s.Ticks(9); vouchesAtOnce(s) {
-		t.Fatal("the origin is not strained")
-	}
-	restart(s, len(s.Nodes)-1)
-	s.Ticks(6)
-	knownbug.Expect(t, 520, vouchesAtOnce(s), "it has forgotten what the origin has drawn")
 }

@@ -34,8 +34,8 @@ func readDebts(r *codec.Reader) (debts []Debt) {
 	return debts
 }
 
-// A Survey is how a builder learns what origins have drawn at the others while it was down or cut off. It would otherwise vouch at once
-// for segments that nobody has room for. In each round it offers each builder nothing, which asks for that builder's debts.
+// A Survey is how a builder learns what origins have drawn at the others while it was down or cut off. A relay's own count misses
+// what it has forgotten, and what a quorum vouched for. In each round it offers each builder nothing, which asks for that builder's debts.
 //
 // Invariant: a debt is believed only as far as over a third of the builders report it, so liars strain no origin.
 type Survey struct {
@@ -43,22 +43,12 @@ type Survey struct {
 	emit    func(core.Effect)
 	ticks   int
 	roundAt int                    // the tick in which this round began
-	knownAt int                    // likewise for the last round that a quorum answered, or the start
-	answers int                    // in this round
 	asked   []asked                // by builder
 	reports map[genesis.Node][]int // of this round, rising; at most MostDebts of each builder's
 }
 
 // roundTime is from one round to the next.
 const roundTime = time.Minute
-
-// surveyTicks is how long a round's answers hold. A relay needs a quorum's vouchers anyway once a halt has lasted for roster.ExitDelay.
-func surveyTicks(g *genesis.Genesis) int {
-	return int((roundTime + roster.ExitDelay) / g.Tick().Length())
-}
-
-// Stale reports whether the builder has gone so long without a quorum's answers that any origin may have drawn its whole allowance.
-func (s *Survey) Stale() bool { return s.ticks-s.knownAt > surveyTicks(s.cfg.Genesis) }
 
 type asked struct {
 	calling, answered bool
@@ -73,7 +63,7 @@ func NewSurvey(cfg core.Config, emit func(core.Effect)) *Survey {
 // Tick asks those builders that are in reach, and have yet to answer.
 func (s *Survey) Tick(inReach func(genesis.Node) bool) {
 	if s.ticks++; s.ticks-s.roundAt >= int(roundTime/s.cfg.Genesis.Tick().Length()) {
-		s.roundAt, s.answers = s.ticks, 0
+		s.roundAt = s.ticks
 		clear(s.reports)
 		for i, a := range s.asked {
 			s.asked[i] = asked{calling: a.calling}
@@ -94,9 +84,6 @@ func (s *Survey) Offered(o Offered, seats *roster.Roster) (believed []Debt) {
 		a.failures++
 		a.callAt = s.ticks + retryTicks*a.failures*a.failures
 		return nil
-	}
-	if s.answers++; 1+s.answers >= roster.Quorum(seats.Builders()) {
-		s.knownAt = s.roundAt
 	}
 	liars, seen := seats.Builders()-roster.Quorum(seats.Builders()), map[genesis.Node]bool{}
 	for _, d := range o.Debts {

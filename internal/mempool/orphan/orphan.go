@@ -214,7 +214,7 @@ func (p *Pool) Tick(available map[item.Hash]bool, spare bool) (expired []*set.Se
 	p.adoptFromPool(outrivalled)
 	p.tickGivers()
 	expired = p.Drop(func(s *set.Segment) bool { return s.Expiry() <= p.mesh.Time() })
-	p.allowances.tick(p.mesh.Rated(), spare)
+	p.allowances.tick(p.mesh.Rated(), p.mesh.Row(), spare)
 	p.tickReservations()
 	p.merge(available)
 	return expired

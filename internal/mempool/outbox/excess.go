@@ -30,7 +30,7 @@ type exposure struct {
 	reclaim  int // their sum
 }
 
-// A claim is a weight for which the builders may have drawn on the allowance, and the last tick in which one that vouches may not know it.
+// A claim is a weight for which the builders may have drawn on the allowance, and the last tick in which it may take room there.
 type claim struct {
 	weight int
 	until  uint64
