@@ -77,3 +77,5 @@ An appeal for excess alone doesn't count while a builder serves the relay: that 
 
 - What passed the claim before the first appeal, which comes 6.5 ticks after a segment. Until then the relay can't tell a censor from a slow builder. A hostile builder that poses as serving opens that window again, once no segment waits.
 - While hostile relays share the repayments, an allowance gets back about 1,070 items in seven minutes at the rated size, which is a little less than a claim, and nothing in an overload. So a relay that appeals at its limit can spend its allowance in a long attack.
+
+The second case is since closed: [debts lapse](../spent-allowances.md#debts-lapse) before a relay has its claim back.

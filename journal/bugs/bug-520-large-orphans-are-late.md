@@ -135,3 +135,7 @@ Three simulated runs have the same figures for `replicated` as before: cuts of 9
 **Two more gaps, since closed,** were found by [an independent test](../reviews/review-of-claims-appeals-and-calls.md). A relay that had lost its disk got a whole claim back at its next restart, and one whose folder showed itself to be a copy had a whole claim at once.
 What a relay may have forgotten now counts as spent, so the checkpoint keeps it. Each restart begins its 430 s again.
 The tests are `TestARestartDoesNotGiveBackTheClaimThatWasLostWithADisk` and `TestARelayOnACopyOfItsFolderCountsTheClaimsThatItMayHaveForgotten`.
+
+## Since then
+
+[Debts lapse, and a relay's log counts as claimed](../spent-allowances.md). That closes the restarted voucher, and the restart before a checkpoint. That page also has a further case that needs no fault of a disk, the list of what is still a loss, and why no rule closes all of it.

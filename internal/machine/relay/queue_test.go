@@ -19,6 +19,7 @@ type queue struct {
 	hostile, rivals int    // relays, and the items in each one's segment
 	excess          []bool // of each of the twin's bundles. The builder has the first.
 	cut             bool   // it reaches only the hostile builders until a block shows the twin up
+	included        int    // bundles that the twin has had in blocks before: see drain
 }
 
 // blocks returns how many honest blocks, after the one that shows the twin up, it takes to include the bundle, or most+1.
@@ -29,7 +30,12 @@ func (q queue) blocks(t *testing.T, most int) int {
 	s := &burstStage{first: len(network.Genesis.Relays), sent: map[int]int{}}
 	s.Stage = stage.NewWith(network, func(n int) bool { return n < running || s.first <= n && n < s.first+burstHonest })
 	s.Intercept = s.intercept
-	if s.Ticks(16); q.cut {
+	s.Ticks(16)
+	var ledger chain.Ledger
+	if q.included > 0 {
+		q.drain(t, s, &ledger, running)
+	}
+	if q.cut {
 		s.setCut(true)
 		s.Ticks(8)
 	}
@@ -41,18 +47,24 @@ func (q queue) blocks(t *testing.T, most int) int {
 			bundles[i] = asExcess(usual)
 		}
 	}
-	versions := func(items int, links ...set.Link) (segments []*set.Segment) {
-		for i := range q.hostile {
-			segments = append(segments, s.segment(s.name(row, running+1+i), items, links...))
-		}
-		return segments
+	versions := func(items int, links ...set.Link) []*set.Segment { return q.versions(s, running, row, items, links...) }
+	if q.included > 0 { // the builder passes known rivals on at once, so their room must be gone by then
+		s.bequeath(11, versions(1, set.Link{100, 0xff}))
+		s.bequeath(12, versions(1, set.Link{100, 0xff}))
 	}
+	s.Nodes[s.first].Effects = nil
 	s.export(s.first, append(versions(q.rivals), bundles[0]))
 	visible := append(versions(1), s.segment(bundles[0].Name(), 1))
 	for i := 1; i < burstHonest; i++ {
-		s.export(s.first+i, visible)
+		if q.included > 0 && sharesBundles(i) { // it has room for the bundle, so it gets a queue too
+			s.export(s.first+i, append(versions(q.rivals), visible[q.hostile]))
+		} else {
+			s.export(s.first+i, visible)
+		}
 	}
-	s.Ticks(1)
+	if s.Ticks(1); q.included > 0 {
+		q.fill(s, running, 150)
+	}
 	vouched := 0
 	for _, r := range stage.Effects[core.Replica](s.Nodes[s.first]) {
 		vouched += len(r.Segments)
@@ -70,7 +82,7 @@ func (q queue) blocks(t *testing.T, most int) int {
 		fillers++
 		return []*set.Segment{asExcess(s.segment(s.name(row-1-set.Tick(fillers/q.hostile), running+1+fillers%q.hostile), items))}
 	}
-	for range 28 {
+	for i := 0; i < 28 && q.included == 0; i++ {
 		gifts = append(gifts, filler(item.MaxBundle))
 	}
 	for turn, gift := range gifts {
@@ -89,18 +101,84 @@ func (q queue) blocks(t *testing.T, most int) int {
 	if ticks(2); q.cut {
 		s.setCut(false)
 	}
-	var ledger chain.Ledger
 	for block := range most + 1 {
-		proposer := s.first + 1 + block%(burstHonest-1)
-		for _, node := range s.Nodes {
-			node.Effects = nil
-		}
-		s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name, least set.Term) bool { return ledger.Had(name, least, s.Genesis.Tick()) }})
-		ticks(1)
-		if holds(finalize(s.Stage, &ledger, stage.Effects[core.Proposed](s.Nodes[proposer])[0].Aggregate), bundles[0]) {
+		if holds(s.decide(&ledger, s.first+1+block%(burstHonest-1), ticks), bundles[0]) {
 			return block
 		}
 		ticks(burstBlockTicks - 1)
 	}
 	return most + 1
+}
+
+// versions has a segment of each hostile relay. Their seats follow the twin's.
+func (q queue) versions(s *burstStage, twin int, row set.Tick, items int, links ...set.Link) (segments []*set.Segment) {
+	for i := range q.hostile {
+		segments = append(segments, s.segment(s.name(row, twin+1+i), items, links...))
+	}
+	return segments
+}
+
+// fill has each hostile builder bequeath an excess segment, which draws on the common room.
+func (q queue) fill(s *burstStage, twin, items int) {
+	for turn := range burstBuilders - burstHonest {
+		name := s.name(s.Genesis.Tick().At(s.Time())-60, twin+1+turn)
+		s.bequeath(turn, []*set.Segment{asExcess(s.segment(name, items))})
+	}
+}
+
+// drain spends the twin's allowance at 13 honest builders, with bundles that a quorum vouches for. Its relay has its claim back after each.
+// The hostile relays meanwhile share what is repaid, become known for rivals as the twin does, and fill the common room.
+func (q queue) drain(t *testing.T, s *burstStage, ledger *chain.Ledger, twin int) {
+	for turn := range q.included {
+		row := s.Genesis.Tick().At(s.Time())
+		live := q.versions(s, twin, row, 1)
+		for i := range burstHonest {
+			s.export(s.first+i, live)
+		}
+		s.bequeath(1+turn, q.versions(s, twin, row, max(30, 2250/q.hostile)))
+		s.Ticks(1)
+		s.include(t, ledger, twin)
+	}
+	for range 3 {
+		q.fill(s, twin, item.MaxBundle)
+		s.Ticks(1)
+	}
+	q.fill(s, twin, 150)
+}
+
+// sharesBundles is true of the first builder, and of 13 other honest ones.
+func sharesBundles(builder int) bool { return builder == 0 || builder > burstHonest/2 }
+
+// include has a block take a bundle that 14 honest builders vouch for. The other 13 have a rival, and a hostile builder has them reserve room for the bundle.
+func (s *burstStage) include(t *testing.T, ledger *chain.Ledger, twin int) {
+	name := s.name(s.Genesis.Tick().At(s.Time()), twin)
+	bundle, rival := []*set.Segment{s.segment(name, item.MaxBundle+1)}, []*set.Segment{s.segment(name, 1)}
+	for i := range burstHonest {
+		if s.Nodes[s.first+i].Effects = nil; sharesBundles(i) {
+			s.export(s.first+i, bundle)
+		} else {
+			s.export(s.first+i, rival)
+		}
+	}
+	s.Ticks(1)
+	for i := range burstHonest {
+		if sharesBundles(i) && len(stage.Effects[core.Replica](s.Nodes[s.first+i])) == 0 {
+			t.Fatalf("builder %d has not vouched", i)
+		}
+	}
+	s.bequeath(0, bundle)
+	if s.Ticks(3); !holds(s.decide(ledger, s.first+burstHonest-1, s.Ticks), bundle[0]) {
+		t.Fatal("the block lacks the bundle")
+	}
+	s.Ticks(3)
+}
+
+// decide has a builder propose a block, which takes a tick.
+func (s *burstStage) decide(ledger *chain.Ledger, proposer int, ticks func(int)) set.Set {
+	for _, node := range s.Nodes {
+		node.Effects = nil
+	}
+	s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name, least set.Term) bool { return ledger.Had(name, least, s.Genesis.Tick()) }})
+	ticks(1)
+	return finalize(s.Stage, ledger, stage.Effects[core.Proposed](s.Nodes[proposer])[0].Aggregate)
 }
