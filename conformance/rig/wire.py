@@ -67,6 +67,6 @@ class Decoder:
         self.proofs.append([now(), proof[:16].hex()])
         if export:
             self.exports.append(sorted({name[1:] for name in export[1]}))
-        if int.from_bytes(proof[:4], "big") % (SAMPLE_EVERY_EXPORT if export else SAMPLE_EVERY) == 0:
+        if not self._speaker.striped and int.from_bytes(proof[:4], "big") % (SAMPLE_EVERY_EXPORT if export else SAMPLE_EVERY) == 0:
             cutoff, heads = self._speaker.statement()
             self.samples.append([cutoff, [[*row, root.hex()] for row, root in heads.items()], sha256(proof).hex()])

@@ -145,6 +145,15 @@ var messages = rapid.OneOf(
 		set.Pack(whole, set.DefaultCadence) // as the decoder does
 		return &wire.Export{Cutoff: 7, Set: fixture.Must(set.Of(whole...))}
 	}),
+	rapid.Map(rapid.Byte(), func(b byte) wire.Message { return &wire.Striped{Bytes: 1 + int(b), Stripes: []item.Hash{{b}}} }),
+	rapid.Map(rapid.Byte(), func(b byte) wire.Message { return &wire.StripePull{Stripes: []item.Hash{{b}}} }),
+	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(data []byte) wire.Message {
+		m := wire.NewStripe(data)
+		if data[0]%2 == 0 {
+			m.For.Add(0)
+		}
+		return m
+	}),
 	rapid.Map(cells, func(rows []wire.Cells) wire.Message { return &wire.Want{Rows: rows} }),
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Ask{Items: n} }),
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Loan{Asked: n, Lent: n / 2} }),

@@ -210,7 +210,7 @@ func (t *traitor) filterSend(l *link, message wire.Message, turned bool) {
 		l.salt = m.Salt
 	case *wire.Pull:
 		l.latestPull = m
-	case *wire.Export, *wire.Proof:
+	case *wire.Export, *wire.Striped, *wire.Proof:
 		if l.sender != nil {
 			return
 		}

@@ -30,12 +30,17 @@ var builderWithholdAttacks = []*attack{
 	noNotices,
 }
 
-// exporting changes exports and their proofs.
+// exporting changes exports and their proofs, and the stripes that the builder deals or bears.
 func exporting(change func(*traitor, *link, wire.Message) wire.Message) func(*traitor, *link, wire.Message) wire.Message {
 	return func(t *traitor, l *link, message wire.Message) wire.Message {
 		switch m := message.(type) {
 		case *wire.Export:
 			l.export = m
+			return change(t, l, m)
+		case *wire.Striped:
+			l.export = new(wire.Export)
+			return change(t, l, m)
+		case *wire.Stripe:
 			return change(t, l, m)
 		case *wire.Proof:
 			if l.export != nil { // or else its export went before the turn
@@ -46,13 +51,13 @@ func exporting(change func(*traitor, *link, wire.Message) wire.Message) func(*tr
 	}
 }
 
-// recasting leaves some cells out of all that a builder exports and announces. The proofs are good.
+// recasting leaves some cells out of all that a builder exports and announces. The proofs are good. It keeps back all of what is in stripes.
 func recasting(leftOut func(*traitor, *link, set.Name) bool) func(*traitor, *link, wire.Message) wire.Message {
 	return func(t *traitor, l *link, message wire.Message) wire.Message {
 		hidden := func(n set.Name) bool { return leftOut(t, l, n) }
 		return exporting(func(t *traitor, l *link, message wire.Message) wire.Message {
 			proven, ok := message.(*wire.Proof)
-			if !ok {
+			if !ok || l.export.Cutoff == 0 {
 				return nil
 			}
 			rest := t.cfg.without(proof.Aggregate{Set: l.export.Set, Cutoff: l.export.Cutoff, Proof: proven.Proof}, hidden)

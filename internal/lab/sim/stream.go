@@ -194,7 +194,7 @@ func (s *socket) take() (b burst) {
 // waits a whole tick, and is dropped if an offer overtakes it.
 func (s *socket) passes(f frame) bool {
 	switch f.message.(type) {
-	case *wire.Offer, *wire.Export:
+	case *wire.Offer, *wire.Export, *wire.Striped:
 		s.early = nil
 	case *wire.Proof:
 		if !s.process.admitsProof(s.peer()) {

@@ -56,6 +56,7 @@ func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
 func (b role) Imported(from genesis.Node, exported proof.Aggregate, late []wire.Cells) {
 	if p := b.mesh.Peers().Find(from); p != nil && !p.IsRelay() && p.Beat != nil {
 		b.forward(from, exported, late)
+		b.striper.Earn(from, b.unspread(exported.Set))
 		b.noteExported(exported.Set, from, p.Beat.Feeds)
 		b.replicas.Exported(exported)
 	}
@@ -166,7 +167,7 @@ func (b *Builder) ride(feed genesis.Node, segments []*set.Segment) *export.Ride 
 }
 
 // firstHand reports whether a segment that a feed has brought is some feed's own.
-// A stranger's is left to its own builder, while that exports its segments.
+// A stranger's is left to its own builder, while that exports its segments. Under a heavy rating, so is that of any feed with a nearer builder.
 // A backlog counts only if it is news to the others, which after this builder's restart it is not.
 func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
 	if !b.mesh.Pool().Fresh(name.Row()) {
@@ -176,7 +177,7 @@ func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
 	if feed != nil && b.schedule.left(feed) {
 		return feed.Subscribed && b.shards[name.Shard].strays.Has(name.Origin)
 	}
-	return feed != nil && feed.Subscribed && (feed.Needed() || movedIn(feed) || !b.shards[name.Shard].served.Has(name.Origin) || !feed.Stranger())
+	return feed != nil && feed.Subscribed && (feed.Needed() || movedIn(feed) || !b.shards[name.Shard].served.Has(name.Origin) || !feed.Stranger() && !export.Heavy(b.mesh.Rated()))
 }
 
 // standsIn reports whether a segment is a stray's, and has made just one hop. The few builders that get it so soon stand in for the stray's own.

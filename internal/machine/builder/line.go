@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
+	"github.com/tidewater-chain/tidewater/internal/mempool/stripe"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -26,21 +27,39 @@ type line struct {
 	tick   set.Cadence
 	uplink float64 // in bytes a second
 	turns  []turn  // by time
+
+	striper *stripe.Striper
 }
 
 type turn struct {
 	at     time.Duration
 	to     *peers.Peer
 	link   *peers.Link
-	export *wire.Export
+	export wire.Message // or the head of its stripes
 	proof  *wire.Proof
 }
 
-// add lines up a copy for each of some linked peers.
+// add lines up a copy for each of some linked peers, or has a large export cut into stripes.
 func (l *line) add(now time.Duration, to []*peers.Peer, a proof.Aggregate, late ...wire.Cells) {
 	export, proof := &wire.Export{Cutoff: a.Cutoff, Set: a.Set, Late: late}, &wire.Proof{Proof: a.Proof}
-	bytes := wire.Split(export).Bodies + wire.Split(proof).Proof
-	each := min(time.Duration(float64(bytes)/l.uplink*float64(time.Second)), l.tick.Of(longestLine)/time.Duration(max(1, len(to))))
+	if !l.striper.Deals(export, proof, to) {
+		l.queue(now, to, export, proof)
+	}
+}
+
+// deal sends an export's stripes first, since they have another hop to make.
+func (l *line) deal(now time.Duration, d *stripe.Deal) {
+	l.striper.Send(d)
+	linked := slices.DeleteFunc(slices.Clone(d.Bearers), func(p *peers.Peer) bool { return p.Link == nil })
+	l.queue(now+min(l.takes(d.Head.StripeBytes()*len(linked)), l.tick.Of(longestLine)/2), linked, d.Head, d.Proof)
+}
+
+func (l *line) takes(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / l.uplink * float64(time.Second))
+}
+
+func (l *line) queue(now time.Duration, to []*peers.Peer, export wire.Message, proof *wire.Proof) {
+	each := min(l.takes(wire.Split(export).Bodies+wire.Split(proof).Proof), l.tick.Of(longestLine)/time.Duration(max(1, len(to))))
 	slices.SortStableFunc(to, func(p, q *peers.Peer) int { return cmp.Compare(oneWay(q), oneWay(p)) })
 	for i, p := range to {
 		l.turns = append(l.turns, turn{now + time.Duration(max(0, i-1))*each, p, p.Link, export, proof}) // two at first, so that the uplink never idles

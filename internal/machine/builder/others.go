@@ -48,6 +48,9 @@ func (b *Builder) serveWants(of ...*peers.Peer) {
 
 // Receive takes the exchange's messages, and leaves the exports that may be sent to the mesh.
 func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
+	if !p.IsRelay() && b.striper.Receive(p, message) {
+		return true, nil
+	}
 	switch message := message.(type) {
 	case *wire.Export:
 		if p.IsRelay() {

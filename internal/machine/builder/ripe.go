@@ -2,6 +2,7 @@ package builder
 
 import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/pool"
 	"github.com/tidewater-chain/tidewater/set"
@@ -23,6 +24,18 @@ func (b *Builder) noteSpread(exported set.Set) {
 			spread[id.Tick] = spread[id.Tick].Or(r.Origins())
 		}
 	}
+}
+
+// unspread weighs those of an export's fresh segments that are live here, and have been in no other export.
+func (b *Builder) unspread(exported set.Set) (weight int) {
+	for _, r := range exported.Rows() {
+		if id, pool := r.ID(), b.mesh.Pool(); pool.Fresh(id) && pool.Current(id) {
+			for _, s := range pool.Find(id).Pick(r.Origins().And(pool.Find(id).Live).Minus(b.shards[id.Shard].spread[id.Tick])) {
+				weight += wire.Weight(s)
+			}
+		}
+	}
+	return weight
 }
 
 // exportsArrive reports whether a quorum of the builders are likely to get each export in time.

@@ -42,12 +42,16 @@ func (m *Mesh) receiveExport(p *peers.Peer, message wire.Message) bool {
 		if p.Export == nil {
 			return false
 		}
-		c := &fold.Whole{Aggregate: proof.Aggregate{Set: p.Export.Set, Cutoff: p.Export.Cutoff, Proof: message.Proof}, From: p.Node}
-		m.checkExport(c, p.Export.Late)
+		m.CheckExport(p.Node, p.Export, message.Proof)
 		p.Export = nil
 		return true
 	}
 	return false
+}
+
+// CheckExport imports a peer's export, if the proof verifies.
+func (m *Mesh) CheckExport(from genesis.Node, export *wire.Export, p proof.Proof) {
+	m.checkExport(&fold.Whole{Aggregate: proof.Aggregate{Set: export.Set, Cutoff: export.Cutoff, Proof: p}, From: from}, export.Late)
 }
 
 func (m *Mesh) checkExport(c *fold.Whole, late []wire.Cells) {

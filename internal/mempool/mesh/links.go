@@ -99,7 +99,7 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 		if p.IsRelay() {
 			return m.fetcher.Receive(p.Node, message, p.Subscribed)
 		}
-	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan, *wire.Vouchers:
+	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan, *wire.Vouchers, *wire.Striped, *wire.Stripe, *wire.StripePull:
 	default:
 		return m.finality.Receive(p.Node, message)
 	}

@@ -107,7 +107,7 @@ func later(a, b time.Time) time.Time {
 // every later proof on the link would be as late, for ever.
 func (l *Link) passes(m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Offer, *wire.Export:
+	case *wire.Offer, *wire.Export, *wire.Striped:
 		l.early, l.earlyDue = nil, nil
 	case *wire.Proof:
 		if l.spacing != nil && !l.spacing.admit(time.Now()) {
