@@ -22,9 +22,11 @@ func (b *builderRole) endings() uint64 {
 
 // Fates implements api.Relay.
 func (r *relayRole) Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Fate, error) {
-	for _, q := range questions {
-		r.readAhead(q.ID, 0)
+	ids := make([]item.ID, len(questions))
+	for i, q := range questions {
+		ids[i] = q.ID
 	}
+	defer r.disk.ReadAhead(ids, nil)()
 	return r.fates.ask(ctx, r.node, func(request uint64) core.Event {
 		return core.AskFates{Request: request, Source: from, Questions: questions}
 	})

@@ -127,6 +127,7 @@ var (
 func (w waiting) Status(context.Context) (core.Status, error)                       { return core.Status{}, w.why }
 func (w waiting) Story(context.Context, item.ID) (core.Story, error)                { return core.Story{}, w.why }
 func (w waiting) Segment(context.Context, set.Name) (*set.Segment, error)           { return nil, w.why }
+func (w waiting) Expect([]item.Body) (done func())                                  { return func() {} }
 func (w waiting) Screen(context.Context, fair.Source, item.Time, []item.Body) error { return w.why }
 func (w waiting) ScreenUnseen(context.Context, fair.Source, int) error              { return w.why }
 func (w waiting) Submit(context.Context, core.Submitted, func()) (core.Answer, error) {

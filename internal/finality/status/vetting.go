@@ -101,16 +101,19 @@ func (v *vetting) Doubtful() bool { return v.doubtful }
 
 // Look is for a task, since a horizon has 20 MB of tags at rated load.
 func (v *vetting) Look() {
-	ids := make([]item.ID, len(v.questions))
-	for i, q := range v.questions {
-		ids[i] = q.ID
-	}
-	v.resent, v.copied = tagged(v.earlier, ids), tagged(v.later, ids)
+	v.resent, v.copied = tagged(v.earlier, v.questions), tagged(v.later, v.questions)
 }
 
-func tagged(notices []*chain.Notice, ids []item.ID) map[item.ID]bool {
-	found := make(map[item.ID]bool)
+// tagged looks in each notice only for the items that its batch could have, by their expiries.
+func tagged(notices []*chain.Notice, questions []chain.Question) map[item.ID]bool {
+	found, ids := make(map[item.ID]bool), make([]item.ID, 0, len(questions))
 	for _, n := range notices {
+		ids = ids[:0]
+		for _, q := range questions {
+			if q.Expiry <= n.Head.LastExpiry {
+				ids = append(ids, q.ID)
+			}
+		}
 		for _, id := range n.Settlement.MayIncludeAmong(ids) {
 			found[id] = true
 		}

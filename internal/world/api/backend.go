@@ -31,6 +31,8 @@ type Node interface {
 
 // Relay is what the API needs of a relay.
 type Relay interface {
+	// Expect comes before Screen and Submit of some items, and done after them.
+	Expect(bodies []item.Body) (done func())
 	// Screen fails if Submit would, whatever the proof. sent is when the client says that it sent the item, or else when that arrived, or 0.
 	Screen(ctx context.Context, from fair.Source, sent item.Time, bodies []item.Body) error
 	// ScreenUnseen fails if Screen would for any new items, so many.

@@ -73,6 +73,8 @@ func (f *fake) Story(_ context.Context, id item.ID) (core.Story, error) {
 	return core.Story{}, ErrNotFound
 }
 
+func (f *fake) Expect([]item.Body) (done func()) { return func() {} }
+
 func (f *fake) Screen(context.Context, fair.Source, item.Time, []item.Body) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -211,6 +211,7 @@ func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, items 
 	if err != nil {
 		return nil, err
 	}
+	defer s.Relay.Expect(q.Bodies)()
 	if err := screen(func(ctx context.Context) error { return s.Relay.Screen(ctx, q.Source, q.Sent, q.Bodies) }); err != nil {
 		return nil, err
 	}

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -19,8 +17,6 @@ import (
 const (
 	// tableStories is the most endings that wait for a table, in 8 MB. A relay with under 80 items a second never has so many, and makes no table.
 	tableStories = 1 << 16
-	// rememberedLookups last from a request's own lookup until the machine's.
-	rememberedLookups = 1 << 14
 	// lockedStories are changed under one hold of the lock, for which the machine may wait.
 	lockedStories = 1 << 10
 )
@@ -34,7 +30,7 @@ type endings struct {
 	journal map[item.ID]packed // the last of each story there, open or ended
 	ended   int                // of those
 	tables  []*table           // oldest first. It is replaced, and never changed
-	lookups *lru.Cache[item.ID, lookup]
+	ahead   lookups
 
 	least    int // tableStories, but in tests
 	tabling  atomic.Bool
@@ -60,47 +56,8 @@ func (e packed) story(id item.ID) core.Story {
 	return core.Story{ID: id, State: states[e.state], Final: e.final, Height: e.height, Expiry: e.expiry, Renewed: e.renewed, Segment: e.segment}
 }
 
-// A lookup is what the tables up to some number have of an item.
-type lookup struct {
-	core.Story
-	through uint64
-}
-
 func newEndings() *endings {
-	lookups, _ := lru.New[item.ID, lookup](rememberedLookups) // it fails only for no size
-	return &endings{journal: make(map[item.ID]packed), lookups: lookups, least: tableStories}
-}
-
-// Ending implements core.Endings. It remembers what took it any work. So whoever has a request for the machine
-// calls it first, and the machine's own call then waits for no disk.
-func (l *Log) Ending(id item.ID, expiry item.Time) (_ core.Story, found bool, _ error) {
-	e := l.endings
-	e.mu.RLock()
-	last, tables := e.journal[id], e.tables
-	e.mu.RUnlock()
-	if last.final {
-		return last.story(id), true, nil
-	}
-	if !slices.ContainsFunc(tables, func(t *table) bool { return t.spans(expiry) }) {
-		return core.Story{}, false, nil
-	}
-	known, _ := e.lookups.Get(id)
-	for _, t := range slices.Backward(tables) {
-		if t.number <= known.through {
-			break
-		} else if !t.spans(expiry) || !t.mayHave(id) {
-			continue
-		}
-		if story, found, err := t.find(l.dir, id); err != nil {
-			return core.Story{}, false, l.noteUnreadable(t, err)
-		} else if found {
-			known.Story = story
-			break
-		}
-	}
-	known.through = tables[len(tables)-1].number
-	e.lookups.Add(id, known)
-	return known.Story, known.Final, nil
+	return &endings{journal: make(map[item.ID]packed), ahead: lookups{byID: make(map[item.ID]*lookup)}, least: tableStories}
 }
 
 // noteUnreadable counts a table's damage once, unless the table has just been deleted.

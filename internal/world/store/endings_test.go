@@ -108,12 +108,21 @@ func TestABusyLogKeepsAndReadsOnlyItsLastStories(t *testing.T) {
 		t.Errorf("a start has %d stories, and has read tables' stories %d times", len(got.Stories), buckets.Load())
 	}
 	first := numbered(0, true)
+	others := make([]item.ID, 50_000) // two seconds of a gateway's items
+	for n := range others {
+		others[n] = numbered(-1-n, true).ID
+	}
+	done := []func(){l.ReadAhead([]item.ID{first.ID}, nil), l.ReadAhead(others, nil)}
+	l.ReadAhead([]item.ID{first.ID, first.ID}, nil)()
+	buckets.Store(0)
 	for _, expiry := range []item.Time{0, 0, first.Expiry} {
-		before := buckets.Swap(0)
-		if ending, _, err := l.Ending(first.ID, expiry); ending != first || before > 0 && buckets.Load() > 0 {
-			t.Errorf("it finds %+v, %v, in %d reads after %d", ending, err, buckets.Load(), before)
+		if ending, _, err := l.Ending(first.ID, expiry); ending != first || buckets.Load() > 0 {
+			t.Errorf("it finds %+v, %v, in %d more reads", ending, err, buckets.Load())
 		}
-		buckets.Add(before)
+	}
+	done[0]()
+	if done[1](); len(l.endings.ahead.byID) > 0 {
+		t.Errorf("%d lookups outlast their requests", len(l.endings.ahead.byID))
 	}
 	l.Close()
 	if err := checkRounds(disk, rounds); err != nil {
