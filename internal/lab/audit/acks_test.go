@@ -295,6 +295,30 @@ func TestEachLevelIsTimedByItself(t *testing.T) {
 	r.breaks(Bounds, "send to acknowledgement")
 }
 
+func TestOnlyABusyRelayMaySyncAfterItsFoldAndOnlyForReplicated(t *testing.T) {
+	const spared, prompt = "a busy relay's sync", "send to acknowledgement"
+	for _, c := range []struct {
+		perSecond, loggedShare int
+		took                   record.Time
+		breaks                 string
+	}{{200, 0, 5 * tick / 2, ""}, {200, 0, 5*tick/2 + 1, spared}, {80, 0, tick + 1, prompt}, {200, 1, tick + 1, prompt}} {
+		r := sharded(t, fmt.Sprintf("[[load]]\nfrom = '0s'\nuntil = '20s'\nrelays = '1'\nlifetime = ['30s', '30s']\nitems_per_s = %d\nlogged_share = %d", c.perSecond, c.loggedShare))
+		for i, s := range r.sends {
+			if a := &r.Answers[i]; s.Load > 0 {
+				a.Answered = record.At(s.At) + c.took
+				if s.Ack == core.AckReplicated {
+					r.answerLater(a, tick)
+				}
+			}
+		}
+		if c.breaks == "" {
+			r.passes()
+		} else {
+			r.breaks(Bounds, c.breaks)
+		}
+	}
+}
+
 func TestALaterTryIsOwedAllThatAFirstIs(t *testing.T) {
 	r := flawless(t, "0s")
 	s := r.accepted(1, 20*second)

@@ -13,8 +13,8 @@ const answeredLate = "a running relay gave no answer within 2 s"
 
 // checkAnswers checks that each answer was the right kind and in time.
 func (a *audit) checkAnswers() {
-	var syncs, acks, lags histogram
-	firstAnswers := a.firstAnswers()
+	var syncs, spared, acks, lags histogram
+	firstAnswers, maySpare := a.firstAnswers(), a.sparable()
 	for seq := range a.ledger.sends {
 		s := &a.ledger.sends[seq]
 		e, relay := &a.ledger.items[s.item], &a.world.nodes[s.relay]
@@ -33,7 +33,11 @@ func (a *audit) checkAnswers() {
 		if a.world.onShortMachine(int(s.relay), s.sent, s.told) {
 			continue
 		}
-		if s.outcome == record.Accepted && relay.serving(s.sent, s.answered) {
+		switch {
+		case s.outcome != record.Accepted || !relay.serving(s.sent, s.answered):
+		case maySpare(s):
+			spared.add(s.answered - s.meant(e))
+		default:
 			syncs.add(s.answered - s.meant(e))
 		}
 		if s.ack == core.AckLogged && s.toldAs == record.Accepted && relay.serving(s.sent, s.told) {
@@ -46,6 +50,7 @@ func (a *audit) checkAnswers() {
 		}
 	}
 	a.result.SyncMs, a.result.AckMs, a.result.GeneratorLagMs = syncs.spread(1), acks.spread(1), lags.spread(1)
+	a.result.SparedSyncMs = spared.spread(1)
 	a.result.RefusedShare = a.refusedShare(func(s *send) bool { return s.sent >= warmUp && a.world.answerable(s) })
 	a.result.FirstRefusedShare = a.refusedShare(func(*send) bool { return true })
 	if lag := a.result.GeneratorLagMs; lag.P99 > float64(a.tick/10) {

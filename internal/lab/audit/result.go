@@ -100,7 +100,9 @@ type Result struct {
 	SyncMs            Spread  `json:"sync_ms"`       // from a send until its relay had it on its disk
 	AckMs             Spread  `json:"ack_ms"`        // to `logged`
 	ReplicatedMs      Spread  `json:"replicated_ms"` // to `replicated`; infinite if it ended unconfirmed
-	ReturnMsMax       int     `json:"return_ms_max"` // from a node's restart to ready
+	// SparedSyncMs is in place of SyncMs for the items that ask a busy relay for `replicated`.
+	SparedSyncMs Spread `json:"spared_sync_ms,omitzero"`
+	ReturnMsMax  int    `json:"return_ms_max"` // from a node's restart to ready
 
 	// FinalMs is from a followed item's intended send until its wallet heard `final`, and infinite for the unheard.
 	FinalMs       Spread  `json:"final_ms,omitzero"`

@@ -92,6 +92,7 @@ func (a *audit) checkTarget() {
 		{"the wait of gateways' items, p99 in ticks", r.GatewayWaitTicks.P99, t.gatewayTicks[health]},
 		{"acknowledgement to covered, in ticks", r.AckToCoveredTicks, float64(a.coverWithin / a.tick)},
 		{"send to acknowledgement, p99 in ms", max(r.AckMs.P99, r.SyncMs.P99), t.loggedMs[health]},
+		{"send to a busy relay's sync for replicated, p99 in ms", r.SparedSyncMs.P99, t.loggedMs[health] + sparedTicks*float64(a.tick)},
 		{"send to replicated, p99 in ms", r.ReplicatedMs.P99, t.replicatedTicks[health] * float64(a.tick)},
 		{"valid items refused, in percent", 100 * a.refusedWithinRating(), 100 * ratedRefusals},
 		{"the cores of all machines", float64(cores), t.machinesCores},
