@@ -23,6 +23,8 @@ type screener struct {
 	sent chan item.Time
 }
 
+func (screener) Expect([]item.Body) (done func()) { return func() {} }
+
 func (s screener) Screen(_ context.Context, _ fair.Source, sent item.Time, _ []item.Body) error {
 	s.sent <- sent
 	return core.Refuse(core.CodeNotReady, "it only looks")

@@ -22,6 +22,8 @@ type timekeeper struct {
 	waited chan time.Duration
 }
 
+func (timekeeper) Expect([]item.Body) (done func()) { return func() {} }
+
 func (timekeeper) Screen(context.Context, fair.Source, item.Time, []item.Body) error { return nil }
 
 func (k timekeeper) Submit(_ context.Context, s core.Submitted, _ func()) (core.Answer, error) {
