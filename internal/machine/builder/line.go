@@ -28,7 +28,7 @@ type line struct {
 	uplink float64 // in bytes a second
 	turns  []turn  // by time
 
-	striper *stripe.Striper
+	striper *stripe.Striper // or nil, for a line that sends all whole
 }
 
 type turn struct {
@@ -42,7 +42,7 @@ type turn struct {
 // add lines up a copy for each of some linked peers, or has a large export cut into stripes.
 func (l *line) add(now time.Duration, to []*peers.Peer, a proof.Aggregate, late ...wire.Cells) {
 	export, proof := &wire.Export{Cutoff: a.Cutoff, Set: a.Set, Late: late}, &wire.Proof{Proof: a.Proof}
-	if !l.striper.Deals(export, proof, to) {
+	if l.striper == nil || !l.striper.Deals(export, proof, to) {
 		l.queue(now, to, export, proof)
 	}
 }

@@ -159,14 +159,15 @@ func TestARiderCostsNoInputAndIsExportedWhateverItsCarrierDoes(t *testing.T) {
 	}
 }
 
-func TestAnExportMakesRoomForASteadyGatewayAndNotForABurst(t *testing.T) {
+// gatewayAt returns a function that gives an exporter so many segments of 1.5 MB from one feed, and counts those of its next export.
+func gatewayAt(rating int) func(segments int) int {
 	g := *network.Genesis
-	g.RatedItemsPerS, g.Builders = 100_000, make([]genesis.Member, 40)
+	g.RatedItemsPerS, g.Builders = rating, make([]genesis.Member, 40)
 	g.SegmentItems = g.AmpleCeiling()
 	b := newBuilder()
 	b.Exporter, b.System = export.New(&g, 4, false, b), trusting{}
 	bodies, row := slices.Repeat(network.Body(0), 5000), fixture.Tick
-	exported := func(segments int) int {
+	return func(segments int) int {
 		for range segments {
 			row++
 			b.add(0, fixture.Must(set.NewSegment(set.Name{Tick: row}, 0, bodies)))
@@ -175,6 +176,16 @@ func TestAnExportMakesRoomForASteadyGatewayAndNotForABurst(t *testing.T) {
 		b.prove()
 		return len(b.exports[len(b.exports)-1].Set.Rows())
 	}
+}
+
+func TestUnderAHeavyRatingAnExportHasRoomForAGatewaysFirstSegments(t *testing.T) {
+	if exported := gatewayAt(100_000); exported(1) != 1 || exported(3) != 3 {
+		t.Error("they were left to the mesh")
+	}
+}
+
+func TestAnExportMakesRoomForASteadyGatewayAndNotForABurst(t *testing.T) {
+	exported := gatewayAt(40_000)
 	if exported(1) > 0 {
 		t.Error("a feed's first burst took more than an export's usual room")
 	}

@@ -27,7 +27,7 @@ func (ls *lookups) get(id item.ID) lookup {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if known := ls.byID[id]; known != nil {
-		return *known
+		return lookup{ending: known.ending, through: known.through}
 	}
 	return lookup{}
 }
@@ -82,8 +82,8 @@ func (l *Log) Ending(id item.ID, expiry item.Time) (_ core.Story, found bool, _ 
 	return *known.ending, true, nil
 }
 
-// search looks in those of some tables that have not been read ahead for an item. After an error it has found nothing, in none of them.
-func (l *Log) search(tables []*table, id item.ID, expiry item.Time) (lookup, error) {
+// search looks in those of some tables that have not been read ahead for an item. A table that can't be read is an error only if no other has the item.
+func (l *Log) search(tables []*table, id item.ID, expiry item.Time) (_ lookup, unread error) {
 	if len(tables) == 0 {
 		return lookup{}, nil
 	}
@@ -96,11 +96,14 @@ func (l *Log) search(tables []*table, id item.ID, expiry item.Time) (lookup, err
 			continue
 		}
 		if story, found, err := t.find(l.dir, id); err != nil {
-			return lookup{}, l.noteUnreadable(t, err)
+			unread = l.noteUnreadable(t, err)
 		} else if found {
 			now.ending = new(story)
-			break
+			return now, nil
 		}
+	}
+	if unread != nil {
+		return known, unread
 	}
 	return now, nil
 }
