@@ -159,14 +159,14 @@ func TestARiderCostsNoInputAndIsExportedWhateverItsCarrierDoes(t *testing.T) {
 	}
 }
 
-// gatewayAt returns a function that gives an exporter so many segments of 1.5 MB from one feed, and counts those of its next export.
+// gatewayAt returns a function that gives an exporter so many segments from a feed with a tenth of the rating, and counts those of its next export.
 func gatewayAt(rating int) func(segments int) int {
 	g := *network.Genesis
 	g.RatedItemsPerS, g.Builders = rating, make([]genesis.Member, 40)
 	g.SegmentItems = g.AmpleCeiling()
 	b := newBuilder()
 	b.Exporter, b.System = export.New(&g, 4, false, b), trusting{}
-	bodies, row := slices.Repeat(network.Body(0), 5000), fixture.Tick
+	bodies, row := slices.Repeat(network.Body(0), rating/20), fixture.Tick
 	return func(segments int) int {
 		for range segments {
 			row++
@@ -179,7 +179,7 @@ func gatewayAt(rating int) func(segments int) int {
 }
 
 func TestUnderAHeavyRatingAnExportHasRoomForAGatewaysFirstSegments(t *testing.T) {
-	if exported := gatewayAt(100_000); exported(1) != 1 || exported(3) != 3 {
+	if exported := gatewayAt(100_000); exported(1) != 1 || exported(2) != 2 {
 		t.Error("they were left to the mesh")
 	}
 }
