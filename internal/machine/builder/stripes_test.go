@@ -216,7 +216,9 @@ func TestAGatewaysBuilderEarnsItsCredit(t *testing.T) {
 
 func TestOnlyTheDealerIsBlamedForItsStripes(t *testing.T) {
 	for name, deal := range map[string]func(*wire.Export) (*wire.Striped, []*wire.Stripe){
-		"another set": func(e *wire.Export) (*wire.Striped, []*wire.Stripe) { return stripe.Cut(&wire.Export{Cutoff: e.Cutoff}, 3) },
+		"another set": func(e *wire.Export) (*wire.Striped, []*wire.Stripe) {
+			return stripe.Cut(&wire.Export{Cutoff: e.Cutoff}, 3)
+		},
 		"no export": func(e *wire.Export) (*wire.Striped, []*wire.Stripe) {
 			head, stripes := stripe.Cut(e, 3)
 			stripes[0] = falsify(stripes[0]).(*wire.Stripe)
