@@ -144,8 +144,8 @@ func (e *orderErrand) run(ctx context.Context) error {
 		if e.next == e.term.Items() {
 			return cmp.Or(e.note(e.next-1, Fate{State: StateNever}), fmt.Errorf("%w: %w", ErrLapsed, ErrExpired))
 		}
-		// An earlier call may have got the item in, so that is asked first. It is also safe to send it again.
-		if (!first || e.recorded() < e.next) && !said.carried() && e.forgotten < 0 {
+		// Another call may have got the item in, and a question costs less than a proof.
+		if !first && !said.carried() && e.forgotten < 0 {
 			if err := e.sendIfDue(ctx); err != nil {
 				return err
 			}
@@ -157,7 +157,7 @@ func (e *orderErrand) run(ctx context.Context) error {
 		}
 		if pause = min(pause+pause/8, mostPollPause); e.next > was {
 			said, pause = poll{}, pollInterval
-		} else if e.record.last.State != StateIncluded && !wait.For(ctx, time.Until(due)) {
+		} else if !first && e.record.last.State != StateIncluded && !wait.For(ctx, time.Until(due)) {
 			return ctx.Err()
 		}
 	}

@@ -37,7 +37,8 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [waiting](waiting.md) | Why did healthy relays refuse, what does a short wait buy, and whose word sets a relay's terms? |
 | [asking](asking.md) | What does a round trip to a builder buy, and why do small ratings still pass 125%? |
 | [clients](clients.md) | How does a searcher get every body, and a sender keep its order through a balancer? |
-| [paying](paying.md) | How does one call pay exactly once through halts, kills and liars, and where do signed orders fit? |
+| [paying](paying.md) | How does one call pay exactly once through halts, kills and liars? |
+| [orders](orders.md) | How does one signature pay at most once in 7 days, whatever happens to its records, and how do wallets take any prover? |
 | [bundles](bundles.md) | How can a client send many items under one proof, and who lends the credit for them? |
 | [an-overloaded-gateway](an-overloaded-gateway.md) | Why did a relay that was offered too much accept nothing? |
 | [sparing-the-log](sparing-the-log.md) | Must a gateway write 128 KB for each item? |

@@ -36,20 +36,7 @@ It still can't save a payer that is cut off for 33 minutes just after it has iss
 
 The call stops if every relay rejected an item at every try, once that item is `never`. Otherwise a declined payment would be signed for ever. Refusals for load, `fee_too_low` among them, never stop it.
 
-## The seam for signed orders
-
-An order is one signature over a payment's terms and a far deadline, from which its holder proves short items. It is not built. The call needs three things from a signer, and an order can give each:
-
-| the call needs | from a key, today | from an order |
-| --- | --- | --- |
-| the terms, with network and sender | `Payment.Item`; Python's `_sample` | the order's own, with the nonce stated |
-| the next expiry | `errand.nextItem`; `Errand._issue` | the same, but never past the deadline. With too little time left, the call ends as not paid |
-| a proof of a recorded item | `courier.sendIfDue`; `Courier._send` | the prover, with the order's signature as its private input |
-
-The record needs no change: it holds no signature, and all items of a payment already have one nonce. An order's name should be its hash, so that nobody can pay it under two names.
-
-**Open for orders: a restored record.** A copy that ends at an item which became `never` issues again, though a later item was included. The nonce lets an application refuse the second.
-Expiries on a grid from the first item's would let the wallet ask about every item that it could have issued. But a wallet that was away for over 33 minutes could then never go on, even after a recorded `never`. That was not tried.
+Signed orders were built on this call, and have [their own page](orders.md).
 
 ## What the bulk recipe lost
 

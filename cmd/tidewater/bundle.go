@@ -1,17 +1,17 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/text"
@@ -40,26 +40,34 @@ func interruptibly[T any](ctx context.Context, work func() (T, error)) (none T, 
 	}
 }
 
+// foldLines proves on every core, since a real prover takes far longer over the items than the stand-in.
 func (f *senderFlags) foldLines(wallet *client.Wallet, fields itemFields, in io.Reader) (client.Bundle, error) {
-	var items []client.Submission
+	items := make([]client.Submission, item.MaxBundle)
 	var numbers []int // of their lines
-	lines, n := bufio.NewScanner(in), 1
-	for ; lines.Scan(); n++ {
-		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
-			continue
+	proving, failed := errgroup.WithContext(context.Background())
+	proving.SetLimit(runtime.GOMAXPROCS(0))
+	unread := eachLine(in, func(n int, line []byte) error {
+		at := len(numbers)
+		if at == item.MaxBundle {
+			return fmt.Errorf("a bundle has at most %d items; split the lines", item.MaxBundle)
 		}
-		if len(items) == item.MaxBundle {
-			return client.Bundle{}, fmt.Errorf("line %d: a bundle has at most %d items; split the lines", n, item.MaxBundle)
+		planned, err := f.planLine(wallet, fields, line)
+		if err = cmp.Or(err, failed.Err()); err != nil {
+			return err
 		}
-		s, err := f.proveLine(wallet, fields, lines.Bytes())
-		if err != nil {
-			return client.Bundle{}, fmt.Errorf("line %d: %w", n, err)
-		}
-		items, numbers = append(items, s), append(numbers, n)
+		numbers = append(numbers, n)
+		proving.Go(func() (err error) {
+			if items[at], err = planned(); err != nil {
+				return fmt.Errorf("line %d: %w", n, err)
+			}
+			return nil
+		})
+		return nil
+	})
+	if err := cmp.Or(proving.Wait(), unread); err != nil {
+		return client.Bundle{}, err
 	}
-	if err := lines.Err(); err != nil {
-		return client.Bundle{}, fmt.Errorf("line %d: %w", n, err)
-	}
+	items = items[:len(numbers)]
 	bundle, err := wallet.Fold(items...)
 	if repeat, ok := errors.AsType[*client.RepeatError](err); ok {
 		err = fmt.Errorf("line %d makes the same item as line %d, which would be paid once; give each its own nonce", numbers[repeat.Second-1], numbers[repeat.First-1])

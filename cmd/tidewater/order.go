@@ -103,7 +103,7 @@ func (c *signCmd) payments() (all []item.Item, _ error) {
 		err := add(c.termFields)
 		return all, err
 	}
-	err := eachLine(text.Reader(os.Stdin), func(line []byte) error {
+	err := eachLine(text.Reader(os.Stdin), func(_ int, line []byte) error {
 		fields := c.termFields
 		if err := decodeLine(line, &fields); err != nil {
 			return err
@@ -132,13 +132,13 @@ func signAll(network item.Network, signer item.Signer, payments []item.Item, ter
 }
 
 // eachLine passes over blank lines, and fails if there is no other.
-func eachLine(in io.Reader, take func([]byte) error) error {
+func eachLine(in io.Reader, take func(number int, line []byte) error) error {
 	lines, n, empty := bufio.NewScanner(in), 1, true
 	for lines.Buffer(nil, maxOrderLine); lines.Scan(); n++ {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
 		}
-		if err := take(lines.Bytes()); err != nil {
+		if err := take(n, lines.Bytes()); err != nil {
 			return fmt.Errorf("line %d: %w", n, err)
 		}
 		empty = false
@@ -170,7 +170,7 @@ func readOrders(path string) (orders []item.Order, err error) {
 		}
 		defer file.Close()
 	}
-	err = eachLine(text.Reader(file), func(line []byte) error {
+	err = eachLine(text.Reader(file), func(_ int, line []byte) error {
 		orders = append(orders, item.Order{})
 		return orders[len(orders)-1].UnmarshalJSON(line)
 	})

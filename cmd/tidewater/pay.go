@@ -42,8 +42,12 @@ func (f payerFlags) equip(wallet *client.Wallet, complaints io.Writer) {
 		if time.Since(since) > complaintPause {
 			told, since = map[string]bool{}, time.Now()
 		}
-		if !told[err.Error()] {
-			told[err.Error()] = true
+		kind := err.Error()
+		if p := client.AsProblem(err); p != nil && p.Refused() { // its detail has figures that vary
+			kind, _, _ = strings.Cut(kind, p.Detail)
+		}
+		if !told[kind] {
+			told[kind] = true
 			fmt.Fprintln(complaints, err)
 		}
 	}

@@ -105,15 +105,22 @@ func (f termFields) item() (item.Item, error) {
 	return it, nil
 }
 
-func (f itemFields) prove(w *client.Wallet) (client.Submission, error) {
-	it, err := f.item()
+// A plannedItem has its nonce, and is signed and proven when it is called. Planning goes line by line, and the calls may overlap.
+type plannedItem func() (client.Submission, error)
+
+func proveNow(planned plannedItem, err error) (client.Submission, error) {
 	if err != nil {
 		return client.Submission{}, err
 	}
+	return planned()
+}
+
+func (f itemFields) plan(w *client.Wallet) (plannedItem, error) {
+	it, err := f.item()
 	if it.Expiry = f.Expiry; !f.Nonce.stated {
 		it.Nonce = client.NewNonce()
 	}
-	return w.ProveFor(f.Lifetime, it)
+	return func() (client.Submission, error) { return w.ProveFor(f.Lifetime, it) }, err
 }
 
 type proveCmd struct {
@@ -283,15 +290,19 @@ func decodeLine(line []byte, fields any) error {
 
 // proveLine makes the item that a line of JSON describes. The fields fill in what it leaves out.
 func (f *senderFlags) proveLine(wallet *client.Wallet, fields itemFields, line []byte) (client.Submission, error) {
+	return proveNow(f.planLine(wallet, fields, line))
+}
+
+func (f *senderFlags) planLine(wallet *client.Wallet, fields itemFields, line []byte) (plannedItem, error) {
 	request := struct {
 		itemFields
 		Seed *item.Hash `json:"seed"`
 	}{itemFields: fields}
 	if err := decodeLine(line, &request); err != nil {
-		return client.Submission{}, err
+		return nil, err
 	}
 	if request.Seed != nil && (f.Signer != "" || genesis.Key(*request.Seed) != f.seed) { // another sender's, so the key file has no turn for it
-		return request.prove(wallet.WithKey(item.NewKey(*request.Seed)))
+		return request.plan(wallet.WithKey(item.NewKey(*request.Seed)))
 	}
-	return f.proveInTurn(wallet, request.itemFields)
+	return f.planInTurn(wallet, request.itemFields)
 }

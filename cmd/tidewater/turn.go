@@ -11,17 +11,21 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// proveInTurn gives an item an expiry that no other command with its key file and lifetime gives to an equal payment.
-// A nonce that is drawn needs no turn.
 func (f *senderFlags) proveInTurn(w *client.Wallet, fields itemFields) (client.Submission, error) {
+	return proveNow(f.planInTurn(w, fields))
+}
+
+// planInTurn gives an item an expiry that no other command with its key file and lifetime gives to an equal payment.
+// A nonce that is drawn needs no turn.
+func (f *senderFlags) planInTurn(w *client.Wallet, fields itemFields) (plannedItem, error) {
 	it, err := fields.item()
 	if err != nil {
-		return client.Submission{}, err
+		return nil, err
 	}
 	for payment := turn.Place(it); fields.Nonce.stated && fields.Expiry == 0 && f.sharesKey(); {
 		taken, err := turn.Take(*f.Sender, payment, f.lastTurn.IsZero())
 		if err != nil {
-			return client.Submission{}, fmt.Errorf("--sender: %w", err)
+			return nil, fmt.Errorf("--sender: %w", err)
 		}
 		f.lastTurn = time.Now()
 		time.AfterFunc(time.Millisecond, func() { taken.Close() })
@@ -29,7 +33,7 @@ func (f *senderFlags) proveInTurn(w *client.Wallet, fields itemFields) (client.S
 			fields.Expiry = expiry
 		}
 	}
-	return fields.prove(w)
+	return fields.plan(w)
 }
 
 // finishTurns must precede an exit, which would end the last turn early.

@@ -11,6 +11,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
@@ -19,7 +20,16 @@ from types import SimpleNamespace
 import httpx
 import pytest
 import tidewater
-from tidewater import CommandProver, Endings, Filter, Node, Payment, Record, Wallet
+from tidewater import (
+    CommandProver,
+    Endings,
+    Filter,
+    Node,
+    Payment,
+    Record,
+    ServiceProver,
+    Wallet,
+)
 
 HERE = Path(__file__).parent
 REPO = HERE.parent.parent
@@ -310,3 +320,19 @@ def test_nginx_takes_no_node_away_for_a_request_that_broke_its_connection(tmp_pa
                 assert client.get("/v1/status").status_code == 200
         for path in "/v1//stream", "/v1/stream":
             assert httpx.get(f"http://{proxy.builder}{path}", timeout=PATIENCE_S, trust_env=False).status_code == 200
+
+
+def test_orders_are_paid_once_by_the_command_and_by_a_service_with_a_prover_at_a_socket(net, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    shutil.copy(net.folder / "genesis.json", ".")
+    subprocess.run(["tidewater", "keygen", "sender"], check=True)
+    orders = CommandProver("genesis.json", "sender.key").sign_orders(*[Payment(amount=250)] * 20, deadline=timedelta(hours=72))
+    with running("tidewater", "prover", "--socket=prover.sock"), Wallet(net.nodes[0].name) as wallet:
+        until(Path("prover.sock").exists)
+        serve = "tidewater", "prove", "--serve=127.0.0.1:0", "--prover-socket=prover.sock", f"--relay={net.nodes[1].name}"
+        with running(*serve, stdout=subprocess.PIPE, text=True) as service:
+            holder = ServiceProver(service.stdout.readline().split()[-1], orders[0].last.network, b"", bytes)
+            first = wallet.pay("records", orders[0], prover=CommandProver("genesis.json", socket="prover.sock"), timeout=PATIENCE_S)
+            served = wallet.pay_orders("unused", orders, prover=holder, timeout=PATIENCE_S)
+        assert {outcome.state for outcome in served} == {"paid"} and served[0].fate() == first
+        assert wallet.pay_orders("others", orders, prover=CommandProver("genesis.json"), timeout=PATIENCE_S) == served

@@ -1,3 +1,5 @@
+//go:build sweeps
+
 package node
 
 import (
@@ -83,6 +85,43 @@ func TestOrdersOutlastAnOutageOfThreeDays(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The builder keeps 790 s of batches, and the wallet asks only relays.
+func TestOrdersThatAreOlderThanTheBatchesAreNotPaidAgain(t *testing.T) {
+	w := networkOf(t, fixture.NewChain(2, 1, 2*time.Second))
+	if !virtual.Active() {
+		t.Skip("it takes twenty minutes")
+	}
+	first, _ := w.start(0, vfs.NewMem())
+	second, _ := w.start(1, vfs.NewMem())
+	builder, _ := w.start(theBuilder, vfs.NewMem(), func(o *Options) { o.KeepBatches = 1 })
+	w.awaitFinal(builder, w.submit(first))
+	wallet, began := fixture.Must(client.NewWallet(w.Genesis, nil, first)), time.Now()
+	sign := func() client.Payment {
+		term := item.Term{Start: item.TimeOf(began), Deadline: item.TimeOf(began.Add(item.MaxTerm))}
+		return client.Payment{Records: t.TempDir(), Order: new(fixture.Must(client.SignOrder(w.ID, w.Sender, item.Item{Nonce: client.NewNonce()}, term)))}
+	}
+	want := func(what string, p client.Payment, limit time.Duration, want error, items int) {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		if _, err := wallet.Pay(ctx, p); !errors.Is(err, want) || included(t, builder, p.Order) != items {
+			t.Errorf("%s: %v, and the builder knows of %d items", what, err, included(t, builder, p.Order))
+		}
+	}
+	killed, restored, cold := sign(), sign(), sign()
+	want("at first", restored, time.Minute, nil, 1)
+	killed.OnItem = func(item.Body) { time.Sleep(time.Minute) }
+	want("a payer that is killed", killed, time.Minute, client.ErrUndecided, 0)
+	time.Sleep(20 * time.Minute)
+	wallet = fixture.Must(client.NewWallet(w.Genesis, nil, second)) // the first relay may still tell of its own item
+
+	killed.UnsentUntil, restored.UnsentUntil, restored.Records = time.Now(), began, t.TempDir()
+	want("a payer that was away", killed, time.Minute, client.ErrForgotten, 0)
+	want("an old word, with no record", restored, time.Minute, client.ErrUnvouched, 0)
+	want("an order from a safe", cold, time.Minute, client.ErrUnvouched, 0)
+	cold.UnsentUntil = time.Now()
+	want("the same, with the word", cold, time.Minute, nil, 1)
 }
 
 func included(t *testing.T, builder *client.Node, o *item.Order) (count int) {

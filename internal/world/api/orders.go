@@ -144,6 +144,6 @@ func (h *heldOrder) answer(w http.ResponseWriter, r *http.Request, id item.Hash)
 	if h.hasEnded() {
 		answerWithJSON(w, "application/json", http.StatusOK, h.outcome)
 	} else {
-		answerWithJSON(w, "application/json", http.StatusAccepted, client.Outcome{Order: id, State: client.StatePending})
+		answerWithJSON(w, "application/json", http.StatusOK, client.Outcome{Order: id, State: client.StatePending})
 	}
 }

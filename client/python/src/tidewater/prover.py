@@ -14,6 +14,7 @@ from datetime import UTC, datetime, timedelta
 from functools import partial
 from hashlib import sha256
 
+from .answers import Json
 from .distinct import Dater, Nonces, check_distinct
 from .errors import ProverError, TidewaterError
 from .failover import MAX_PAUSE
@@ -42,6 +43,7 @@ Path = str | os.PathLike[str]
 SIGNING_CONTEXT = b"tidewater/item"
 DATER, NONCES = Dater(), Nonces()  # one for all provers, since several may have the same key
 AT_ONCE = 32  # requests to a service
+HANDED_OVER = 2000  # orders, which is half of what a service holds
 ORDER_HOLD = 20  # seconds for which a service holds a question about an order
 
 log = logging.getLogger(__name__)
@@ -194,19 +196,36 @@ class ServiceProver(Prover):
 
     def pay_orders(self, orders: Sequence[Order], payer: Payer) -> list[Outcome]:
         """The service uses its own relays and records. It goes on paying after the time is up."""
-        deadline = time.monotonic() + payer.timeout
-        with ThreadPoolExecutor(AT_ONCE) as pool:  # it has all before any is waited for, so that they share bundles
-            told = list(pool.map(lambda order: self._ask(order, payer, "POST", 0), orders))
-        for at, order in enumerate(orders):
-            while told[at].state in ("pending", "undecided") and (left := deadline - time.monotonic()) > 0:
-                asked, due = told[at].state == "pending", time.monotonic() + min(left, MAX_PAUSE)
-                told[at] = self._ask(order, payer, "GET" if asked else "POST", int(min(left, ORDER_HOLD)))
-                if told[at].state in ("pending", "undecided"):
-                    time.sleep(max(0, due - time.monotonic()))
-        return [replace(outcome, state="undecided", detail="the service is still paying it") if outcome.state == "pending" else outcome for outcome in told]
+        deadline, told = time.monotonic() + payer.timeout, {order: Outcome(order.id, "undecided") for order in orders}
+        taken: set[Order] = set()
+
+        def ask(order: Order, wait: int = 0) -> None:
+            outcome = self._ask(order, payer, "GET" if told[order].state == "pending" else "POST", wait)
+            if outcome.state == "pending":
+                taken.add(order)
+            elif outcome.state == "invalid" and order in taken:  # the service may have sent it before its settings were changed
+                log.warning("order %s: %s", order.id, outcome.detail)
+                outcome = replace(outcome, state="undecided")
+            told[order] = outcome
+
+        def unended() -> list[Order]:
+            return [order for order in orders if told[order].state in ("pending", "undecided")][:HANDED_OVER]
+
+        with ThreadPoolExecutor(AT_ONCE) as pool:
+            while some := unended():
+                due = time.monotonic() + MAX_PAUSE
+                list(pool.map(ask, some))  # it has many before any is waited for, so that they share bundles
+                if (left := deadline - time.monotonic()) <= 0:
+                    break
+                if pending := [order for order in some if told[order].state == "pending"]:
+                    ask(pending[-1], int(min(left, ORDER_HOLD)))
+                if unended() == some:
+                    time.sleep(max(0, min(due, deadline) - time.monotonic()))
+        return [replace(outcome, state="undecided", detail="the service is still paying it") if outcome.state == "pending" else outcome for outcome in told.values()]
 
     def _ask(self, order: Order, payer: Payer, method: str, wait: int) -> Outcome:
-        path, query, content = f"/orders/{order.id}", {"wait": wait}, b""
+        query: Json = {"wait": str(wait)}  # a number would be left out if it is 0
+        path, content = f"/orders/{order.id}", b""
         if method == "POST":
             path, content = "/pay", order.last + order.key + order.signature
             query |= {"start_ms": order.start_ms, "unsent_until_ms": payer.unsent_until_ms or 0} | _sizes(order.key, order.signature)
