@@ -18,8 +18,8 @@ import (
 const (
 	// orderClockSlack is how wrong a payer's clock may be, and leave it most of each item's life.
 	orderClockSlack = 30 * time.Second
-	// A poll is about one item, and about so many times more after each in which all had ended. Three days' take eight polls.
-	spanGrowth, mostSpan = 8, 512
+	// A poll is about one item, and about so many times more after each in which all had ended. A week's take eight polls.
+	spanGrowth, mostSpan = 32, 1024
 )
 
 var (
@@ -297,9 +297,11 @@ func (e *orderErrand) issue(ctx context.Context, body item.Body) (bool, error) {
 		w.complain(ctx, fmt.Errorf("the order can't be sent before %s", time.UnixMilli(int64(body.Expiry().Add(-DefaultLifetime))).UTC().Format(time.RFC3339)))
 		return false, nil
 	}
-	proven, err := w.ProveSigned(ctx, e.payment.Order.Item(e.next))
+	alive, cancel := context.WithTimeout(ctx, lifeLeft(body)-w.minLife) // or a long queue would have the prover make only proofs of expired items
+	defer cancel()
+	proven, err := w.ProveSigned(alive, e.payment.Order.Item(e.next))
 	if proof.Failed(err) {
-		w.complain(ctx, err)
+		w.complain(alive, err)
 		return false, nil
 	}
 	if err == nil {

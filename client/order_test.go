@@ -19,6 +19,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -394,4 +396,45 @@ func TestABadOrderFailsAtOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slow takes as long over an item as a real prover may.
+type slow struct{ proof.System }
+
+func (s slow) ProveItem(signed item.Signed) (proof.Proof, error) {
+	time.Sleep(10 * time.Second)
+	return s.System.ProveItem(signed)
+}
+
+func TestOrdersThatQueueAtASlowProverForLongerThanAnItemLivesAreAllPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, records := chainOf(4, 0, 0), t.TempDir()
+		w := c.payer()
+		w.prover, w.cores = slow{w.prover}, semaphore.NewWeighted(1)
+		var payers sync.WaitGroup
+		for range 120 { // 20 minutes of proving
+			p := Payment{Records: records, Order: c.order(t, day).Order}
+			payers.Go(func() {
+				if _, err := w.pay(within(t, 30*time.Minute), p, unsynced); err != nil || c.paid(p.Order) != 1 {
+					t.Errorf("it is paid %d times: %v", c.paid(p.Order), err)
+				}
+			})
+		}
+		payers.Wait()
+	})
+}
+
+func TestASilentNodeLeavesAnOrderTimeAfterAHaltOfAWeek(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := chainOf(4, 0, 7*day-2*time.Minute)
+		p := c.order(t, 7*day)
+		time.Sleep(time.Until(c.resumes))
+		silent := transport(func(req *http.Request) (*http.Response, error) {
+			<-req.Context().Done()
+			return nil, req.Context().Err()
+		})
+		if _, err := c.payer(silent, c).pay(within(t, 3*time.Minute), p, unsynced); err != nil || c.paid(p.Order) != 1 {
+			t.Errorf("it is paid %d times: %v", c.paid(p.Order), err)
+		}
+	})
 }

@@ -17,6 +17,8 @@ const (
 	togetherFor = 15 * time.Second
 	// splitInto is how many parts a shared bundle is cut into, if they may do better than the whole.
 	splitInto = 10
+	// mostQuestions bounds a wallet's polls in progress, and so their memory, when many orders have a long halt to ask about.
+	mostQuestions = 1 << 14
 )
 
 // A parcel is one caller's part of a shared bundle.
@@ -117,16 +119,21 @@ type inquiry struct {
 
 // pollTogether is poll for concurrent callers.
 func (w *Wallet) pollTogether(ctx context.Context, panels []panel, q inquiry) ([]poll, error) {
+	if err := w.questions.Acquire(ctx, int64(len(q.bodies))); err != nil {
+		return nil, err
+	}
+	defer w.questions.Release(int64(len(q.bodies)))
 	return w.polls.join(ctx, q, func(ctx context.Context, asked []inquiry) (answers [][]poll) {
 		var dates map[*Node]item.Time
+		heard := panels
 		if slices.ContainsFunc(asked, func(q inquiry) bool { return q.byDates }) {
-			dates = finalDates(ctx, panels)
+			dates, heard = finalDates(ctx, panels)
 		}
 		var bodies []item.Body
 		for _, q := range asked {
 			bodies = append(bodies, q.bodies...)
 		}
-		said := w.poll(ctx, panels, bodies...)
+		said := w.poll(ctx, heard, bodies...)
 		for _, q := range asked {
 			for i, body := range q.bodies {
 				for node, f := range said[i] {
@@ -141,24 +148,28 @@ func (w *Wallet) pollTogether(ctx context.Context, panels []panel, q inquiry) ([
 	})
 }
 
-// finalDates asks each node for the date of its newest final batch.
-func finalDates(ctx context.Context, panels []panel) map[*Node]item.Time {
+// finalDates asks each node for the date of its newest final batch. It also returns the panels less their silent nodes, so that a poll waits for those only once.
+func finalDates(ctx context.Context, panels []panel) (dates map[*Node]item.Time, heard []panel) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin+uploadTime)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	dates := map[*Node]item.Time{}
-	for _, p := range panels {
+	dates, heard = map[*Node]item.Time{}, make([]panel, len(panels))
+	for i, p := range panels {
 		for _, node := range p.nodes {
 			asking.Go(func() {
-				if status, err := node.Status(ctx); err == nil && status.Chain != nil {
-					mu.Lock()
-					defer mu.Unlock()
+				status, err := node.Status(ctx)
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil && status.Chain != nil {
 					dates[node] = status.Chain.FinalTime
+				}
+				if err == nil || ctx.Err() == nil {
+					heard[i].nodes = append(heard[i].nodes, node)
 				}
 			})
 		}
 	}
 	asking.Wait()
-	return dates
+	return dates, heard
 }

@@ -43,6 +43,8 @@ With machines that stayed up it was 6 to 8 s. The chosen rule is wrong only if a
 ## Many orders, and phones
 
 Concurrent calls of one wallet share rounds, 100 ms apart, for bundles, polls and statuses. So the command, the service and a Go program have one implementation. A bundle that is turned down is cut in ten.
+With a prover that takes 10 s, a queue of over 100 s at first had it prove only items that had expired. An order now leaves the queue when its item dies.
+**Open:** after a halt each order asks about every step of it. By arithmetic, 1,000 orders and 3 days take 7 minutes at relays, and above 7,000 order-days the nodes prune first, which stops the rest as `unvouched`. A list of the batches' dates would let a wallet skip a halt.
 Python runs the command or calls the service, so that the rule above is written once. The price is that its own HTTP clients don't reach the command.
 The service keeps no order on its disk, since an order is a secret. A phone posts it again after a restart.
 
