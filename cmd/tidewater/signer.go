@@ -39,7 +39,7 @@ func (f proverFlag) prover(g *genesis.Genesis) (proof.System, error) {
 
 // keyFlags say who signs.
 type keyFlags struct {
-	Sender *string `placeholder:"FILE" xor:"signer" help:"The sender's key file, from keygen sender. Without this or --signer, a new key is used and forgotten."`
+	Sender *string `placeholder:"FILE" xor:"signer" help:"The sender's key file, from keygen sender. Without this or --signer, submit and prove use a new key, and forget it."`
 	Signer string  `placeholder:"COMMAND" xor:"signer" help:"A program that signs, in any scheme that the network's prover checks. docs/prover.md has its three kinds of line."`
 
 	seed genesis.Key // unless there is a program
