@@ -44,3 +44,19 @@ func TestNobodyDialsAVacantSeatAndEveryBuilderHasAFeed(t *testing.T) {
 		}
 	})
 }
+
+func TestWithThousandsOfSpareSeatsEveryRelayHasABuilder(t *testing.T) {
+	for _, seated := range []int{8, 100, 400} {
+		g := &genesis.Genesis{Shards: 16, Relays: make([]genesis.Member, 4000), Builders: make([]genesis.Member, 5)}
+		taken := func(n genesis.Node) bool { return n < seated || !g.IsRelay(n) && n < g.Nodes()-1 }
+		inShard, room := make([]int, g.ShardCount()), 0
+		for relay := range seated {
+			if inShard[g.Seat(relay).Shard]++; inShard[g.Seat(relay).Shard] <= 4*(overlay.MaxFeeds(g)-1) {
+				room++
+			}
+		}
+		if placed := overlay.NewLayout(g).Placed(taken); len(placed) != room {
+			t.Errorf("of %d relays, %d have a place, and there is room for %d", seated, len(placed), room)
+		}
+	}
+}

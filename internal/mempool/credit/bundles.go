@@ -18,13 +18,26 @@ func (l *Ledger) fullBalance(a *account) float64 {
 	return max(l.savings(a), l.slack*(l.bundle+fresh*a.rate))
 }
 
-// bundleSavings is what an origin may save up for bundles. Unless the shard is very large, that pays for any bundle, however quiet the origin was.
+// bundleSavings is what an origin may save up for bundles. Unless the shard has very many relays, that pays for any bundle, however quiet the origin was.
 func (l *Ledger) bundleSavings() float64 {
-	bundle := min(weigh(item.MaxBundle, item.MaxBundle*item.MaxSize), l.ceiling, burstBytes/itemBytes/(l.origins()/10))
+	bundle := min(weigh(item.MaxBundle, item.MaxBundle*item.MaxSize), l.ceiling(), burstBytes/itemBytes/((l.origins()-l.vacant)/10))
 	if l.sharded() { // a relay with a larger share often gets two within a few ticks, and a shard's lines have room for that
-		bundle = max(bundle, min(2*item.MaxBundle, l.ceiling, 5*savedTicks*l.share()))
+		bundle = max(bundle, min(2*item.MaxBundle, l.ceiling(), 5*savedTicks*l.share()))
 	}
 	return bundle
+}
+
+// Vacate says how many of the shard's seats have no relay. Those can't be hostile, and leave the others more to save.
+func (l *Ledger) Vacate(seats int) {
+	if l.vacant = float64(seats); l.bundle == 0 {
+		return
+	}
+	l.bundle = l.bundleSavings()
+	if l.now == 0 { // it starts with full balances, or it would defer what relays have saved up for
+		for i := range l.accounts {
+			l.accounts[i].balance = l.fullBalance(&l.accounts[i])
+		}
+	}
 }
 
 // SegmentRoom is the most items that the relay's next segment should have, so that its balance or the others' reserves pay for it. The gate

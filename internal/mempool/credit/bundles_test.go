@@ -136,3 +136,19 @@ func TestARecoveredLogIsSoonSentAndNeverDeferred(t *testing.T) {
 		t.Errorf("%d items are left", left)
 	}
 }
+
+func TestVacantSeatsLeaveAQuietRelayItsWholeBundle(t *testing.T) {
+	g := network(4000, 1, 20_000)
+	g.SegmentItems = g.AmpleCeiling()
+	for vacant, want := range map[int]bool{0: false, 3996: true} {
+		n := newNode(g, false)
+		n.Vacate(vacant)
+		gate := NewGate(n.Ledger, 0)
+		for range 3 * window {
+			n.run(1, func(int) (int, int) { return 0, 0 })
+		}
+		if may := gate.MayBorrowWhole(500, 500*item.TypicalSize); may != want {
+			t.Errorf("with %d vacant seats, it may take 500 items: %v", vacant, may)
+		}
+	}
+}

@@ -238,7 +238,7 @@ func (l *Ledger) rushIn(a *account, weight float64) bool {
 	return true
 }
 
-func (l *Ledger) mayHurry(a *account) bool { return a.hurried < hurriedCeilings*l.ceiling }
+func (l *Ledger) mayHurry(a *account) bool { return a.hurried < hurriedCeilings*l.ceiling() }
 
 func (l *Ledger) refill() {
 	l.waiting, l.flooding, l.turns = slices.Clone(l.situation.Deferred), nil, l.turns[:0]
@@ -284,10 +284,10 @@ func (l *Ledger) refill() {
 		if l.warehouse != nil {
 			l.serveBacklog(a, origin, unused)
 		}
-		if !l.fits(l.ceiling, oldRoom) { // or bodies would be fetched only to be thrown away
+		if !l.fits(l.ceiling(), oldRoom) { // or bodies would be fetched only to be thrown away
 			l.waiting.Add(origin)
 		}
-		if !l.fits(l.ceiling, wholeRoom) {
+		if !l.fits(l.ceiling(), wholeRoom) {
 			l.flooding.Add(origin)
 		}
 	}

@@ -105,7 +105,7 @@ type part struct{ demand, refused float64 }
 func (l *Ledger) note(a *account, afforded bool, e entry) {
 	// Far more than was just asked for is a restarted relay's log, which was charged when it was accepted. An item or two may only have waited.
 	used := min(e.used, 2*e.asked+leastDepth)
-	a.usual, a.asked = (a.usual+float64(used))/2, (a.asked+min(float64(max(e.used, e.asked)), l.ceiling))/2
+	a.usual, a.asked = (a.usual+float64(used))/2, (a.asked+min(float64(max(e.used, e.asked)), l.ceiling()))/2
 	if e.tick < l.now-window || e.tick > l.now+early || a.at(e.tick).used > 0 {
 		return
 	}
@@ -187,7 +187,7 @@ func (l *Ledger) demand(a *account, last set.Tick, n int) float64 {
 func (l *Ledger) claim(a *account, last set.Tick, n int, multiple float64) (sum float64) {
 	for t := last; t > last-set.Tick(n); t-- {
 		e := a.at(t)
-		sum += min(float64(e.asked), multiple*float64(e.used), l.ceiling)
+		sum += min(float64(e.asked), multiple*float64(e.used), l.ceiling())
 	}
 	return sum / float64(n)
 }

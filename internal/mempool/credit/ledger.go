@@ -65,8 +65,8 @@ type Ledger struct {
 	cadence         set.Cadence
 	equalPart, pool float64
 	rating          float64 // the whole network's
-	ceiling         float64 // the weight of the largest segment
 	mostItems       float64 // in a segment
+	vacant          float64 // seats
 
 	now       set.Tick // never falls: rows are counted here as if the node's clock had not been set back
 	setBack   set.Tick // by which it has been, in all
@@ -122,7 +122,7 @@ func (l *Ledger) setLimits(g *genesis.Genesis) {
 	l.rating, l.pool = g.RatedPerTick(), float64(g.ShardPoolLimit())
 	l.equalPart = l.rating / float64(g.ShardCount())
 	l.part = l.equalPart
-	l.ceiling, l.mostItems = weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize), float64(g.SegmentCeiling())
+	l.mostItems = float64(g.SegmentCeiling())
 }
 
 // Tick works out the shard's own terms from what has been heard. Call it once a tick, with the row that is being closed.
@@ -161,6 +161,9 @@ func (l *Ledger) share() float64   { return l.equalPart / l.origins() }
 func (l *Ledger) noisy() bool      { return l.rating < noisyRating }
 func (l *Ledger) sharded() bool    { return l.equalPart < l.rating }
 func (l *Ledger) behind() bool     { return l.skipped || l.situation.CatchingUp && l.now != 0 }
+
+// ceiling is the weight of the largest segment.
+func (l *Ledger) ceiling() float64 { return weigh(int(l.mostItems), int(l.mostItems)*item.MaxSize) }
 
 // judged is how many ticks make promise 5's window, which is 10 s however long they are.
 func (l *Ledger) judged() float64 {

@@ -150,6 +150,7 @@ func New(cfg core.Config, duty Duty, role Role) *Mesh {
 	m.finality = duty.Finality(cfg, side{m}, m.keys)
 	m.secrets = vouch.NewExchange(cfg, m.keys, m.peers, m.Emit)
 	m.peers.Reseat(m.seatedShape(), nil)
+	m.countVacancies()
 	return m
 }
 

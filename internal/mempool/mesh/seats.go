@@ -42,10 +42,25 @@ func (m *Mesh) seatedShape() overlay.Shape {
 	if !ships {
 		return m.shape // an experiment's takes a vacant seat for a dead node
 	}
-	return layout.Among(func(n genesis.Node) bool {
-		holder := m.Roster().Holder(n, m.seats.Epoch)
-		return !holder.Vacant()
-	})
+	return layout.Among(m.seated)
+}
+
+func (m *Mesh) seated(n genesis.Node) bool {
+	holder := m.Roster().Holder(n, m.seats.Epoch)
+	return !holder.Vacant()
+}
+
+// countVacancies tells each ledger of its shard's.
+func (m *Mesh) countVacancies() {
+	for _, shard := range m.carried {
+		vacant := 0
+		for origin := range m.cfg.Genesis.ShardSize(shard) {
+			if !m.seated(m.cfg.Genesis.RelayAt(genesis.Seat{Shard: shard, Origin: origin})) {
+				vacant++
+			}
+		}
+		m.ledgers[shard].Vacate(vacant)
+	}
 }
 
 // reseat acts on what has been heard, or has come into force, since it last did.
@@ -73,6 +88,7 @@ func (m *Mesh) reseat() {
 		}
 	}
 	m.peers.Reseat(m.seatedShape(), newKeys)
+	m.countVacancies()
 	for _, n := range newKeys {
 		if m.fetcher.Forget(n); m.cfg.Genesis.IsRelay(n) {
 			m.pool.Pardon(m.cfg.Genesis.Seat(n))
