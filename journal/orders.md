@@ -55,8 +55,8 @@ A sender is an `item.Signer`, and its key is bytes that only the prover reads. C
 
 ## On real processes
 
-`.ci/run orders`, once: 4 relays, and two of 4 builders killed for 10 minutes. Four commands and a service were killed every 5 to 45 s, and one of them lost its records each time.
-All 300 orders were in the batches once, and the 20 whose deadline fell in the halt lapsed. Every payer had ended 8.4 s after the builders' return. A record from the halt's first minute then paid nothing again.
+`.ci/run orders`, before and after the mends below: 4 relays, and two of 4 builders killed for 10 minutes. Four commands and a service were killed every 5 to 45 s, and one of them lost its records each time.
+All 300 orders were in the batches once, and the 20 whose deadline fell in the halt lapsed. Every payer had ended 8.4 s and 9.3 s after the builders' return. A record from the halt's first minute then paid nothing again.
 
 The times below are single runs, with the `rated` prover, 4 relays and 4 builders, all on four cores of a busy machine. Folding takes 6 ms of a core for each item, which is most of the last column.
 
