@@ -26,8 +26,11 @@ var builderLieAttacks = []*attack{
 	}),
 	lending(wire.MaxAsked, reporting("all-credit", func(_ *traitor, b *wire.Beat) { b.Report.Level, b.Report.Spare = wire.Unlimited, wire.Unlimited })),
 	reporting("false-heights", func(t *traitor, b *wire.Beat) { b.Height += 1 << (10 * (t.row() / waveTicks % 3)) }),
-	// Its feeds leave it, and look for places at the honest builders, whose own feeds have fewer vouchers too.
-	{name: "no-vouchers", rewrite: vouching(func([]wire.Voucher) []wire.Voucher { return nil })},
+	// Its feeds leave it, and look for places at the honest builders, whose own feeds have fewer vouchers too. It blames a shortage, for which they might refuse.
+	{name: "no-vouchers", rewrite: func(t *traitor, l *link, message wire.Message) wire.Message {
+		message = vouching(func([]wire.Voucher) []wire.Voucher { return nil })(t, l, message)
+		return beating(func(t *traitor, l *link, b *wire.Beat) { b.Shedding = b.Shedding || l.peer < t.cfg.Plan.Network.Relays })(t, l, message)
+	}},
 	steadyTime, pulsedTime,
 }
 

@@ -27,6 +27,8 @@ const (
 	stalledAt, stallShows set.Ticks = 0.2, 1.25
 	// A full uplink shows only after a round trip through its queue, so each try costs some ticks of delay. It stays muted for a shortage's 20, twice over.
 	mutedTicks = 40
+	// Each tick with a full downlink adds waryTicks, up to mutedTicks, for which the builder takes no more on.
+	waryTicks = calmTicks
 	// Builders that were muted together try again in so many turns. Or each one's queue would hold up the news of the others' too.
 	returnTurns = 4
 )
@@ -42,6 +44,7 @@ type relief struct {
 	shed        int // steps taken
 	short, calm int // ticks in a row
 	unstarved   int // ticks in a row in which it has had the cores
+	wary        int // ticks for which it takes no more on, to spare its downlink
 	muted       int // ticks for which it exports nothing, to spare its uplink
 
 	slowdown time.Duration // how much longer than usual the median builder's beats take
@@ -76,6 +79,7 @@ func (r *relief) tick(overran bool) {
 		r.muted = mutedTicks + r.cfg.Self%returnTurns*calmTicks
 	}
 	backlogged := r.watchQueues()
+	backlogged = r.watchDownlink() || backlogged
 	r.crowded = starved || r.mesh.Folder().Slowdown() > crowdedAt || r.shed > 0 && r.wantsEveryExport() // what it has shed may hide the cause
 	if starved || backlogged {
 		r.short, r.calm = r.short+1, 0
@@ -87,7 +91,7 @@ func (r *relief) tick(overran bool) {
 		for ; r.felt() == felt && r.shed < r.lastStep(); r.short = 0 {
 			r.shed++
 		}
-	case r.calm >= calmTicks && r.shed > 0:
+	case r.calm >= calmTicks && r.shed > 0 && r.wary == 0:
 		for ; r.felt() == felt; r.calm = calmTicks - shortTicks {
 			r.shed--
 		}
@@ -126,6 +130,17 @@ func (r *relief) watchQueues() (backlogged bool) {
 		r.swamped, backlogged = calmTicks, true
 	}
 	return backlogged
+}
+
+// watchDownlink is for each tick, and reports whether fewer feeds would relieve a full line. Its own exports take none of that.
+// To take the feeds back too soon costs seconds of delay, so the longer the line was full, the longer the builder waits.
+func (r *relief) watchDownlink() (relieves bool) {
+	if !r.mesh.Peers().DownlinkFull() {
+		r.wary = max(0, r.wary-1)
+		return false
+	}
+	r.wary = min(r.wary+waryTicks, mutedTicks)
+	return r.shed < r.lastStep()-1
 }
 
 // laggard reports whether the builder is far behind, and one of few. When many are, the chain needs them all the same.

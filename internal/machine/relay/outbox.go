@@ -65,6 +65,7 @@ func (r role) Unlinked(p *peers.Peer) { r.outbox.Unlinked(p) }
 
 func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
 	r.vouchers.Beat(p, beat)
+	beat.Shedding = p.IsRelay() && r.ingress.BuilderShort()
 	if p.IsRelay() && r.cfg.Genesis.ShardCount() > 1 {
 		beat.Hearsay = r.ingress.Hearsay()
 	}

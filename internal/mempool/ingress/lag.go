@@ -22,8 +22,9 @@ const (
 
 // Vouching is how the builders keep up with a relay's segments.
 type Vouching struct {
-	Waited time.Duration // by the oldest that too few builders have vouched for, apart from the backlog of a cut or a start
-	LateAt time.Duration // when one that had waited long last got its vouchers, or 0
+	Waited  time.Duration // by the oldest that too few builders have vouched for, apart from the backlog of a cut or a start
+	LateAt  time.Duration // when one that had waited long last got its vouchers, or 0
+	Lacking bool          // some segment has too few vouchers, whatever its age
 }
 
 // reach is what a tick shows of the way to the builders.

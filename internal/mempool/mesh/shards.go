@@ -38,7 +38,7 @@ func (m *Mesh) TickLedgers() {
 		ledger.Rate(m.ratedForAll(m.Row()))
 		ledger.Tick(m.Row(), credit.Situation{
 			CatchingUp: m.behind, Pending: m.pool.Shard(shard).Items, Bytes: m.pool.Shard(shard).Bytes, Deferred: deferred[shard],
-			Unheard: !slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Live), Delayed: m.peers.ManyLag(),
+			Unheard: !slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Live), Delayed: m.peers.ManyLag() || m.peers.DownlinkFull(),
 		})
 		m.fetcher.Resume(shard, ledger.Turns())
 	}

@@ -52,18 +52,19 @@ type Table struct {
 	emit     func(core.Effect)
 	unlinked func(*Peer)
 
-	now     time.Duration
-	known   map[genesis.Node]*Peer // at most the roster
-	linked  []*Peer                // by rising node
-	banned  []*Peer                // and those whose bans have lately ended
-	wanted  []*Peer                // as of the last Plan
-	shunned []*Peer                // oldest first
-	tries   tries
-	appeals appeals
-	far     farDials
-	uplink  uplink
-	stalls  stalls
-	feeds   int // see UsualFeeds; 0 until they are counted
+	now      time.Duration
+	known    map[genesis.Node]*Peer // at most the roster
+	linked   []*Peer                // by rising node
+	banned   []*Peer                // and those whose bans have lately ended
+	wanted   []*Peer                // as of the last Plan
+	shunned  []*Peer                // oldest first
+	tries    tries
+	appeals  appeals
+	far      farDials
+	uplink   uplink
+	stalls   stalls
+	downlink downlink
+	feeds    int // see UsualFeeds; 0 until they are counted
 
 	laggards      int // inputs beyond the fan-in, as of the last Subscribe
 	laggardProofs Bucket
@@ -258,7 +259,9 @@ func (t *Table) unlink(p *Peer) {
 // Tick begins a tick's budgets, and ends dead links. A link that lagged before it
 // fell silent has seconds of old messages ahead of any new one, so it is as good as dead.
 func (t *Table) Tick() {
-	if t.g.IsRelay(t.self) {
+	if !t.g.IsRelay(t.self) {
+		t.judgeDownlink()
+	} else {
 		t.judgeUplink()
 		t.affordsLaggards(t.laggards)
 		if t.askedToLeave() {
