@@ -37,6 +37,7 @@ type state struct {
 	Prover     string       `json:"prover"`
 	ProofBytes int          `json:"proof_bytes"`
 	Chain      bool         `json:"chain"`
+	Halt       string       `json:"halt"` // empty while the chain goes on
 	Nodes      []node       `json:"nodes"`
 	Followed   *followed    `json:"followed"`
 	Waits      []delay      `json:"waits"`

@@ -169,3 +169,15 @@ func TestASearchDeniesOnlyWhatABuilderHasLookedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestThePageTellsOfAHaltUntilANodeSeesTheChainGoOn(t *testing.T) {
+	status := `{"chain": {"halt": {"for_ms": 9000, "waits_for": "builders", "detail": "1 of 4"}}}`
+	p := pageOf(func(*http.Request) (int, string) { return 200, status })
+	if p.visit(t.Context(), builder, &reading{}); !strings.Contains(p.state.Halt, "stood for 9s, and waits for builders: 1 of 4") {
+		t.Errorf("in a halt the page says %q", p.state.Halt)
+	}
+	status = `{"chain": {}}`
+	if p.visit(t.Context(), builder, &reading{}); p.state.Halt != "" {
+		t.Errorf("after the halt the page says %q", p.state.Halt)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
@@ -29,6 +30,7 @@ type node struct {
 	Down  bool           `json:"down"` // it has no process
 	Peers []genesis.Node `json:"peers"`
 
+	chain    *client.Chain // nil if it didn't answer
 	away     bool
 	returned item.Time
 }
@@ -80,7 +82,8 @@ func (p *Page) visit(ctx context.Context, id genesis.Node, r *reading) {
 	}
 	p.update(func(s *state) {
 		s.Nodes[id].observe(err == nil || p.processes[id].Running(), status.Ready) // a visitor may have started it by hand
-		s.Nodes[id].Peers = peers
+		s.Nodes[id].Peers, s.Nodes[id].chain = peers, status.Chain
+		s.Halt = haltOf(s.Nodes)
 	})
 	if p.genesis.IsRelay(id) {
 		metrics, _ := p.nodes[id].Metrics(ctx)
@@ -88,6 +91,24 @@ func (p *Page) visit(ctx context.Context, id genesis.Node, r *reading) {
 		value, _, _ := bytes.Cut(rest, []byte("\n"))
 		r.bytesIn[id], _ = strconv.ParseFloat(string(value), 64)
 	}
+}
+
+// haltOf says nothing while any node that answers sees the chain go on. It prefers the word of one that hears the builders.
+func haltOf(nodes []node) string {
+	var told *client.Halt
+	for _, n := range nodes {
+		switch {
+		case n.chain == nil:
+		case n.chain.Halt == nil:
+			return ""
+		case told == nil || told.WaitsFor == "contact":
+			told = n.chain.Halt
+		}
+	}
+	if told == nil {
+		return ""
+	}
+	return told.String()
 }
 
 // rateBetween leaves out nodes that were down at either end, or restarted in between.

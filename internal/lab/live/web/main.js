@@ -131,6 +131,7 @@ byID("submit").onclick = () => {
 function draw(state) {
   if (latest && latest.network !== state.network) return location.reload(); // another devnet has this address now
   latest = state;
+  Object.assign(byID("halt"), { hidden: !state.halt, textContent: `Nothing becomes final: ${state.halt}.` });
   updateOverlay ??= createOverlay(state.nodes, clicked);
   updateOverlay(state.nodes, state.followed);
   for (const part of parts) part(state);
