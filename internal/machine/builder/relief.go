@@ -217,11 +217,12 @@ func (r *relief) hearsPromptly() bool {
 // uplinkFull reports whether this builder's own beats are waiting on their way to most of the others. Exports are nearly
 // all that it sends, so to stop them is the only step that helps. A longer route, or a cut, adds to the wait only once.
 // But beats leave a long queue in bunches, and their waits go up and down, so one that stays over a tick counts too.
+// So does a beat that is overdue, once a full downlink has shown that the trouble is no cut.
 func (r *relief) uplinkFull() bool {
 	tick, lead := r.cfg.Genesis.Tick(), 0
 	for _, p := range builders(r.mesh, (*peers.Peer).Heard) {
 		q := p.Out
-		standing := min(q.Wait, q.Wait-q.Growth) >= tick.Length()
+		standing := min(q.Wait, q.Wait-q.Growth) >= tick.Length() || r.wary > 0 && p.Unheard() >= tick.Length()
 		if standing || q.Wait > tick.Of(longestWait) && min(q.Growth, q.Grew) > tick.Of(peers.LeastGrowth) {
 			lead++
 		} else {

@@ -47,6 +47,9 @@ func (p *Peer) ahead() Queue {
 	return q
 }
 
+// Unheard is how long this node's messages are waiting now, on their way to a heard peer.
+func (p *Peer) Unheard() time.Duration { return p.ahead().Wait }
+
 // Unread is how long a heard peer's messages are waiting now. If its last beat came over a tick ago, the next has waited that much longer than that one did.
 func (p *Peer) Unread() time.Duration {
 	return p.In.Wait + max(0, p.table.now-p.BeatAt-p.table.cadence.Length())
