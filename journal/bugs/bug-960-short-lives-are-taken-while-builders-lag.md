@@ -32,4 +32,4 @@ At first the signs outlived any time with no builder. A builder's return from a 
 **What it does not do.** It can't reach what is accepted before a lag shows. And a relay that is offered only short lives has nothing to measure by, so it accepts again after the 20 ticks.
 With only such items for 40 s, 219 and 286 expired where 584 and 289 had, and 54% were refused. Nor does it guard longer lives against a lag of over 20 ticks. Those losses stay with bug 73.
 
-**Tests.** `scenarios/regressions/short-lives-come-while-builders-lag.toml`, which failed before, and `TestOnlyAWaitWithTheBuildersInReachIsALag`.
+**Tests.** `short-lives-come-while-builders-lag`, [since replaced](../refusing-by-delivery.md#a-test-that-asked-for-the-opposite), which failed before, and `TestOnlyAWaitWithTheBuildersInReachIsALag`.

@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -85,11 +84,10 @@ func (in *Ingress) noteLag() {
 	in.lag.note(in.outbox.Vouching(), r, in.mesh.Steady(), in.cfg.Genesis.Tick())
 }
 
-// judgeLag refuses, while the builders are behind, an item that would not outlive a shortage's delivery and the two blocks in which it is then owed.
-func (in *Ingress) judgeLag(expiry item.Time) *core.Refusal {
-	g := in.cfg.Genesis
+// judge refuses, while the builders are behind, an item that would not outlive a shortage's delivery and the two blocks in which it is then owed.
+func (l *lag) judge(life, now time.Duration, g *genesis.Genesis) *core.Refusal {
 	least := g.Tick().Of(shortageDelivery) + 2*g.BlockInterval()
-	if in.mesh.Steady() >= in.lag.until || expiry >= in.mesh.Time().Add(least) {
+	if now >= l.until || life >= least {
 		return nil
 	}
 	return core.Refuse(core.CodeRelayBusy, "this relay's items are reaching the builders late, and one with under %v to live could expire; try again, or try another. %s", least, core.MayBeIncluded)

@@ -2,7 +2,9 @@ package ingress
 
 import (
 	"testing"
+	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -103,5 +105,12 @@ func TestATickWithNoBuilderLosesNoSignButAnOutageDoes(t *testing.T) {
 				t.Errorf("with no builder from tick %d: at tick %d, short lives are refused until %v", lost, at, l.until)
 			}
 		}
+	}
+}
+
+func TestALagRefusesOnlyLivesThatItsDeliveryAndTwoBlocksWouldOutlast(t *testing.T) {
+	g, l := &genesis.Genesis{BlockIntervalMs: 2000}, lag{until: time.Minute}
+	if l.judge(13*time.Second, 0, g) == nil || l.judge(14*time.Second, 0, g) != nil || l.judge(4*time.Second, l.until, g) != nil {
+		t.Error("want a life of 13 s refused in a lag, and neither one of 14 s, nor any after the lag")
 	}
 }
