@@ -36,6 +36,8 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [credit](credit.md) | Can one rule do that against liars, in waves and in shards, and give nothing up? |
 | [waiting](waiting.md) | Why did healthy relays refuse, what does a short wait buy, and whose word sets a relay's terms? |
 | [asking](asking.md) | What does a round trip to a builder buy, and why do small ratings still pass 125%? |
+| [refusing-by-delivery](refusing-by-delivery.md) | How does a relay know that the builders can't take more, when one of them may lie? |
+| [telling-a-halt-from-a-cut](telling-a-halt-from-a-cut.md) | When should a wallet stay with a relay that says `unconfirmed`? |
 | [clients](clients.md) | How does a searcher get every body, and a sender keep its order through a balancer? |
 | [paying](paying.md) | How does one call pay exactly once through halts, kills and liars? |
 | [orders](orders.md) | How does one signature pay at most once in 7 days, whatever happens to its records, and how do wallets take any prover? |

@@ -66,3 +66,8 @@ A starting relay waits for a third's denials, and builders made none until they 
 **Still open** are the shortages, delays and censors, in which the item itself reaches a third of the builders after the request has ended. `unconfirmed` is then the true answer, and only refusing sooner could avoid it.
 
 **Refusing what has no time left** ([bug 545](bug-545-a-gateways-load-leaps.md)) does not cure those. Simulated, once each, `starved` went from 1.9% to 1.0%, `refusals-outlast-an-overload` from 5.2% to 4.1%, and `seed-9010151-refusals-outlast-an-overload` from 6.5% to 4.7%. The delays and censors hardly changed, since their items wait for no room.
+
+**Cut, where the builders are short.** Relays now [refuse by what is delivered](../refusing-by-delivery.md). Simulated, an overload on thin lines went from 42% to 4.3%, and `short-lives-end-while-builders-are-behind` from 29% to 16%. Most of the rest is what a shortage's first seconds accept.
+
+**At full size,** on real machines, `sharded-faults` had 0.12%. The two hostile runs had 12% and 2.2%, while builders [crashed](bug-1690-a-relays-column-crashes-a-builder.md) and [stood still](bug-1691-questions-about-orphans-stop-the-loop.md).
+With 750 relays and the same 12 hostile builders of 40, the simulator has 0.05%, so the vouchers' routes are not the likely cause.

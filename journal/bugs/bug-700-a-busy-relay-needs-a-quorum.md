@@ -21,3 +21,6 @@ It once vouched all the same, and confirmed items expired. A loss is worse than 
 **Tests.** The scenarios that `.ci/known-bugs` marks with 700, each with a cap. The audit puts a miss down to this bug only if the relay reached no quorum, and had taken more than a full bundle (`TestOnlyABusyRelayThatReachesNoQuorumShowsBug700`).
 So does the outside check, on real processes. It has caps for `halt-near-the-rating` and `stories-after-a-halt`, where 21% and 58% of the requests ended so.
 `TestAnExcessSegmentIsVouchedForOnTheSideOfACutThatHasOverAThird` is expected to fail.
+
+**Not cut.** [Each further claim costs every builder 148 MB](../spent-allowances.md), and any vouching beyond the allowance makes `replicated` less sure. To refuse excess would only lose the items' place in the first block after the halt.
+The harm is smaller: answers now [tell of the halt](../telling-a-halt-from-a-cut.md), and wallets send no copies meanwhile.

@@ -24,3 +24,5 @@ The third row helps, and leaves every seed failing. It is not kept: a short cut 
 **Test.** `scenarios/open/builders-on-thin-uplinks.toml`.
 
 **Helps, and is not landed:** [making up the exports](../reviews/review-of-exports-and-the-quiet-mesh.md) that a builder missed while it was not heard halves the missed pairs over 15 seeds.
+
+**Narrowed.** Such a builder's downlink fills too, and it now [sheds and stops exporting](../refusing-by-delivery.md). On seeds 1 to 4 every pair is covered, and 6 to 28 are late. With only the uplinks thin, pairs can still go uncovered: 65 with all seven at 100 and 1 Mbit/s.

@@ -24,7 +24,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 		}
 		return
 	}
-	beat.Shedding = b.relief.shed > 0 || b.relief.muted > 0 || b.mesh.Peers().DownlinkFull()
+	beat.Shedding = b.relief.shed > 0 || b.mesh.Peers().DownlinkFull()
 	if _, behind := b.mesh.Behind(); !behind && b.mesh.Clock().Trusted() {
 		terms := b.budget.Terms()
 		beat.Report = &wire.Report{Reached: b.mesh.Reached(b.cfg.Genesis.Seat(p.Node)), Level: wire.Thousandths(terms.Level), Spare: wire.Thousandths(terms.Spare)}
