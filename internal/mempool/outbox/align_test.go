@@ -166,6 +166,31 @@ func TestARelayWhoseBuilderDiesAlignsWithTheNext(t *testing.T) {
 	}
 }
 
+func TestARelayAlignsWhileItCatchesUp(t *testing.T) {
+	w := newWatch()
+	watch, catchingUp := w.Intercept, false
+	w.Intercept = func(from int, effect core.Effect) core.Effect {
+		if send, _ := effect.(core.Send); catchingUp && send.Peer == 0 && from < relays {
+			if _, isProof := send.Message.(*wire.Proof); isProof {
+				return nil
+			}
+		}
+		return watch(from, effect)
+	}
+	w.load(12) // until it has a checkpoint
+	w.Submit(2, w.Body(1000))
+	w.Kill(0)
+	catchingUp = true
+	w.Start(0)
+	w.Ticks(5)
+	for catchingUp = false; !w.Nodes[0].Status().Ready; {
+		w.Pass(set.DefaultTick / 10)
+	}
+	if early := w.load(3); len(early) < 2 || slices.ContainsFunc(early, func(d time.Duration) bool { return !w.aligned(d) }) {
+		t.Errorf("it closes its first segments %v before its builder's tick", early)
+	}
+}
+
 func TestAChangeOfPhasePutsNoClosingOffForLong(t *testing.T) {
 	w := newWatch()
 	w.lie = func(b *wire.Beat) { b.Aligns = w.items > 8 }
