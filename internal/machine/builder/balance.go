@@ -32,11 +32,16 @@ func (b *Builder) balance() {
 	load, stretch := b.exporter.Load()
 	table.Robbed = b.relief.shed > 0 || stretch > robbedAt || table.Robbed && stretch > soundAt
 	switch {
+	case b.settling():
+		s.leavers = append(s.leavers, b.staying()...)
 	case table.Robbed:
 		b.askToLeave(fleeAtOnce)
 	case load > heavyLoad:
 		b.askToLeave(leaveAtOnce)
+	case load < lightLoad && s.settledAt > 0 && len(s.leavers) > returnAtOnce:
+		s.leavers = s.leavers[:len(s.leavers)-returnAtOnce]
 	case load < lightLoad:
+		s.settledAt = 0
 		s.leavers = s.leavers[:max(0, len(s.leavers)-1)]
 	}
 }
@@ -47,9 +52,14 @@ func (b *Builder) askToLeave(feeds int) {
 	if !s.aligned || 2*len(b.builders(isRoomy)) < b.mesh.Roster().Builders() {
 		return
 	}
-	staying := slices.DeleteFunc(slices.Clone(b.mesh.Peers().Linked()), func(p *peers.Peer) bool { return !p.IsRelay() || p.Rank.Detour > 0 || s.leaves(p) })
+	staying := b.staying()
 	slices.SortStableFunc(staying, func(p, q *peers.Peer) int { return cmp.Compare(oneWay(q), oneWay(p)) })
 	s.leavers = append(s.leavers, staying[:min(feeds, max(0, len(staying)-keptFeeds))]...)
+}
+
+// staying lists the feeds that the layout gives this builder, and that it has not asked to leave.
+func (b *Builder) staying() []*peers.Peer {
+	return slices.DeleteFunc(slices.Clone(b.mesh.Peers().Linked()), func(p *peers.Peer) bool { return !p.IsRelay() || p.Rank.Detour > 0 || b.schedule.leaves(p) })
 }
 
 func (b *Builder) roomy() bool {

@@ -163,3 +163,20 @@ func TestNoFeedIsAskedToLeaveWhileMostBuildersAreSlow(t *testing.T) {
 		t.Error("some feed was")
 	}
 }
+
+func TestABuilderThatComesBackToABacklogTakesItsFeedsOnlyOnceItHasSettled(t *testing.T) {
+	c := newCrowd()
+	var all []genesis.Node
+	for relay := range crowdRelays {
+		all = append(all, relay)
+	}
+	c.Kill(firstBuilder)
+	c.load(40, all)
+	c.Start(firstBuilder)
+	if c.load(10, c.feeds); c.away() != len(c.feeds) || !c.Nodes[firstBuilder].Status().Ready {
+		t.Errorf("it exports for %d feeds, and says %q", len(c.feeds)-c.away(), c.Nodes[firstBuilder].Status().NotReady)
+	}
+	if c.load(30, c.feeds); c.away() != 0 {
+		t.Errorf("other builders still export for %d of its feeds", c.away())
+	}
+}
