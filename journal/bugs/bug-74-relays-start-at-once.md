@@ -27,3 +27,5 @@ An operator who runs many relays on one machine can start them a tick apart.
 In three runs the starts took 151 to 178 ms of the core, where they had taken 411 to 419, and may take 45. The rest is spent before `main`. The pause would come out of every node's 10 s, and is not kept.
 
 **Left to try.** A relay's binary without CometBFT, whose packages are most of the initialization that we saw.
+
+**Since then,** relays that come back to a crowded machine [take turns](../a-gentle-return.md) for all but the first 90 ms of a start. The test is of those, and still fails.

@@ -3,7 +3,7 @@ package builder
 import "github.com/tidewater-chain/tidewater/set"
 
 // A builder that comes back has the whole pool to take in, and then the batches that it missed. Its feeds' new items must not wait behind that.
-// So it asks all of its feeds to leave, as a slow builder does, which keeps most of them where they have been meanwhile.
+// So it asks all of its feeds to leave, as a slow builder does, which keeps most of them where they have been meanwhile. See journal/a-gentle-return.md.
 //
 // Invariant: only proven segments begin or prolong that, and only while the builder is catching up.
 const (
