@@ -11,7 +11,7 @@ The worst had every builder on a line that could carry an idle mesh, and not its
 
 ## What we did
 
-- A builder remembers its feeds' waits for 4 ticks, and counts other builders' overdue beats (`peers/downlink.go`). With a full line it sheds feeds, keeps its level as under a delay, and takes the feeds back up to 40 ticks later.
+- A builder remembers its feeds' waits for 4 ticks, and counts other builders' overdue beats (`peers/downlink.go`). With a full line it sheds feeds, keeps its level as under a delay, and takes the feeds back up to 40 ticks later. Waits that a want of cores or a stall explains are left to the older rules; that is a precaution, which changed no run that we compared.
 - Its beats to feeds say `shedding`, and a relay passes that on to its peers. No encoding changed.
 - A relay takes nothing while a segment of its own has lacked vouchers for 3.5 ticks, *and* two thirds of the builders that it hears of are short (`ingress/arrears.go`). The vouchers can't be forged, and the word tells a shortage from a cut.
 
@@ -30,6 +30,7 @@ The worst had every builder on a line that could carry an idle mesh, and not its
 | the first, for 60 s at 90% of a rating of 500 | before; now | 10.1; 5.9 | 0; 0 | 37%; **1.1%** | 69%; 11% | 33,624; 30,428 |
 | 4 shards, 10 builders on one core | before; now | 32.3; **11.5** | 2,722; 3 | 88%; **61%** | 43%; 6.3% | 56,855; 23,114 |
 
+On seeds 1 to 4 the first case keeps the shortage's terms every time. **The one mesh does on two,** and has 8 and 9% late on the others, one with 18 pairs never covered. The case with 4 thin builders does on three, and has 2% late on the fourth.
 The refusals rest on the builders' word, so on a thin line they do nothing without the shedding. In the first three cases nearly every `unconfirmed` answer that is left is from the shortage's first seconds.
 Once the downlink is full, an overdue beat also counts as a full uplink. In `builders-on-thin-uplinks`, seeds 1 to 4, the pairs never covered went from 62 to 7 by the shedding, and to none by that. The late ones went from 76 to 68.
 
@@ -51,7 +52,7 @@ Once the downlink is full, an overdue beat also counts as a full uplink. In `bui
 
 ## What is left
 
-- **Builders that are starved that far** spend 13 s on what came in the first three, though nothing more is accepted. That is [bug 73](bugs/bug-73-builders-behind-under-attack.md). What takes their core was not traced.
+- **Builders that are starved that far** spend 13 s on what came in the first three, though nothing more is accepted. With those first seconds, which the table leaves out, 2,929 pairs were not covered before their inclusion, against 6,546. That is [bug 73](bugs/bug-73-builders-behind-under-attack.md). What takes their core was not traced.
 - **Starved relays, and relays on thin lines,** are as before: 1 to 3.5% `unconfirmed`, and in one mesh 2 to 13% late.
 - **A thin uplink alone, or a slow disk,** makes no builder say that it is short. With syncs of 600 ms, 18% of the requests end `unconfirmed`. Their items are on time, so a refusal would serve no client.
 - **One mesh with lines of 20 Mbit/s** has a few hundred late pairs, and the audit calls that no shortage. A builder that took only its first step of shedding by the segments' age had 9.

@@ -134,8 +134,10 @@ func (r *relief) watchQueues() (backlogged bool) {
 
 // watchDownlink is for each tick, and reports whether fewer feeds would relieve a full line. Its own exports take none of that.
 // To take the feeds back too soon costs seconds of delay, so the longer the line was full, the longer the builder waits.
+// Messages also wait for its cores, or through a stall. Those end by themselves, and earn no such wait.
 func (r *relief) watchDownlink() (relieves bool) {
-	if !r.mesh.Peers().DownlinkFull() {
+	wantsCores := r.unstarved < calmTicks || r.mesh.Steady() < r.stalled+r.cfg.Genesis.Tick().Of(peers.LongestPause+1)
+	if !r.mesh.Peers().DownlinkFull() || wantsCores {
 		r.wary = max(0, r.wary-1)
 		return false
 	}
