@@ -3,6 +3,7 @@ module github.com/tidewater-chain/tidewater
 go 1.26.8
 
 require (
+	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/alecthomas/kong v1.17.0
 	github.com/chromedp/chromedp v0.25.0
 	github.com/cloudflare/circl v1.6.5

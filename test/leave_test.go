@@ -65,6 +65,7 @@ func TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore(t *tes
 
 	leaver = n.start("relay", "relay0")
 	leaver.AwaitReady(ctx, relay)
+	check(t, os.WriteFile(filepath.Join(n.dir, "relay0", "HAND-ON"), nil, 0o600))
 	leaver.HandOn()
 	for status, err := relay.Status(ctx); !strings.Contains(status.NotReady, "handed on"); status, err = relay.Status(ctx) {
 		if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {

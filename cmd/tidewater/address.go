@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
@@ -17,6 +19,15 @@ func (a addresses) Validate() error {
 	for i := 1; i < len(a); i++ {
 		if strings.Contains(a[i], "@") && !strings.Contains(a[i], "://") && !strings.Contains(a[i-1], "@") {
 			return errors.New("write a comma in a password as %2C, and begin an address that has a password with http:// or https://")
+		}
+	}
+	return nil
+}
+
+func (a addresses) check(setting string) error {
+	for _, address := range a {
+		if u, err := url.Parse(client.NewNode(address, nil).URL()); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return fmt.Errorf("%s: %q is not an API address, such as 127.0.0.1:7400", setting, shown(address))
 		}
 	}
 	return nil

@@ -45,6 +45,9 @@ func (f *clientFlags) gateway() (api.Gateway, error) {
 		if err != nil {
 			return g, fmt.Errorf("--trusted-proxy: %q is not an IP address, or a network such as 10.0.0.0/8", proxy)
 		}
+		if network.IsSingleIP() && network.Addr().IsUnspecified() {
+			return g, fmt.Errorf("--trusted-proxy: no connection comes from %s; give the proxy's own address", proxy)
+		}
 		g.Proxies = append(g.Proxies, network)
 	}
 	switch {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -60,6 +61,9 @@ func (configFile) BeforeResolve(k *kong.Context, at *kong.Path) error {
 		value := settings[settingName(flag)]
 		if number, isFloat := value.(float64); isFloat && number != math.Trunc(number) && !flag.Target.CanFloat() {
 			return nil, fmt.Errorf("%s has %v, and this takes no fraction", path, number)
+		}
+		if _, isText := value.(string); value != nil && !isText && flag.Target.Kind() == reflect.String {
+			return nil, fmt.Errorf("%s has %v, and this takes one string, in quotes", path, value)
 		}
 		return value, nil
 	}))

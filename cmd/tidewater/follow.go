@@ -1,13 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net/url"
 
-	"github.com/tidewater-chain/tidewater/client"
+	"github.com/alecthomas/kong"
+
 	"github.com/tidewater-chain/tidewater/internal/node"
 )
 
@@ -20,8 +20,8 @@ type followCmd struct {
 	MaxStreams  uint32    `env:"TIDEWATER_MAX_STREAMS" placeholder:"N" help:"How many streams may be open, and how many clients may wait for an ending (16384)."`
 }
 
-func (c *followCmd) Run(ctx context.Context) error {
-	return c.serve(ctx, c.options, func(opts node.Options) error {
+func (c *followCmd) Run(ctx context.Context, k *kong.Context) error {
+	return c.serve(ctx, k, c.options, func(opts node.Options) error {
 		return node.RunFollower(ctx, opts, node.Upstreams{From: c.From, Relays: c.Relay})
 	})
 }
@@ -30,12 +30,8 @@ func (c *followCmd) options(log *slog.Logger) (node.Options, error) {
 	if len(c.From) == 0 {
 		return node.Options{}, errors.New("--from: give the API address of a builder or a follower, such as 127.0.0.1:7400")
 	}
-	for flag, list := range map[string]addresses{"--from": c.From, "--relay": c.Relay} {
-		for _, address := range list {
-			if u, err := url.Parse(client.NewNode(address, nil).URL()); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-				return node.Options{}, fmt.Errorf("%s: %q is not an API address, such as 127.0.0.1:7400", flag, shown(address))
-			}
-		}
+	if err := cmp.Or(c.From.check("--from"), c.Relay.check("--relay"), checkCores(int(c.Cores))); err != nil {
+		return node.Options{}, err
 	}
 	opts, err := c.servingOptions(log)
 	opts.Cores, opts.KeepBatches, opts.Limits.Streams = int(c.Cores), int(c.KeepBatches), int(c.MaxStreams)

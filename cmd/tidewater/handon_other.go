@@ -2,6 +2,10 @@
 
 package main
 
-import "os"
+import (
+	"context"
+	"log/slog"
+	"os"
+)
 
-func handOnSignal() <-chan os.Signal { return nil }
+func handOnSignal(context.Context, string, *slog.Logger) <-chan os.Signal { return nil }

@@ -8,9 +8,11 @@ package main
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -52,6 +54,8 @@ type cli struct {
 	Forks     forksCmd     `cmd:"" group:"The lab" help:"Give real builders old, empty and damaged disks at random, and look for a fork."`
 	Calibrate calibrateCmd `cmd:"" group:"The lab" help:"Measure what the nodes' work costs in CPU time, for the simulator."`
 	LabNode   labNodeCmd   `cmd:"" hidden:""`
+
+	WrapLog wrapLogCmd `cmd:"" hidden:""`
 }
 
 // exitError ends the process with a status other than 1.
@@ -74,18 +78,33 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	http.DefaultTransport.(*http.Transport).DialContext = client.DialContext
-	parser := newParser(ctx)
-	command, err := parser.Parse(withHelp(os.Args[1:]))
+	args := withHelp(os.Args[1:])
+	parser, inJSON := newParser(ctx), logsJSON(args)
+	command, err := parser.Parse(args)
 	if parseErr, ok := errors.AsType[*kong.ParseError](err); ok {
 		err = exitError{parseErr.Unwrap(), usageStatus}
 	}
-	parser.FatalIfErrorf(withoutPasswords(err, os.Args[1:]))
-	err = command.Run()
-	if name := command.Command(); err != nil && (name == "relay" || name == "builder" || name == "follow") { // its last words must not wait for a log that nobody reads
-		failure, _ := errors.AsType[exitError](err)
-		time.AfterFunc(time.Second, func() { os.Exit(max(1, failure.status)) })
+	if err == nil && inJSON {
+		if err := wrapStderr(); err != nil {
+			slog.New(slog.NewJSONHandler(os.Stderr, nil)).Warn("the report of a crash would not be JSON", "err", err)
+		}
 	}
-	parser.FatalIfErrorf(withoutPasswords(err, os.Args[1:]))
+	if err == nil {
+		err = command.Run()
+	}
+	if err == nil {
+		return
+	}
+	failure, _ := errors.AsType[exitError](err)
+	exit := func() { os.Exit(max(1, failure.status)) }
+	if runsNode(args) { // its last words must not wait for a log that nobody reads
+		time.AfterFunc(time.Second, exit)
+	}
+	if err = withoutPasswords(err, args); inJSON {
+		slog.New(slog.NewJSONHandler(os.Stderr, nil)).Error("the node has ended", "err", err)
+		exit()
+	}
+	parser.FatalIfErrorf(err)
 }
 
 // withHelp reads `tidewater help COMMAND` as `tidewater COMMAND --help`, and no command at all as help.
@@ -99,11 +118,11 @@ func withHelp(args []string) []string {
 // newParser makes ctx available to every command's Run method.
 func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
 	unsetEmptyVariables()
-	return kong.Must(&cli{}, append([]kong.Option{
+	return kong.Must(&cli{}, slices.Concat([]kong.Option{
 		kong.Name("tidewater"),
 		kong.Description("A mempool relay network that sends one proof per peer per tick, however many items are pending."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"version": versionLine(), "lifetime": client.DefaultLifetime.String()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
-	}, options...)...)
+	}, decimalsOnly(), options)...)
 }

@@ -10,10 +10,14 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/node"
@@ -58,7 +62,7 @@ type nodeFlags struct {
 	Listen string    `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
 	Join   addresses `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
 	// ProverFollowsRaises is off by default. node.Options says why, and when to set it.
-	ProverFollowsRaises bool `help:"The prover at --prover-socket reads raises of the rating, so a relay may give it segments above the ceiling of genesis."`
+	ProverFollowsRaises bool `env:"TIDEWATER_PROVER_FOLLOWS_RAISES" help:"The prover at --prover-socket reads raises of the rating, so a relay may give it segments above the ceiling of genesis."`
 	// AppSocket lets an application refuse items and order blocks; that gain was not measured. It is off since it needs
 	// such a program, for which a block of 200,000 items waits 70 ms or more. Set it if you have one. See journal/ordering.md.
 	AppSocket string `env:"TIDEWATER_APP_SOCKET" placeholder:"FILE" help:"The Unix socket of your own software, which may refuse a relay's items, or order a builder's blocks. See docs/adopting.md."`
@@ -92,9 +96,11 @@ func (f *servingFlags) servingOptions(log *slog.Logger) (node.Options, error) {
 	for _, origin := range f.AllowOrigin {
 		if u, err := url.Parse(origin); origin != "*" && (err != nil || u.Host == "" || origin != u.Scheme+"://"+u.Host) {
 			return opts, fmt.Errorf("--allow-origin: %q is not an origin, such as https://wallet.example.org", origin)
+		} else if usual := map[string]string{"http": "80", "https": "443"}; origin != "*" && u.Port() != "" && u.Port() == usual[u.Scheme] {
+			return opts, fmt.Errorf("--allow-origin: no browser names the port in %q, so leave it out", origin)
 		}
 	}
-	err := checkAddress("--api", f.API)
+	err := cmp.Or(checkAddress("--api", f.API), checkSocket("--prover-socket", f.ProverSocket), checkFolder("--dir", f.Dir))
 	if err != nil {
 		return opts, err
 	}
@@ -127,19 +133,50 @@ func (f *servingFlags) token() (string, error) {
 	token := strings.TrimSpace(string(saved))
 	if err == nil && (token == "" || f.Token != "") {
 		err = errors.New("want a file that is not empty, and no --token beside it")
+	} else if err == nil {
+		err = firstSlip(slips, token, "its token")
 	}
 	return token, err
 }
 
 func (f *nodeFlags) check() error {
-	if f.UplinkMbit != 0 && !(f.UplinkMbit >= 0.01) {
-		return fmt.Errorf("--uplink-mbit: %v, want at least 0.01, or 0 for an ample line", f.UplinkMbit)
+	if f.UplinkMbit != 0 && !(f.UplinkMbit >= 0.01 && f.UplinkMbit < 1e6) {
+		return fmt.Errorf("--uplink-mbit: %v, want at least 0.01 and under a million, or 0 for an ample line", f.UplinkMbit)
 	}
-	if f.Cores < 0 {
-		return fmt.Errorf("--cores: %d, want 1 or more, or 0 for all", f.Cores)
+	if f.Listen == f.API && !strings.HasSuffix(f.API, ":0") {
+		return fmt.Errorf("--listen: %s is --api too, and peers need a port of their own", f.Listen)
 	}
 	if f.Listen != "" {
-		return checkAddress("--listen", f.Listen)
+		if err := checkAddress("--listen", f.Listen); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(checkCores(f.Cores), checkSocket("--app-socket", f.AppSocket), f.Join.check("--join"))
+}
+
+// mostCores keeps a container's thousandths of a core from being taken for cores.
+const mostCores = 499
+
+func checkCores(cores int) error {
+	if cores < 0 || cores > max(mostCores, runtime.NumCPU()) {
+		return fmt.Errorf("--cores: %d, want 1 or more whole cores, or 0 for all; this machine has %d", cores, runtime.NumCPU())
+	}
+	return nil
+}
+
+func checkSocket(setting, path string) error {
+	if host, _, _ := net.SplitHostPort(path); checkAddress(setting, path) == nil && !strings.Contains(host, "/") {
+		return fmt.Errorf("%s: %q is a TCP address, and not the path of a Unix socket", setting, path)
+	}
+	if most := len(syscall.RawSockaddrUnix{}.Path) - 1; len(path) > most {
+		return fmt.Errorf("%s: the path of a Unix socket has %d bytes at most, and this has %d", setting, most, len(path))
+	}
+	return nil
+}
+
+func checkFolder(setting, path string) error {
+	if info, err := os.Stat(path); err == nil && !info.IsDir() || errors.Is(err, syscall.ENOTDIR) {
+		return fmt.Errorf("%s: %s is not a folder", setting, path)
 	}
 	return nil
 }
@@ -164,7 +201,7 @@ func checkAddress(setting, address string) error {
 }
 
 // run runs a member, whose role adds its own settings.
-func (f *nodeFlags) run(ctx context.Context, role string, add func(*node.Options) error) error {
+func (f *nodeFlags) run(ctx context.Context, k *kong.Context, role string, add func(*node.Options) error) error {
 	options := func(log *slog.Logger) (node.Options, error) {
 		opts, err := f.options(role, log)
 		if err == nil {
@@ -172,18 +209,28 @@ func (f *nodeFlags) run(ctx context.Context, role string, add func(*node.Options
 		}
 		return opts, err
 	}
-	return f.serve(ctx, options, func(opts node.Options) error { return node.Run(ctx, opts) })
+	return f.serve(ctx, k, options, func(opts node.Options) error { return node.Run(ctx, opts) })
 }
 
 // serve outlives its terminal, whatever reads its log, and the log rotators that send SIGHUP to every daemon.
-func (f *servingFlags) serve(ctx context.Context, options func(*slog.Logger) (node.Options, error), run func(node.Options) error) error {
+func (f *servingFlags) serve(ctx context.Context, k *kong.Context, options func(*slog.Logger) (node.Options, error), run func(node.Options) error) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	log := spool.Start(f.logger())
 	defer log.Close()
+	if names := unreadVariables(k.Model); names != nil {
+		log.Logger().Warn("these variables are no settings, and are ignored", "names", names)
+	}
+	available := runtime.GOMAXPROCS(0) // Go goes by a container's limit
 	opts, err := options(log.Logger())
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
+	if opts.Cores > available {
+		opts.Log.Warn("--cores is more than its machine or container gives it, so it may plan more work than it can do", "cores", opts.Cores, "available", available)
+	}
+	dir, _ := filepath.Abs(f.Dir)
+	files, _ := os.ReadDir(f.Dir) // the node reports any error
+	opts.Log.Info("opening its folder", "dir", dir, "empty", len(files) == 0)
 	err = stopWithin(ctx, opts.StopTime(), func() error { return run(opts) })
 	switch {
 	case errors.Is(err, node.ErrCheckpoint), errors.Is(err, node.ErrFewDescriptors), errors.Is(err, node.ErrNothingToFollow):
@@ -218,9 +265,9 @@ type relayCmd struct {
 	quotaFlags
 }
 
-func (c *relayCmd) Run(ctx context.Context) error {
-	return c.run(ctx, "relay", func(opts *node.Options) error {
-		opts.HandOn = handOnSignal()
+func (c *relayCmd) Run(ctx context.Context, k *kong.Context) error {
+	return c.run(ctx, k, "relay", func(opts *node.Options) error {
+		opts.HandOn = handOnSignal(ctx, c.Dir, opts.Log)
 		return c.addTo(&opts.Gateway)
 	})
 }
@@ -229,6 +276,7 @@ type builderCmd struct {
 	nodeFlags
 	KeepBatches uint32 `env:"TIDEWATER_KEEP_BATCHES" default:"1000" placeholder:"N" help:"How many of the newest batches to keep, or 0 for all (${default}). Those of the last 130 s, or 790 s with a chain, are kept whatever this says. They take 6 MB a second at 20,000 items a second."`
 	MaxStreams  uint32 `env:"TIDEWATER_MAX_STREAMS" placeholder:"N" help:"How many clients may follow the stream (1024)."`
+	LaunchDir   string `env:"TIDEWATER_LAUNCH_DIR" placeholder:"DIR" help:"Where to note that the network has launched, if the key's folder is read-only. It must outlive --dir."`
 	// GiveUpOn ends a halt in which a builder waits for one that never answers; the time saved was not measured. It is off since
 	// a batch that only the absent one has could be replaced. Set it when that one is gone for good. See journal/lost-batches.md.
 	GiveUpOn []int `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt, or launching without them: see docs/operations.md."`
@@ -247,7 +295,7 @@ func redirected(pairs []string) (func(context.Context, string) (net.Conn, error)
 	routes := make(map[string]string)
 	for _, pair := range pairs {
 		wrong, right, _ := strings.Cut(pair, "=")
-		if err := checkAddress("--redirect, after its =", right); err != nil {
+		if err := cmp.Or(checkAddress("--redirect, after its =", right), checkAddress("--redirect, before its =", wrong)); err != nil {
 			return nil, err
 		}
 		routes[wrong] = right
@@ -257,7 +305,25 @@ func redirected(pairs []string) (func(context.Context, string) (net.Conn, error)
 	}, nil
 }
 
-func (c *builderCmd) Run(ctx context.Context) error { return c.run(ctx, "builder", c.addTo) }
+func (c *builderCmd) Run(ctx context.Context, k *kong.Context) error {
+	return c.run(ctx, k, "builder", c.addTo)
+}
+
+// checkLaunchDir wants a folder that would outlive the builder's own.
+func (c *builderCmd) checkLaunchDir() error {
+	if c.LaunchDir == "" {
+		return nil
+	}
+	if info, err := os.Stat(c.LaunchDir); err != nil || !info.IsDir() {
+		return fmt.Errorf("--launch-dir: there is no folder %s", c.LaunchDir)
+	}
+	launch, _ := filepath.Abs(c.LaunchDir)
+	own, _ := filepath.Abs(c.Dir)
+	if within, err := filepath.Rel(own, launch); err == nil && filepath.IsLocal(within) {
+		return fmt.Errorf("--launch-dir: %s would be lost with --dir", c.LaunchDir)
+	}
+	return nil
+}
 
 func (c *builderCmd) addTo(opts *node.Options) (err error) {
 	for _, builder := range c.GiveUpOn {
@@ -273,10 +339,13 @@ func (c *builderCmd) addTo(opts *node.Options) (err error) {
 	if c.AppSocket != "" && opts.Genesis.BlockInterval() == 0 {
 		return errors.New("--app-socket: this network has no chain, and so no blocks to order")
 	}
+	if err := c.checkLaunchDir(); err != nil {
+		return err
+	}
 	if opts.Dial, err = redirected(c.Redirect); err != nil {
 		return err
 	}
 	opts.KeepBatches, opts.Absent, opts.AbsentRelays = int(c.KeepBatches), c.GiveUpOn, c.GiveUpOnRelays
-	opts.Limits.Streams = int(c.MaxStreams)
+	opts.Limits.Streams, opts.LaunchDir = int(c.MaxStreams), c.LaunchDir
 	return nil
 }

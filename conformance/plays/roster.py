@@ -97,6 +97,7 @@ async def hand_on(n, relay):
     """Drains a relay and stops it, as docs/operations.md says. It is not ready meanwhile."""
     await until_able_to_hand_on([relay])
     fault = n.begin("drain", [relay])
+    (relay.disk / "HAND-ON").touch()
     relay.process.send_signal(signal.SIGUSR1)
     while "handed on" not in (await relay.api.call("/v1/status")).json().get("not_ready", ""):
         await sleep(0.1)

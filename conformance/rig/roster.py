@@ -66,6 +66,7 @@ async def replace(run, nodes):
 
 
 async def _hand_on(run, node):
+    (node.disk / "HAND-ON").touch()
     node.process.send_signal(signal.SIGUSR1)
     while "handed on" not in (await node.api.call("/v1/status")).json().get("not_ready", ""):
         await asyncio.sleep(0.1)

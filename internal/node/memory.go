@@ -137,8 +137,10 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches, life uint64
 		n.log.Warn("this builder's folder may be a copy, so it may have forgotten final batches")
 	}
 	if f.unmarked = !n.opts.Disposable; n.opts.KeyFile != "" {
-		_, err := n.opts.FS.Stat(f.launchMark())
-		f.launched = !errors.Is(err, fs.ErrNotExist)
+		for _, mark := range []string{f.launchMark(), f.markBesideKey()} {
+			_, err := n.opts.FS.Stat(mark)
+			f.launched = f.launched || !errors.Is(err, fs.ErrNotExist)
+		}
 		f.unmarked = !f.launched && !f.canMark()
 	}
 	if f.unmarked && f.voteless && !f.copied() {
@@ -152,12 +154,19 @@ func (f *memoryFile) copied() bool {
 	return f.birth != 0 && f.found.sureIn != 0 && f.found.sureIn != unmarkedBirth && f.found.sureIn != f.birth
 }
 
-// launchMark is an empty file that says that the network has had a final batch. It lies beside the key, which outlives the folder.
+// launchMark is an empty file that says that the network has had a final batch. It lies where it outlives the folder.
 func (f *memoryFile) launchMark() string {
+	if f.opts.LaunchDir != "" {
+		return filepath.Join(f.opts.LaunchDir, fmt.Sprintf("%v.launched", f.owner.Network))
+	}
+	return f.markBesideKey()
+}
+
+func (f *memoryFile) markBesideKey() string {
 	return fmt.Sprintf("%s.%v.launched", f.opts.KeyFile, f.owner.Network)
 }
 
-// canMark reports whether the builder can write beside its key. If it can't, the lack of a mark shows nothing.
+// canMark reports whether the builder can make that file. If it can't, the lack of a mark shows nothing.
 func (f *memoryFile) canMark() bool {
 	trial := f.launchMark() + ".trial"
 	file, err := f.opts.FS.Create(trial, vfs.WriteCategoryUnspecified)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -56,7 +57,7 @@ func (o *Options) TuneRuntime() {
 	if yieldsToBuilder(o.Genesis, o.Key.Relay("").MemberKey) {
 		lowerPriority(yieldingNiceness)
 	}
-	if o.Cores = tune(o.Cores, budget); o.needsOneThread() {
+	if o.Cores = tune(o.Cores, fitMemory(budget, cmp.Or(o.Log, slog.Default()))); o.needsOneThread() {
 		runtime.GOMAXPROCS(1)
 	}
 }
@@ -82,7 +83,7 @@ func rateHeap(g *genesis.Genesis) {
 }
 
 // TuneProver is TuneRuntime for a process that only proves, on so many cores or on all for 0.
-func TuneProver(cores int) { tune(cores, builderHeapBytes) }
+func TuneProver(cores int) { tune(cores, fitMemory(builderHeapBytes, slog.Default())) }
 
 func tune(cores int, budget float64) int {
 	cores = cmp.Or(cores, runtime.GOMAXPROCS(0))

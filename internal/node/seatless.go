@@ -102,6 +102,7 @@ func (o *Options) TuneFollower() {
 	if o.Cores > 0 {
 		runtime.GOMAXPROCS(o.Cores)
 	}
+	fitMemory(0, o.Log)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(200)
 	}

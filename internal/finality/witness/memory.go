@@ -57,7 +57,7 @@ func (t *Tally) unvouched(jurors int) string {
 		loss = "its folder is a copy"
 	case tip > 0:
 	case t.memory == Unmarked:
-		loss = "it can't write beside its key, or is embedded with no KeyFile, so it can't tell a launch from the loss of its folder"
+		loss = "it can't write beside its key or in a --launch-dir, or is embedded with no KeyFile, so it can't tell a launch from the loss of its folder"
 	case t.memory == Late:
 		loss = "it started over an hour after genesis was made, so it can't tell a launch from the loss of its folder"
 	case t.memory == Undated:

@@ -86,7 +86,7 @@ func (p *Process) Stop(grace time.Duration) {
 	}
 }
 
-// HandOn has a relay refuse new items, and go on with the rest.
+// HandOn has a relay whose folder has the file for that refuse new items, and go on with the rest.
 func (p *Process) HandOn() { p.signal(syscall.SIGUSR1) }
 
 // signal has nothing to report: signalling one's own child fails only once it has ended.

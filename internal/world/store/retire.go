@@ -74,7 +74,7 @@ func (o Owner) Retire(disk vfs.FS, path string, key item.Hash, now item.Time) er
 	defer lock.Close()
 	text, err := dir.mark(stoppedFile)
 	if h, recent := recentHandover(text, now); text != retired(key) && (!recent || h.birth != dir.birth()) {
-		return errors.Join(fmt.Errorf("%s may have ended before its last items were included, since it has not handed on in this folder within %v: start it on its latest folder, send it SIGUSR1, and stop it when its status says that it has handed on", o.Seat, handoverLife), err)
+		return errors.Join(fmt.Errorf("%s may have ended before its last items were included, since it has not handed on in this folder within %v: start it on its latest folder, make the file HAND-ON there, send it SIGUSR1, and stop it when its status says that it has handed on", o.Seat, handoverLife), err)
 	}
 	return dir.setMark(stoppedFile, retired(key))
 }

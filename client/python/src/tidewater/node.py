@@ -46,6 +46,10 @@ class Filter:
         }
 
 
+# A relay answers a whole tick's submissions at once. HTTPX would allow 100 of them, and keep 20 connections for 5 s. A node keeps one for 2 minutes.
+_LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=30)
+
+
 class Node:
     """One node, or one balancer in front of several. Threads may share it. It never retries.
 
@@ -56,7 +60,7 @@ class Node:
 
     def __init__(self, url: str, *, http: httpx.Client | None = None, timeout: float = 5.0) -> None:
         self._base = (url if "://" in url else f"http://{url}").rstrip("/").replace("\\", "%5C")  # old HTTPX ends the host there
-        self._http, self._owns_http = http or httpx.Client(), http is None
+        self._http, self._owns_http = http or httpx.Client(limits=_LIMITS), http is None
         self.name = _host_of(self._base)
         """The host and port, without any password."""
         self.address = self.name + httpx.URL(self._base).path
