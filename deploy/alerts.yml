@@ -2,6 +2,42 @@
 groups:
   - name: tidewater
     rules:
+      # Six ticks of 500 ms. With a longer tick, raise it.
+      - alert: TidewaterLongWait
+        expr: histogram_quantile(0.99, sum by (job, shard, le) (rate(tidewater_wait_seconds_bucket[2m]))) > 3
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of the items of shard {{ $labels.shard }} wait over six ticks for a builder.
+
+      # For blocks 1 or 2 s apart.
+      - alert: TidewaterSlowFinal
+        expr: >-
+          histogram_quantile(0.99, sum by (job, shard, le) (
+          rate(tidewater_final_seconds_bucket[2m]) * on (job, instance) group_left (shard) tidewater_seat_info)) > 15
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of the items of shard {{ $labels.shard }} take over 15 s to become final.
+
+      - alert: TidewaterShardRefusing
+        expr: >-
+          sum by (job, shard) (rate(tidewater_submissions_total{outcome=~"refused|failed",code!="over_quota"}[2m]) * on (job, instance) group_left (shard) tidewater_seat_info)
+          / sum by (job, shard) (rate(tidewater_submissions_total{outcome!="invalid"}[2m]) * on (job, instance) group_left (shard) tidewater_seat_info) > 0.1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The relays of shard {{ $labels.shard }} refuse, or can't confirm, over a tenth of the items.
+
+      # It comes well before items expire. A few nodes that are cut off don't raise it.
+      - alert: TidewaterChainStands
+        expr: >-
+          count by (job, what) (tidewater_chain_waits_for == 1 and on (job, instance) tidewater_chain_halted_seconds > 30)
+          > count by (job, what) (tidewater_chain_waits_for) / 3
+        labels: {severity: page}
+        annotations:
+          summary: The chain has stood for 30 s, and waits for {{ $labels.what }}.
+
       - alert: TidewaterNodeDown
         expr: up{job="tidewater"} == 0
         for: 1m
@@ -74,6 +110,27 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The builder stays silent, and counts as down for the chain.
+
+      - alert: TidewaterShedding
+        expr: avg_over_time(tidewater_shedding[5m]) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The builder is short of time, and leaves work to the others.
+
+      - alert: TidewaterUnreachable
+        expr: tidewater_unreachable == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Peers can't dial the node, or none of its handshakes ends.
+
+      - alert: TidewaterShortOfCPU
+        expr: rate(tidewater_cpu_wait_seconds_total[2m]) > 0.5 * tidewater_cores
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The node's threads wait for cores that it was to have.
 
       - alert: TidewaterBatchesMissing
         expr: tidewater_chain_batches_missing > 0

@@ -404,3 +404,103 @@ tests:
           - exp_labels: {severity: page, job: tidewater}
             exp_annotations:
               summary: Builders decide batches, but none has become final for four minutes.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_wait_seconds_bucket{job="tidewater",shard="1",le="1"}', values: 0+100x10 1090+90x19}
+      - {series: 'tidewater_wait_seconds_bucket{job="tidewater",shard="1",le="30"}', values: 0+100x30}
+      - {series: 'tidewater_wait_seconds_bucket{job="tidewater",shard="1",le="+Inf"}', values: 0+100x30}
+    alert_rule_test:
+      - {alertname: TidewaterLongWait, eval_time: 9m}
+      - alertname: TidewaterLongWait
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater, shard: "1"}
+            exp_annotations:
+              summary: Over 1% of the items of shard 1 wait over six ticks for a builder.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_final_seconds_bucket{job="tidewater",instance="a",le="5"}', values: 0+100x10 1090+90x19}
+      - {series: 'tidewater_final_seconds_bucket{job="tidewater",instance="a",le="30"}', values: 0+100x30}
+      - {series: 'tidewater_final_seconds_bucket{job="tidewater",instance="a",le="+Inf"}', values: 0+100x30}
+      - {series: 'tidewater_seat_info{job="tidewater",instance="a",shard="1"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: TidewaterSlowFinal, eval_time: 9m}
+      - alertname: TidewaterSlowFinal
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater, shard: "1"}
+            exp_annotations:
+              summary: Over 1% of the items of shard 1 take over 15 s to become final.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_submissions_total{job="tidewater",instance="a",outcome="accepted"}', values: 0+100x30}
+      - {series: 'tidewater_submissions_total{job="tidewater",instance="a",outcome="refused",code="over_quota"}', values: 0+100x30}
+      - {series: 'tidewater_submissions_total{job="tidewater",instance="a",outcome="refused",code="relay_busy"}', values: 0+1x10 60+50x19}
+      - {series: 'tidewater_seat_info{job="tidewater",instance="a",shard="1"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: TidewaterShardRefusing, eval_time: 9m}
+      - alertname: TidewaterShardRefusing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater, shard: "1"}
+            exp_annotations:
+              summary: The relays of shard 1 refuse, or can't confirm, over a tenth of the items.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_chain_waits_for{job="tidewater",instance="a",what="builders"}', values: 1x30}
+      - {series: 'tidewater_chain_halted_seconds{job="tidewater",instance="a"}', values: 60x30}
+      - {series: 'tidewater_chain_waits_for{job="tidewater",instance="b",what="builders"}', values: 0x10 1x19}
+      - {series: 'tidewater_chain_halted_seconds{job="tidewater",instance="b"}', values: 0x10 60x19}
+      - {series: 'tidewater_chain_waits_for{job="tidewater",instance="c",what="builders"}', values: 0x10 1x19}
+      - {series: 'tidewater_chain_halted_seconds{job="tidewater",instance="c"}', values: 0x10 60x19}
+      - {series: 'tidewater_chain_waits_for{job="tidewater",instance="d",what="builders"}', values: 0x30}
+      - {series: 'tidewater_chain_halted_seconds{job="tidewater",instance="d"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: TidewaterChainStands, eval_time: 9m}
+      - alertname: TidewaterChainStands
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater, what: builders}
+            exp_annotations:
+              summary: The chain has stood for 30 s, and waits for builders.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_shedding{job="tidewater"}', values: 0x3 1 0x5 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterShedding, eval_time: 9m}
+      - alertname: TidewaterShedding
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: The builder is short of time, and leaves work to the others.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_unreachable{job="tidewater"}', values: 0x3 1 0x5 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterUnreachable, eval_time: 9m}
+      - alertname: TidewaterUnreachable
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: Peers can't dial the node, or none of its handshakes ends.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_cpu_wait_seconds_total{job="tidewater"}', values: 0+10x10 200+100x19}
+      - {series: 'tidewater_cores{job="tidewater"}', values: 2x30}
+    alert_rule_test:
+      - {alertname: TidewaterShortOfCPU, eval_time: 9m}
+      - alertname: TidewaterShortOfCPU
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: The node's threads wait for cores that it was to have.

@@ -15,6 +15,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 )
 
+var ofBuilders = regexp.MustCompile(`^tidewater_(wait_seconds|block_seconds|blocks_total)`)
+
 func TestAlertsDashboardAndGuideNameOnlyRealMetrics(t *testing.T) {
 	ctx := start(t)
 	tidewater(ctx, t, nil, "submit", "--relay", devnet.Relays[2], "--wait") // so that the relay has done one of everything
@@ -29,7 +31,7 @@ func TestAlertsDashboardAndGuideNameOnlyRealMetrics(t *testing.T) {
 		check(t, err)
 		for _, name := range regexp.MustCompile(`tidewater_\w+`).FindAll(text, -1) {
 			role, served := "relay", served
-			if bytes.Contains(text, []byte(string(name)+"` | at a builder")) {
+			if ofBuilders.Match(name) {
 				role, served = "builder", builders
 			} else if bytes.HasPrefix(name, []byte("tidewater_upstream_")) {
 				role, served = "follower", followers

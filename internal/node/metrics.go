@@ -3,13 +3,16 @@ package node
 import (
 	"cmp"
 	"context"
+	"os"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/procfs"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -79,14 +82,40 @@ func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
 	}, []string{"outcome"})
 	m.appCalls.WithLabelValues("failed") // from 0 too
 	m.appCalls.WithLabelValues("late")
+	m.watchStarvation()
 	return m
+}
+
+// watchStarvation tells a node that gets no CPU from one that has nothing to do. Only Linux can say.
+func (m *metrics) watchStarvation() {
+	m.with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "cpu_wait_seconds_total", Help: "Time for which the node's threads could have run, and had no core: its machine is crowded, or its container is at its limit.",
+	}, func() (seconds float64) {
+		threads, _ := procfs.AllThreads(os.Getpid())
+		for _, thread := range threads {
+			stat, _ := thread.Schedstat() // it may have just ended
+			seconds += float64(stat.WaitingNanoseconds) / 1e9
+		}
+		return seconds
+	})
+}
+
+func (m *metrics) describeSeat(seat, shard string, cores int) {
+	m.with.NewGauge(prometheus.GaugeOpts{
+		Name: "seat_info", Help: "Always 1. It gives the name by which peers call this node, and a relay's shard.", ConstLabels: prometheus.Labels{"seat": seat, "shard": shard},
+	}).Set(1)
+	m.with.NewGauge(prometheus.GaugeOpts{Name: "cores", Help: "The cores that the node plans with."}).Set(float64(cores))
 }
 
 // watchHost reports what may keep a node from its work. None of it waits for the loop.
 func (n *node) watchHost() {
 	with := n.metrics.with
 	n.metrics.registry.MustRegister(n.timedDisk.seconds)
-	with.NewGauge(prometheus.GaugeOpts{Name: "seat_info", Help: "Always 1. It gives the name by which peers call this node.", ConstLabels: prometheus.Labels{"seat": n.opts.Genesis.Describe(n.self)}}).Set(1)
+	g, shard := n.opts.Genesis, "all"
+	if g.IsRelay(n.self) {
+		shard = strconv.Itoa(g.Seat(n.self).Shard)
+	}
+	n.metrics.describeSeat(g.Describe(n.self), shard, n.opts.Cores)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "loop_busy_seconds", Help: "How long the loop has been at its present event. At 10, /livez fails."},
 		func() float64 { return n.pulse.busyFor().Seconds() })
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "log_lines_dropped_total", Help: "Lines that were dropped, since the log was not read in time."},
@@ -207,6 +236,9 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		_ = final.UnmarshalText([]byte(c.Checkpoint)) // there is none until a batch is witnessed
 		emit(gauge, "chain_final_height", "Height of the last batch that the node knows to be witnessed, and so final.", nil, float64(final.Height))
 		emit(gauge, "chain_halted_seconds", "How long the chain has stood, as the node sees it, or 0. Its status says what the chain waits for.", nil, float64(cmp.Or(c.Halt, new(core.Halt)).ForMs)/1000)
+		for _, what := range []core.Awaited{core.ForBuilders, core.ForVotes, core.ForWitnesses, core.ForContact} {
+			emit(gauge, "chain_waits_for", "1 for what a chain that stands is waiting for.", prometheus.Labels{"what": string(what)}, oneIf(c.Halt != nil && c.Halt.WaitsFor == what))
+		}
 		emit(gauge, "chain_forked", "1 if the node has seen finalized batches that contradict each other.", nil, oneIf(c.Fork != ""))
 		emit(gauge, "chain_too_far_behind", "1 if the node's trusting period has ended, so that it needs a checkpoint.", nil, oneIf(c.TooFarBehind != ""))
 		emit(gauge, "chain_not_voting", "1 if the node is a builder that stays silent. Its status says why.", nil, oneIf(c.NotVoting != ""))

@@ -68,6 +68,7 @@ func RunFollower(ctx context.Context, opts Options, upstreams Upstreams) (err er
 		defer remote.Close()
 	}
 	metrics := newMetrics(g, cfg.Prover)
+	metrics.describeSeat(mirror.Role, "all", opts.Cores)
 	cfg.Metrics, cfg.DiskErrors = metrics.with, metrics.diskErrors
 	m, err := openMirror(cfg)
 	if err != nil {

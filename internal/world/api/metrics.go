@@ -48,7 +48,7 @@ func newMetrics(registry *prometheus.Registry) metrics {
 		ackSeconds: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "tidewater_ack_seconds",
 			Help:    "Time from the end of an upload until its success, by the acknowledgement asked for (logged or replicated).",
-			Buckets: []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 1.5, 2},
+			Buckets: []float64{.002, .005, .01, .025, .05, .1, .25, .5, .75, 1, 1.25, 1.5, 2, 3, 5},
 		}, []string{"ack"}),
 		uploadBytes: with.NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_upload_bytes_total",
