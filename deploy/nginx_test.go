@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,7 +43,8 @@ func startNginx(t *testing.T, node http.HandlerFunc) string {
 		return places[place]
 	})
 	file := filepath.Join(t.TempDir(), "nginx.conf")
-	if err := os.WriteFile(file, []byte(strings.Replace(config, "worker_connections 4096", fmt.Sprint("worker_connections ", connections), 1)), 0o644); err != nil {
+	scaled := strings.NewReplacer("worker_connections 4096", fmt.Sprint("worker_connections ", connections), "requests 512", fmt.Sprint("requests ", 512*connections/4096))
+	if err := os.WriteFile(file, []byte(scaled.Replace(config)), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	nginx := exec.Command("nginx", "-p", filepath.Dir(file), "-g", "daemon off; master_process off;", "-c", file)
@@ -84,7 +86,42 @@ func TestNginxTakesAClientAwayFromARelayThatIsNotReady(t *testing.T) {
 	for refused < 10 && status(http.MethodPost, front, "/v1/items") == http.StatusServiceUnavailable {
 		refused++
 	}
-	knownbug.Expect(t, 1055, refused == 10, "ten tries went to the one relay of four that is not ready")
+	if refused > 0 {
+		t.Errorf("%d tries went to the one relay of four that is not ready", refused)
+	}
+}
+
+func TestNginxGoesPastAPausedRelayAndSendsASubmissionOnce(t *testing.T) {
+	var first sync.Once
+	var paused any
+	var submissions atomic.Int32
+	front := startNginx(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			submissions.Add(1)
+		}
+		relay := r.Context().Value(http.ServerContextKey)
+		if first.Do(func() { paused = relay }); relay == paused {
+			<-r.Context().Done()
+		}
+	})
+	if got := status(http.MethodPost, front, "/v1/items"); got != http.StatusOK || submissions.Load() != 1 {
+		t.Errorf("the status is %d, and relays got the submission %d times", got, submissions.Load())
+	}
+}
+
+func TestNginxPassesOnANodesRefusalWhenNoneIsReady(t *testing.T) {
+	front := startNginx(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	})
+	for range 3 {
+		if got := status(http.MethodPost, front, "/v1/items"); got != http.StatusTooManyRequests {
+			t.Errorf("the status is %d", got)
+		}
+	}
 }
 
 func TestOneClientsUnfinishedUploadsLeaveRoomAtNginx(t *testing.T) {
@@ -98,6 +135,19 @@ func TestOneClientsUnfinishedUploadsLeaveRoomAtNginx(t *testing.T) {
 		fmt.Fprint(upload, "POST /v1/items HTTP/1.1\r\nHost: relay\r\nContent-Length: 1000\r\nExpect: 100-continue\r\n\r\n")
 		_, _ = bufio.NewReader(upload).ReadString('\n') // nginx waits for the body now, or has hung up
 	}
+	if got := status(http.MethodPost, front, "/v1/items"); got != http.StatusOK {
+		t.Errorf("another client gets the status %d", got)
+	}
+}
+
+func TestOneClientsUnfinishedHeadersLeaveRoomAtNginx(t *testing.T) {
+	front := startNginx(t, func(http.ResponseWriter, *http.Request) {})
+	for range connections {
+		request := fixture.Must(net.Dial("tcp", front))
+		defer request.Close()
+		fmt.Fprint(request, "POST /v1/items HTTP/1.1\r\nHost: rel")
+		time.Sleep(10 * time.Millisecond) // nginx gives up a connection from which it has read nothing
+	}
 	got := status(http.MethodPost, front, "/v1/items")
-	knownbug.Expect(t, 1056, got != http.StatusOK, "another client gets the status %d", got)
+	knownbug.Expect(t, 1860, got != http.StatusOK, "another client gets the status %d", got)
 }

@@ -2,15 +2,11 @@ package test
 
 import (
 	"context"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
-
-	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 )
 
 // openBrowser starts the test, and returns the context of a tab.
@@ -99,16 +95,7 @@ func click(selector string) string {
 
 // privateDevnet starts a devnet that a test may break, and returns the address of its page.
 func privateDevnet(t *testing.T) string {
-	log, err := os.Create(filepath.Join(t.TempDir(), "devnet.log"))
-	check(t, err)
-	defer log.Close()
-	cmd := exec.Command(devnet.program, "devnet", "--relays", "4", "--builders", "1", "--prover", "free", "--block-interval", "1s", "--traffic", "0")
-	cmd.Stdout, cmd.Stderr = log, log
-	process, err := launch.Start(cmd)
-	check(t, err)
-	t.Cleanup(func() { process.Stop(patience) })
-	page, err := awaitPage(process, log.Name())
-	check(t, err)
+	_, page := startDevnet(t, "--relays", "4", "--builders", "1", "--prover", "free", "--block-interval", "1s")
 	return page
 }
 

@@ -19,7 +19,7 @@ type devnetCmd struct {
 	Shards      int           `default:"1" placeholder:"N" help:"How many meshes to split the relays into (${default})."`
 	FanIn       int           `default:"8" placeholder:"N" help:"How many of its 8 peers a relay takes proofs from (${default})."`
 	For         time.Duration `placeholder:"DURATION" help:"Stop this long after the nodes are ready; by default, at Ctrl-C."`
-	Dir         string        `placeholder:"DIR" help:"Keep genesis.json, endpoints.json, and the nodes' logs and disks here. It must hold no network yet."`
+	Dir         string        `placeholder:"DIR" help:"Keep genesis.json, endpoints.json, and the nodes' logs and disks here. If it has a devnet, that goes on, with its shape, ports, page and history."`
 	Port        int           `placeholder:"N" help:"The first port, two for each member and then one for each follower; by default, free ones are found."`
 	Page        string        `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where to serve the live page; by default, at a free port. Whoever reaches it can kill nodes."`
 	AllowOrigin []string      `placeholder:"ORIGIN" help:"Let the pages of these origins call the nodes, or * for all."`
@@ -48,11 +48,17 @@ func (c *devnetCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	var given []string
+	for _, step := range k.Path {
+		if step.Flag != nil {
+			given = append(given, step.Flag.Name)
+		}
+	}
 	return devnet.Run(ctx, devnet.Config{
 		Network: scenario.Network{
 			Relays: c.Relays, Builders: c.Builders, Shards: c.Shards, FanIn: c.FanIn, Prover: c.Prover, RatedItemsPerS: c.Rating,
 			BlockInterval: scenario.Duration{Duration: c.BlockInterval},
 		},
-		Followers: c.Followers, ItemsPerS: c.Traffic, For: c.For, Dir: c.Dir, Port: c.Port, Page: c.Page, Origins: c.AllowOrigin, Program: self, Out: k.Stdout,
+		Followers: c.Followers, ItemsPerS: c.Traffic, For: c.For, Dir: c.Dir, Given: given, Port: c.Port, Page: c.Page, Origins: c.AllowOrigin, Program: self, Out: k.Stdout,
 	})
 }

@@ -1,4 +1,4 @@
-# Bug 1055: nginx keeps a client with a relay that is paused or cut off (open)
+# Bug 1055: nginx keeps a client with a relay that is paused or cut off (closed)
 
 **Found by** two independent tests of the connectors, on real processes.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The hash pins the client. Free nginx asks no node whether it is ready, and a submission must not be sent on after a 503 or a silence (bug 791).
 
-**Left to try.** No fix was attempted. Without the hash a client's next try would reach another relay, but items in order would wait for each other's batches.
+**Fix.** Each request first asks `/readyz` by `auth_request`, of the client's node and then of the next ones, and goes to the first that is ready. The question is safe to repeat, and its failures can count, since it carries nothing of the client's. The submission is still sent once.
+Counting a submission's own 503 does not work: nginx counts it only if it also sends the request on.
 
-**Test.** `TestNginxTakesAClientAwayFromARelayThatIsNotReady` is expected to fail.
+**Tests.** `TestNginxTakesAClientAwayFromARelayThatIsNotReady`, `TestNginxGoesPastAPausedRelayAndSendsASubmissionOnce` and `TestNginxPassesOnANodesRefusalWhenNoneIsReady`.

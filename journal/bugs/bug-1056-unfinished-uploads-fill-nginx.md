@@ -1,4 +1,4 @@
-# Bug 1056: one client's unfinished uploads fill nginx (open)
+# Bug 1056: one client's unfinished uploads fill nginx (closed)
 
 **Found by** an independent test of the connectors, on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** nginx buffers an upload, so the relays' sharing never sees it, and `deploy/nginx.conf` lets one address have all of its connections.
 
-**Left to try.** No fix was attempted. `limit_conn` would cap uploads, but it counts a connection only once its header is whole, so unfinished headers would do the same.
+**Fix.** `limit_conn` gives an address 512 requests. Beyond that nginx hangs up, since to answer it would go on reading the upload. It counts a request only once the header is whole, which leaves [bug 1860](bug-1860-unfinished-headers-fill-nginx.md).
 
-**Test.** `TestOneClientsUnfinishedUploadsLeaveRoomAtNginx` is expected to fail.
+**Test.** `TestOneClientsUnfinishedUploadsLeaveRoomAtNginx`.

@@ -5,13 +5,9 @@ package devnet
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,9 +43,11 @@ type Config struct {
 	ItemsPerS float64
 	// For is how long it runs once it is ready, or 0 for as long as the context lasts.
 	For time.Duration
-	// Dir gets the genesis file, endpoints.json, and a folder "nodes". If it is
-	// empty, a temporary one is made and removed.
+	// Dir gets the genesis file, endpoints.json, and a folder "nodes". If it has a devnet, that goes on.
+	// If it is "", a temporary one is made and removed.
 	Dir string
+	// Given names the flags that the user gave. For the rest, a devnet that goes on has its own settings.
+	Given []string
 	// Port is the first port, two for each node, or 0 to find free ones.
 	Port int
 	// Page is the address of the live page.
@@ -64,6 +62,8 @@ type Config struct {
 type devnet struct {
 	Config
 	genesis *genesis.Genesis
+	resumed bool
+	held    []io.Closer
 	nodes   []*node // the members, in the roster's order, and then the followers
 	// printing is held to print, since nodes end and items travel on goroutines of their own.
 	printing sync.Mutex
@@ -77,22 +77,14 @@ func Run(ctx context.Context, c Config) (err error) {
 		}
 		defer os.RemoveAll(c.Dir)
 	}
-	if c.Port == 0 {
-		ports, err := launch.ReservePorts(2*c.Network.Nodes() + c.Followers)
-		if err != nil {
-			return err
-		}
-		defer ports.Release()
-		c.Port = ports.First
-	}
-	page, err := net.Listen("tcp", c.Page)
-	if err != nil {
-		return fmt.Errorf("--page: %w", err)
-	}
-	defer page.Close()
 	d := &devnet{Config: c}
-	d.say("Starting %d relays and %d builders. Their proofs are a stand-in: not secure, and faster than any real prover.",
-		c.Network.Relays, c.Network.Builders)
+	defer func() { release(d.held) }()
+	page, err := d.open()
+	if err != nil {
+		return err
+	}
+	d.say("%s %d relays and %d builders. Their proofs are a stand-in: not secure, and faster than any real prover.",
+		map[bool]string{false: "Starting", true: "Resuming"}[d.resumed], d.Network.Relays, d.Network.Builders)
 	defer d.stop()
 	if err := d.start(ctx); err != nil || ctx.Err() != nil {
 		return err
@@ -125,34 +117,9 @@ func (d *devnet) path(elements ...string) string {
 
 func (d *devnet) address(offset int) string { return fmt.Sprint("127.0.0.1:", d.Port+offset) }
 
-// claimDir fails if the folder has any part of a network, which may be running. Of two devnets that start at once, only one can make "nodes".
-func (d *devnet) claimDir() error {
-	for _, name := range []string{"genesis.json", "endpoints.json", "nodes"} {
-		if _, err := os.Lstat(d.path(name)); err == nil {
-			return fmt.Errorf("%s exists, and a new devnet would be another network: choose another --dir, or stop that network and remove its genesis.json, endpoints.json and nodes", d.path(name))
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if err := os.MkdirAll(d.Dir, 0o755); err != nil {
-		return err
-	}
-	return os.Mkdir(d.path("nodes"), 0o755)
-}
-
-func (d *devnet) start(ctx context.Context) error {
-	var secret [32]byte
-	rand.Read(secret[:])
-	described := scenario.Scenario{Name: networkName, Seed: 1, Network: d.Network}
-	g, keys, err := described.Genesis(secret, func(n genesis.Node) string { return d.address(2*n + 1) })
-	if err == nil {
-		err = d.claimDir()
-	}
-	if err == nil {
-		d.genesis, err = g, g.Save(d.path("genesis.json"))
-	}
-	for n := 0; err == nil && n < len(keys); n++ {
-		err = d.startMember(n, keys[n])
+func (d *devnet) start(ctx context.Context) (err error) {
+	for n := 0; err == nil && n < d.Network.Nodes(); n++ {
+		err = d.startMember(n)
 	}
 	for i := 0; err == nil && i < d.Followers; i++ {
 		err = d.startFollower(i)
@@ -163,36 +130,39 @@ func (d *devnet) start(ctx context.Context) error {
 
 	patience, cancel := context.WithTimeout(ctx, readyPatience)
 	defer cancel()
-	for _, n := range d.nodes {
-		switch {
-		case n.latest().AwaitReady(patience, n.api) || ctx.Err() != nil:
-		case patience.Err() != nil:
-			return fmt.Errorf("%s was not ready after %v: %w", n.name, readyPatience, n.api.Ready(ctx))
-		default:
-			return fmt.Errorf("%s ended: %s", n.name, launch.LastWords(n.latest(), n.log))
-		}
+	for _, n := range d.nodes { // the others may wait for one that has ended
+		go func() {
+			select {
+			case <-n.latest().Done():
+				cancel()
+			case <-patience.Done():
+			}
+		}()
 	}
-	for _, n := range d.nodes { // until the launch is over, a relay answers `unconfirmed`
-		if err := launch.AwaitLaunch(patience, n.api); err != nil && ctx.Err() == nil {
-			d.say("The chain is still launching after %v, so the first answers may be `unconfirmed`.", readyPatience)
-			break
-		}
+	unready := slices.IndexFunc(d.nodes, func(n *node) bool { return !n.latest().AwaitReady(patience, n.api) })
+	launching := slices.ContainsFunc(d.nodes, func(n *node) bool { return launch.AwaitLaunch(patience, n.api) != nil })
+	switch ended := slices.IndexFunc(d.nodes, func(n *node) bool { return !n.Running() }); {
+	case ctx.Err() != nil:
+	case ended >= 0:
+		n := d.nodes[ended]
+		return fmt.Errorf("%s ended: %s", n.name, launch.LastWords(n.latest(), n.log))
+	case unready >= 0:
+		n := d.nodes[unready]
+		return fmt.Errorf("%s was not ready after %v: %v", n.name, readyPatience, n.api.Ready(ctx))
+	case launching:
+		d.say("The chain is still launching after %v, so the first answers may be `unconfirmed`.", readyPatience)
 	}
 	return nil
 }
 
-func (d *devnet) startMember(id genesis.Node, key genesis.Key) error {
+func (d *devnet) startMember(id genesis.Node) error {
 	name := d.genesis.Describe(id)
-	role, index, _ := strings.Cut(name, " ")
-	base := d.path("nodes", role+index)
-	if err := key.Save(base + ".key"); err != nil {
-		return err
-	}
+	role, _, _ := strings.Cut(name, " ")
 	cores := coresPerNode
 	if !d.genesis.IsRelay(id) {
 		cores = min(chain.ForRating(d.genesis, cores), mostBuilderCores)
 	}
-	return d.startNode(name, d.address(2*id), role, "--key", base+".key", "--cores", fmt.Sprint(cores))
+	return d.startNode(name, d.address(2*id), role, "--key", d.base(name)+".key", "--cores", fmt.Sprint(cores))
 }
 
 // startFollower begins each at another builder.
@@ -204,7 +174,7 @@ func (d *devnet) startFollower(i int) error {
 }
 
 func (d *devnet) startNode(name, api, command string, flags ...string) error {
-	base := d.path("nodes", strings.ReplaceAll(name, " ", ""))
+	base := d.base(name)
 	n := &node{name: name, api: client.NewNode(api, nil), log: base + ".log"}
 	n.command = append([]string{d.Program, command, "--genesis", d.path("genesis.json"), "--dir", base, "--api", api}, flags...)
 	for _, origin := range d.Origins {

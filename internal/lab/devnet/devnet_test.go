@@ -1,15 +1,18 @@
 package devnet
 
 import (
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
 
@@ -39,10 +42,41 @@ func TestADevnetLeavesTheNetworkInItsFolderAlone(t *testing.T) {
 	if before[filepath.Join(dir, "genesis.json")] == "" || before[filepath.Join(dir, "nodes", "relay0.key")] == "" {
 		t.Fatalf("the first devnet made no network: %v", err)
 	}
-	if err := Run(t.Context(), c); err == nil || !strings.Contains(err.Error(), "choose another --dir") {
-		t.Errorf("the second devnet said %v, want a refusal", err)
+	refused := func(what string, c Config) {
+		if err := Run(t.Context(), c); err == nil || !strings.Contains(err.Error(), "choose another --dir") {
+			t.Errorf("%s said %v, want a refusal", what, err)
+		}
+		if !maps.Equal(filesIn(t, dir), before) {
+			t.Errorf("%s changed the first one's files", what)
+		}
 	}
-	if !maps.Equal(filesIn(t, dir), before) {
-		t.Error("the second devnet changed the first one's files")
+	other := c
+	other.Network.Relays, other.Given = 3, []string{"relays"}
+	refused("a devnet of another shape", other)
+
+	running := &devnet{Config: c}
+	if err := running.lock(); err != nil {
+		t.Fatal(err)
+	}
+	refused("a devnet beside a running one", c)
+	release(running.held)
+
+	key := filepath.Join(dir, "nodes", "relay0.key")
+	if delete(before, key); os.Remove(key) != nil {
+		t.Fatal("the key is gone")
+	}
+	refused("a devnet on a part of a network", c)
+}
+
+func TestADevnetFailsOnATakenPortBeforeItMakesAnything(t *testing.T) {
+	ports := fixture.Must(launch.ReservePorts(7))
+	defer ports.Release()
+	defer fixture.Must(net.Listen("tcp", fmt.Sprint("127.0.0.1:", ports.First+6))).Close()
+	c := Config{
+		Network: scenario.Network{Relays: 2, Builders: 1, Prover: "free", RatedItemsPerS: 200},
+		Dir:     t.TempDir(), Port: ports.First + 1, Page: "127.0.0.1:0", Program: "true", Out: io.Discard,
+	}
+	if err := Run(t.Context(), c); err == nil || !strings.Contains(err.Error(), "--port") || len(filesIn(t, c.Dir)) > 0 {
+		t.Errorf("it said %v, and made %d files", err, len(filesIn(t, c.Dir)))
 	}
 }

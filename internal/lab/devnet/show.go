@@ -35,9 +35,9 @@ type show struct {
 	key    *item.Key
 	prover proof.System
 
-	narrated                  sync.Map // item.ID -> when it was sent
-	accepted, covered, sealed atomic.Int64
-	finalized                 uint64 // the last height told; a restarted builder announces earlier ones again
+	narrated       sync.Map // item.ID -> when it was sent
+	sent, accepted atomic.Int64
+	finalized      uint64 // the last height told; a restarted builder announces earlier ones again
 }
 
 func (d *devnet) show(ctx context.Context) error {
@@ -65,8 +65,7 @@ func (d *devnet) show(ctx context.Context) error {
 	<-ctx.Done()
 	running.Wait()
 
-	d.say("\n%d items were accepted. %s saw %d covered and %d sealed. Stopping.",
-		s.accepted.Load(), d.nodes[d.Network.Relays].name, s.covered.Load(), s.sealed.Load())
+	d.say("\nThe devnet sent %d items of its own, and relays confirmed %d of them. Stopping.", s.sent.Load(), s.accepted.Load())
 	return nil
 }
 
@@ -101,6 +100,9 @@ func (s *show) send(ctx context.Context, nonce uint64, narrate bool) {
 		defer cancel()
 		_, err = relay.api.Submit(patience, body, itemProof)
 	}
+	if err == nil || ctx.Err() == nil { // the devnet's end cuts the last ones short
+		s.sent.Add(1)
+	}
 	if err == nil {
 		s.accepted.Add(1)
 	} else {
@@ -128,7 +130,6 @@ func (s *show) follow(ctx context.Context, builder *node) {
 
 func (s *show) noteCovered(builder *node, covered *client.Covered) {
 	for _, segment := range covered.Segments {
-		s.covered.Add(int64(len(segment.Items)))
 		for _, id := range segment.Items {
 			if sent, narrated := s.narrated.LoadAndDelete(id); narrated {
 				ticks := time.Since(sent.(time.Time)).Seconds() / set.DefaultTick.Seconds()
@@ -146,7 +147,6 @@ func (s *show) noteBatch(builder *node, b *client.Batch) {
 		}
 		s.finalized, verb = b.Height, "sealed and finalized"
 	}
-	s.sealed.Add(int64(b.Items))
 	if b.Items > 0 {
 		s.tell("batch %d %s: %d items under one proof, at %s/v1/batches/%d", b.Height, verb, b.Items, builder.api.URL(), b.Height)
 	}

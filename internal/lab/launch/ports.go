@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -57,6 +58,25 @@ func ReservePorts(n int) (*Ports, error) {
 		p.Release()
 	}
 	return nil, fmt.Errorf("no %d consecutive ports are free between %d and %d: %w", n, lowestPort, portLimit, err)
+}
+
+// HoldPorts takes n ports from the first on, or fails if any is in use.
+func HoldPorts(first, n int) (*Ports, error) {
+	if first < 1 || first+n > 1<<16 {
+		return nil, errors.New("ports go from 1 to 65535")
+	}
+	p := &Ports{First: first}
+	if err := p.take(n); err != nil {
+		p.Release()
+		return nil, err
+	}
+	return p, nil
+}
+
+// Close is Release.
+func (p *Ports) Close() error {
+	p.Release()
+	return nil
 }
 
 func (p *Ports) take(n int) error {

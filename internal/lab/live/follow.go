@@ -2,9 +2,12 @@ package live
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -17,6 +20,8 @@ import (
 const (
 	// pollInterval is a tenth of a tick.
 	pollInterval = 50 * time.Millisecond
+	// searchAfterEnd lets the answers come that are on their way. No node keeps the segment of an item that has ended.
+	searchAfterEnd = time.Second
 	// showTime is how long the page follows one of its own items before it sends the next.
 	showTime = 12 * time.Second
 )
@@ -72,6 +77,8 @@ func (p *Page) follow(ctx context.Context, relay genesis.Node) {
 			}
 		})
 	}
+	searching, stopSearching := context.WithCancel(ctx)
+	defer func() { time.AfterFunc(searchAfterEnd, stopSearching) }()
 	for looking := false; wait.For(ctx, pollInterval); {
 		story, err := p.nodes[relay].Story(ctx, f.ID)
 		if err == nil {
@@ -81,7 +88,7 @@ func (p *Page) follow(ctx context.Context, relay genesis.Node) {
 			looking = true
 			for id := range p.nodes {
 				if !p.genesis.IsRelay(id) || p.genesis.Seat(id).Shard == name.Shard {
-					watchers.Go(func() { p.await(ctx, f, id, name) })
+					watchers.Go(func() { p.await(searching, f, id, name) })
 				}
 			}
 		}
@@ -126,18 +133,29 @@ func (p *Page) send(ctx context.Context, f *followed) item.Body {
 		if problem := client.AsProblem(err); problem != nil && problem.Conclusive() {
 			unanswered.Add(-1)
 		}
-		f.Error, f.Refused = err.Error(), unanswered.Load() == 0
+		f.Error, f.Refused = explain(err), unanswered.Load() == 0
 	} else {
 		f.Story, f.Accepted = &story, int64(now()-f.sent)
 	}
 	return s.Body
 }
 
+// explain has a node's own words, or else says what kind of silence it was.
+func explain(err error) string {
+	switch problem := client.AsProblem(err); {
+	case problem != nil:
+		return err.Error()
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return "it is not running"
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Sprintf("it gave no answer in %v", giveUp)
+	}
+	return "the connection broke"
+}
+
 // await notes when one node first has the followed item's segment covered.
 func (p *Page) await(ctx context.Context, f *followed, id genesis.Node, name set.Name) {
-	ctx, cancel := context.WithTimeout(ctx, giveUp)
-	defer cancel()
-	for ok := true; ok; ok = wait.For(ctx, pollInterval) {
+	for ok := true; ok && now().Sub(f.sent) < item.MaxLifetime; ok = wait.For(ctx, pollInterval) {
 		if _, err := p.nodes[id].Segment(ctx, name); err == nil {
 			p.update(func(*state) { f.Covered[id] = int64(now() - f.sent) })
 			return

@@ -73,7 +73,7 @@ func New(g *genesis.Genesis, urls []string, processes []Process) (*Page, error) 
 		return nil, err
 	}
 	p := &Page{
-		genesis: g, processes: processes, covered: make([]int, len(g.Builders)), wallet: wallet, transport: &http.Transport{MaxIdleConnsPerHost: 8},
+		genesis: g, processes: processes, covered: make([]int, len(g.Builders)), wallet: wallet, transport: client.HTTPClient().Transport.(*http.Transport).Clone(),
 		requests: make(chan genesis.Node, 1), opened: make(chan struct{}, 1), probes: make(map[item.ID]*probe),
 		state: state{
 			Network: g.Network(), Prover: g.Prover, ProofBytes: g.ProofSizes().Mean(), Chain: g.BlockInterval() > 0,

@@ -29,6 +29,7 @@ type node struct {
 	Ready bool           `json:"ready"`
 	Down  bool           `json:"down"` // it has no process
 	Peers []genesis.Node `json:"peers"`
+	Why   string         `json:"why,omitempty"` // it is not ready
 
 	chain    *client.Chain // nil if it didn't answer
 	away     bool
@@ -84,6 +85,9 @@ func (p *Page) visit(ctx context.Context, id genesis.Node, r *reading) {
 		s.Nodes[id].observe(err == nil || p.processes[id].Running(), status.Ready) // a visitor may have started it by hand
 		s.Nodes[id].Peers, s.Nodes[id].chain = peers, status.Chain
 		s.Halt = haltOf(s.Nodes)
+		if s.Nodes[id].Why = status.NotReady; err != nil {
+			s.Nodes[id].Why = "it does not answer"
+		}
 	})
 	if p.genesis.IsRelay(id) {
 		metrics, _ := p.nodes[id].Metrics(ctx)

@@ -22,7 +22,7 @@ export function hashLink(hash, digits = SHORTEST) {
     event.preventDefault();
     byID("query").value = hash;
     byID("search").scrollIntoView({ block: "nearest" });
-    search(hash, ++searches);
+    searchAnew(hash);
   };
   return link;
 }
@@ -68,6 +68,11 @@ async function search(query, turn) {
   byID("found").replaceChildren(...(story.id === query ? describe(story, answer.node) : list(answer.stories)));
 }
 
+function searchAnew(query) {
+  byID("found").replaceChildren(html("p", { class: "note" }, "Searching…"));
+  search(query, ++searches);
+}
+
 // whole completes a start that the page has shown. Nodes look up only whole IDs.
 function whole(query) {
   const start = query.replace(/(…|\.\.\.)$/, "");
@@ -76,5 +81,5 @@ function whole(query) {
 
 byID("search").onsubmit = (event) => {
   event.preventDefault();
-  search(whole(byID("query").value.trim().toLowerCase()), ++searches);
+  searchAnew(whole(byID("query").value.trim().toLowerCase()));
 };

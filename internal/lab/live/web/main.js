@@ -35,15 +35,26 @@ function drawFigures(id, figures) {
     ...Object.entries(figures).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))));
 }
 
-function drawFates({ fates: { accepted, arrived, expired }, chain, nodes }) {
+function drawFates({ fates: { accepted, arrived, expired }, chain }) {
   drawFigures("fates", {
     "Accepted": count(accepted),
     [chain ? "Included" : "Covered"]: count(arrived),
     "On their way": count(accepted - arrived - expired),
     "Expired": count(expired),
   });
-  const builders = ofRole(nodes, "builder");
-  byID("halted").hidden = !chain || 3 * builders.filter((n) => !n.down).length > 2 * builders.length;
+}
+
+// missing tells of the processes without which the chain stands. The nodes take some seconds to say so themselves.
+function missing(nodes) {
+  const [builders, relays] = ["builder", "relay"].map((role) => ({ up: ofRole(nodes, role).filter((n) => !n.down).length, all: ofRole(nodes, role).length }));
+  if (3 * builders.up <= 2 * builders.all) return `The chain needs over two thirds of the builders, and ${builders.up} of ${builders.all} run. Items wait for it until they expire.`;
+  if (100 * relays.up <= 55 * relays.all) return `A batch is final only once over 55% of the relays have witnessed it, and ${relays.up} of ${relays.all} run.`;
+  return "";
+}
+
+function drawHalt({ chain, halt, nodes }) {
+  const text = chain ? `${halt && `Nothing becomes final: ${halt}.`} ${missing(nodes)}`.trim() : "";
+  Object.assign(byID("halted"), { hidden: !text, textContent: text });
 }
 
 function drawDown({ nodes }) {
@@ -55,9 +66,13 @@ function drawDown({ nodes }) {
 }
 
 function drawStory({ nodes, followed, chain }) {
-  byID("item").classList.toggle("failed", Boolean(followed?.error));
+  const { accepted_after_ms: accepted, story } = followed ?? {};
+  const included = story?.state === "included";
+  byID("item").classList.toggle("failed", Boolean(followed?.error) && !included);
   if (!followed) {
     byID("item").textContent = "Submit an item to follow it through the network.";
+  } else if (followed.error && story?.final) {
+    byID("item").replaceChildren(`Relay ${followed.relay} did not confirm item `, hashLink(followed.id, 16), included ? " in time, and it was included all the same." : ", and it has expired.");
   } else if (followed.error && !followed.refused) {
     byID("item").replaceChildren(`Relay ${followed.relay} did not confirm item `, hashLink(followed.id, 16), `, which may be included all the same: ${followed.error}`);
   } else if (followed.error) {
@@ -70,15 +85,16 @@ function drawStory({ nodes, followed, chain }) {
     const members = ofRole(carriers({ nodes, followed }), role);
     const times = members.map((n) => followed?.covered_after_ms[n.id]).filter((ms) => ms !== undefined);
     const done = times.length === members.length;
-    return [done, done ? `after ${ticks(Math.max(...times))}` : `${times.length} of ${members.length}`];
+    if (done) return [true, `after ${ticks(Math.max(...times))}`];
+    if (included) return [role === "builder", `its batch came before the page saw it at ${members.length - times.length} of ${members.length}`];
+    return [false, `${times.length} of ${members.length}`];
   };
-  const { accepted_after_ms: accepted, story } = followed ?? {};
   const pending = story?.state === "expired" ? "no, it expired" : chain ? (story?.state === "undecided" ? "not known yet" : "not yet") : "no chain is running";
   const steps = {
-    "Accepted": [Boolean(story) && !followed.error, followed?.error ? (followed.refused ? "no" : "not confirmed") : story ? `on disk after ${accepted} ms` : "not yet"],
+    "Accepted": [included || (Boolean(story) && !followed.error), followed?.error ? (followed.refused ? "no" : included ? "but not confirmed in time" : "not confirmed") : story ? `on disk after ${accepted} ms` : "not yet"],
     [shardCount(nodes) > 1 ? "All over its shard" : "At every relay"]: reach("relay"),
     "At every builder": reach("builder"),
-    "Included": [story?.state === "included", story?.state === "included" ? `at height ${story.height}` : pending],
+    "Included": [included, included ? `at height ${story.height}` : pending],
   };
   byID("steps").replaceChildren(...Object.entries(steps).map(([name, [done, detail]]) =>
     html("li", { class: done ? "done" : "" }, html("b", {}, name), detail)));
@@ -104,14 +120,14 @@ function whenChanged(select, draw) {
 }
 
 const parts = [
-  drawHeader, drawWaits, drawBytes, drawFates, drawPending,
+  drawHeader, drawHalt, drawWaits, drawBytes, drawFates, drawPending,
   whenChanged((s) => s.nodes.map((n) => n.down), drawDown),
   whenChanged((s) => [s.batches, server(s)], drawBatches),
   whenChanged((s) => s.followed, (s) => { drawStory(s); drawSpread(carriers(s), s.followed); }),
 ];
 
 async function post(path) {
-  const response = await fetch(path, { method: "POST" });
+  const response = await fetch(path, { method: "POST" }).catch(() => new Response()); // the banner says that it is gone
   byID("refusal").textContent = await response.text();
 }
 
@@ -131,7 +147,6 @@ byID("submit").onclick = () => {
 function draw(state) {
   if (latest && latest.network !== state.network) return location.reload(); // another devnet has this address now
   latest = state;
-  Object.assign(byID("halt"), { hidden: !state.halt, textContent: `Nothing becomes final: ${state.halt}.` });
   updateOverlay ??= createOverlay(state.nodes, clicked);
   updateOverlay(state.nodes, state.followed);
   for (const part of parts) part(state);

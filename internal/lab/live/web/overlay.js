@@ -58,6 +58,7 @@ export function createOverlay(nodes, clicked) {
       shapes[i].classList.toggle("origin", node.id === followed?.relay);
       shapes[i].classList.toggle("unready", !node.ready);
       shapes[i].classList.toggle("down", node.down);
+      shapes[i].lastChild.textContent = `${node.role} ${node.index} at ${node.url}${node.down ? " is down" : node.why ? ` is not ready: ${node.why}` : ""}`;
       shapes[i].firstChild.style.fill = node.id in reached && !node.down ? tickColour(reached[node.id]) : "";
     });
   };
@@ -68,11 +69,15 @@ function createNode(node, { x, y }, size, clicked) {
     ? svg("circle", { class: "shape", r: size })
     : svg("rect", { class: "shape", x: -size, y: -size, width: 2 * size, height: 2 * size, rx: 4 });
   const group = svg("g", { class: `node ${node.role}`, transform: `translate(${x} ${y})` },
-    shape, svg("text", {}, size < 10 ? "" : node.index), svg("title", {}, `${node.role} ${node.index} at ${node.url}`));
+    shape, svg("text", {}, size < 10 ? "" : node.index), svg("title"));
   group.setAttribute("tabindex", 0);
   group.setAttribute("role", "button");
   group.onclick = () => clicked(node.id);
-  group.onkeydown = (event) => event.key === "Enter" && clicked(node.id);
+  group.onkeydown = (event) => {
+    if (event.key !== "Enter" && event.key !== " ") return;
+    event.preventDefault();
+    if (!event.repeat) clicked(node.id);
+  };
   return group;
 }
 
