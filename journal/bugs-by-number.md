@@ -513,8 +513,8 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1052](bugs/bug-1052-ruled-out-and-then-included.md) | a relay rejected an expiry that the next batch could still include | closed |
 | [1053](bugs/bug-1053-the-page-pays-twice.md) | the example page paid twice, in three ways | closed |
 | [1054](bugs/bug-1054-one-client-shuts-nginx.md) | one client's bad requests made nginx refuse everybody | closed |
-| [1055](bugs/bug-1055-nginx-stays-with-a-paused-relay.md) | nginx keeps a client with a relay that is paused or cut off | open |
-| [1056](bugs/bug-1056-unfinished-uploads-fill-nginx.md) | one client's unfinished uploads fill nginx | open |
+| [1055](bugs/bug-1055-nginx-stays-with-a-paused-relay.md) | nginx keeps a client with a relay that is paused or cut off | closed |
+| [1056](bugs/bug-1056-unfinished-uploads-fill-nginx.md) | one client's unfinished uploads fill nginx | closed |
 | [1057](bugs/bug-1057-the-page-stops-counting.md) | the live page counted nothing that was accepted during a halt | closed |
 | [1058](bugs/bug-1058-the-gate-did-not-wait-for-its-tools.md) | the gate began its tests before their tools were installed | closed |
 | [1060](bugs/bug-1060-a-pull-before-the-keys.md) | a builder that had just started dropped relays' pulls for their secrets | closed |
@@ -561,3 +561,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1691](bugs/bug-1691-questions-about-orphans-stop-the-loop.md) | questions about orphans stopped a builder's loop | closed |
 | [1692](bugs/bug-1692-a-follower-omits-a-gap.md) | a follower's stream could omit a gap | closed |
 | [1693](bugs/bug-1693-a-follower-keeps-a-damaged-amendment.md) | a running follower never fetched a damaged amendment again | closed |
+| [1860](bugs/bug-1860-unfinished-headers-fill-nginx.md) | one client's unfinished headers fill nginx | open |
