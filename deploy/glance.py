@@ -22,6 +22,7 @@ def query(args: argparse.Namespace, expression: str, end: float) -> list[tuple[d
     step = 60 * args.minutes / POINTS
     start = end - step * (POINTS - 1)
     expression = expression.replace("$instance", ".*").replace("$__rate_interval", args.rate)
+    expression = expression.replace("$__range", f"{math.ceil(end - start)}s").replace("$__interval", f"{math.ceil(step)}s")
     form = urllib.parse.urlencode({"query": expression, "start": start, "end": end, "step": step})
     try:
         with urllib.request.urlopen(f"{args.prometheus.rstrip('/')}/api/v1/query_range", form.encode(), timeout=30) as answer:
@@ -51,7 +52,7 @@ def show(args: argparse.Namespace, panel: dict[str, Any], end: float) -> None:
     lines = [(legend(t["legendFormat"], labels), values) for t in panel["targets"] for labels, values in query(args, t["expr"], end)]
     top = max((v for _, values in lines for v in values if math.isfinite(v)), default=0) or 1
     print(panel["title"] + (f"  ({panel['description']})" if args.explain and "description" in panel else ""))
-    for name, values in lines:
+    for name, values in sorted(lines, key=lambda line: -max(filter(math.isfinite, line[1]), default=0)) if len(panel["targets"]) == 1 else lines:
         if known := [v for v in values if math.isfinite(v)]:
             bars = "".join(BARS[round(max(0, v) / top * (len(BARS) - 1))] if math.isfinite(v) else " " for v in values)
             now, most = figure(values[-1], settings["unit"]), figure(max(known), settings["unit"])

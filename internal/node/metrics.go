@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"os"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/procfs"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -82,22 +80,10 @@ func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
 	}, []string{"outcome"})
 	m.appCalls.WithLabelValues("failed") // from 0 too
 	m.appCalls.WithLabelValues("late")
-	m.watchStarvation()
-	return m
-}
-
-// watchStarvation tells a node that gets no CPU from one that has nothing to do. Only Linux can say.
-func (m *metrics) watchStarvation() {
 	m.with.NewCounterFunc(prometheus.CounterOpts{
 		Name: "cpu_wait_seconds_total", Help: "Time for which the node's threads could have run, and had no core: its machine is crowded, or its container is at its limit.",
-	}, func() (seconds float64) {
-		threads, _ := procfs.AllThreads(os.Getpid())
-		for _, thread := range threads {
-			stat, _ := thread.Schedstat() // it may have just ended
-			seconds += float64(stat.WaitingNanoseconds) / 1e9
-		}
-		return seconds
-	})
+	}, new(coreWaits).seconds)
+	return m
 }
 
 func (m *metrics) describeSeat(seat, shard string, cores int) {
