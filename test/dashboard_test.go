@@ -32,6 +32,7 @@ func TestTheDashboardsLeadingPanelsHaveFiguresInPrometheus(t *testing.T) {
 
 	wanted := regexp.MustCompile(`(?s)The wait by shard, p99\n[^\n]* shard 0\nTime to final by shard, p99\n[^\n]* shard 0\n.*1 upload.*2 tick.*3 upload.*4 block.*5 decided.*6 tick.*builder 1 at 127`)
 	for {
+		tidewater(ctx, t, nil, "submit", "--relay", devnet.Relays[0], "--ack", "logged") // the devnet's own traffic waits for replicated
 		out, err := exec.CommandContext(ctx, "python3", "../deploy/glance.py", "--minutes", "0.5", "http://"+address).CombinedOutput()
 		if err == nil && wanted.Match(out) {
 			return
