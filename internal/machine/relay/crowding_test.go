@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -73,6 +74,7 @@ type meshWork struct {
 	inputs               int
 	folds, peersFolded   float64
 	toRelays, toABuilder float64 // proofs, to each that takes them
+	favoured             int     // relays that are given more
 }
 
 func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
@@ -81,8 +83,8 @@ func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
 		foldSteps  int
 		busy, idle meshWork
 	}{
-		"crowded": {5, meshWork{2, 1, 0.5, 1, 1}, meshWork{2, 0.5, 0.5, 0.5, 0.5}},
-		"starved": {25, meshWork{1, 1, 0.25, 0.25, 1}, meshWork{1, 0.25, 0.25, 0.25, 0.25}},
+		"crowded": {5, meshWork{2, 1, 0.5, 1, 1, 0}, meshWork{2, 0.5, 0.5, 0.5, 0.5, 0}},
+		"starved": {25, meshWork{1, 1, 0.25, 0.25, 1, 2}, meshWork{1, 0.25, 0.25, 0.25, 0.25, 0}},
 	} {
 		n := fixture.NewChain(relays, 2, 0)
 		n.Genesis.Shards, n.Genesis.FanIn = 2, 4
@@ -133,9 +135,14 @@ func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
 			w = meshWork{inputs: inputsOf(s), folds: float64(folds) / ticks, peersFolded: float64(inputs-folds) / ticks} // each has the last aggregate too
 			for peer, sent := range proofs {
 				if peer < relays {
-					w.toRelays = max(w.toRelays, sent/ticks)
+					w.toRelays = min(cmp.Or(w.toRelays, 1), sent/ticks)
 				} else {
 					w.toABuilder = max(w.toABuilder, sent/ticks)
+				}
+			}
+			for peer, sent := range proofs {
+				if peer < relays && sent/ticks > w.toRelays {
+					w.favoured++
 				}
 			}
 			return w

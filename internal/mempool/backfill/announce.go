@@ -47,9 +47,10 @@ func (b *Backfill) Tick(builders []*peers.Peer) {
 		b.announced.add(r.ID, news)
 	}
 	maps.DeleteFunc(b.announced, func(id set.RowID, _ set.Bitmap) bool { return b.pool.Find(id).Live.Empty() })
-	maps.DeleteFunc(b.tried, func(id set.RowID, origins set.Bitmap) bool { return b.news(id, origins) == nil })
+	b.prune(b.tried, b.once)
 	if len(builders) > 0 { // one in each tick
-		b.prune(b.member(builders[b.ticks%uint64(len(builders))]))
+		m := b.member(builders[b.ticks%uint64(len(builders))])
+		b.prune(m.fresh, m.old) // asking does that too, but one that is not heard is never asked
 	}
 	for _, peer := range b.sure(builders) {
 		b.announce(peer)
@@ -65,9 +66,9 @@ func (b *Backfill) announcesAt() set.Ticks {
 	return announceAge
 }
 
-// prune forgets what a builder has announced that is no longer news. Asking does that too, but one that is not heard is never asked.
-func (b *Backfill) prune(m *member) {
-	for _, has := range []cells{m.fresh, m.old} {
+// prune forgets the rows that have no more news.
+func (b *Backfill) prune(lists ...cells) {
+	for _, has := range lists {
 		maps.DeleteFunc(has, func(id set.RowID, origins set.Bitmap) bool { return b.news(id, origins) == nil })
 	}
 }

@@ -29,6 +29,7 @@ type ask struct {
 	rows          cells // that have not come, by any way
 	firm          cells // those that it was given alone
 	reserves, old bool
+	seconded      bool // it reserves only what another has been asked for too
 	until         time.Duration
 }
 
@@ -128,7 +129,7 @@ func (b *Backfill) Ask(builders []*peers.Peer, pace Pace) {
 	for _, c := range candidates {
 		peer, m, want := c.peer, c.member, new(wire.Want)
 		room, reliable := peer.Room()-wire.MessageBytes, m.failures <= failures[(len(failures)-1)/2]
-		want.Rows = b.choose(m, b.dueFresh(m), ask{reserves: reliable, until: b.now + c.wait + b.g.Tick().Of(freshPatience)}, &room)
+		want.Rows = b.choose(m, b.dueFresh(m), ask{reserves: reliable, seconded: pace.Exports && !pace.Patient, until: b.now + c.wait + b.g.Tick().Of(freshPatience)}, &room)
 		if b.now >= m.oldAt && len(m.old) > 0 && !slices.ContainsFunc(m.asks, func(a ask) bool { return a.old }) {
 			want.Rows = append(want.Rows, b.choose(m, b.dueOld(m), ask{reserves: reliable, old: true, until: b.now + b.g.Tick().Of(oldPatience)}, &room)...)
 			m.oldAt = b.now + b.g.Tick().Length()/2

@@ -45,6 +45,7 @@ type Backfill struct {
 	announcer
 	sources  sources
 	reserved cells // asked of a builder that keeps others from being asked
+	once     cells // asked of a builder that does not, since a second is to be
 	tried    cells // reserved once, in vain
 	unpaid   cells // for which their origins have no credit in this tick
 
@@ -82,7 +83,7 @@ type link struct {
 
 // New returns the backfill of a builder with no links.
 func New(g *genesis.Genesis, self genesis.Node, p *pool.Pool, credit func(shard int) Credit) *Backfill {
-	return &Backfill{g: g, self: self, pool: p, credit: credit, unpaid: cells{}, sources: newSources(g), members: map[*peers.Peer]*member{}, ticks: 1, announcer: announcer{announced: cells{}}, reserved: cells{}, tried: cells{}}
+	return &Backfill{g: g, self: self, pool: p, credit: credit, unpaid: cells{}, sources: newSources(g), members: map[*peers.Peer]*member{}, ticks: 1, announcer: announcer{announced: cells{}}, reserved: cells{}, tried: cells{}, once: cells{}}
 }
 
 // Advance moves the backfill to the present.

@@ -18,6 +18,8 @@ const (
 	askedPatches = 2
 	// An origin none of whose cells have come may have far larger ones than usual. One ask has so many of those.
 	blindCells = 8
+	// Up to secondedCells fresh cells, which two builders' feeds bring in a tick, are asked of a second builder too. To wait for the first to fail costs a tick and a half.
+	secondedCells = 200
 	// allPatchBytes is what the other builders together may send one in a tick: a third of 1 Gbit/s.
 	allPatchBytes = 20 << 20
 )
@@ -69,6 +71,7 @@ func (ss *sources) came(s *set.Segment) {
 type choice struct {
 	*Backfill
 	rows   cells
+	cells  int
 	weight int
 	room   *int // on the link
 }
@@ -94,8 +97,13 @@ func (b *Backfill) choose(m *member, due []wire.Cells, a ask, room *int) []wire.
 		return nil
 	}
 	a.rows, a.firm = c.rows, cells{}
+	a.seconded = a.seconded && c.cells <= secondedCells
 	for id, origins := range a.rows {
 		if firm := origins.Minus(b.tried[id]); a.reserves {
+			if a.seconded {
+				firm = firm.And(b.once[id])
+				b.once.add(id, origins)
+			}
 			a.firm.add(id, firm)
 			b.reserved.add(id, firm)
 		}
@@ -138,6 +146,7 @@ func (c *choice) take(name set.Name) bool {
 		c.unpaid.add(id, origins.Minus(c.rows[id]))
 		return false
 	}
+	c.cells++
 	c.rows[id], c.weight, *c.room = origins, c.weight-c.sources.weight(name), *c.room-bytes
 	return true
 }

@@ -122,6 +122,8 @@ type Plan struct {
 	Usual, Most int
 	// Rewrites says which rows may change, beside Own's; see Ration.
 	Rewrites func(set.RowID) bool
+	// First, if it is set, says whose claims are taken before any that would add more.
+	First func(genesis.Node) bool
 	// Metered has the price learnt from the prover's CPU time. That suits a node whose folds are all proving, and not a builder, which hashes a large set too.
 	Metered bool
 	// Leisure is a prefold's: see proof.Fold.
@@ -151,7 +153,7 @@ func (f *Folder) Start(now time.Duration, plan Plan) (next func() proof.Aggregat
 		g.supply(own.Segment.Name())
 	}
 	if !f.takePrefold(g) {
-		f.gather(g, plan.Claims, plan.Usual, plan.Most, f.turns)
+		f.gather(g, plan, f.turns)
 	}
 	rows, changed := f.pick(rows, wanted, g)
 	if last := f.aggregate; last.Proof != nil && last.Cutoff <= plan.Cutoff && len(changed) == 0 && len(rows) == len(last.Set.Rows()) {

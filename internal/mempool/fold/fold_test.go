@@ -93,6 +93,20 @@ func (n *node) unfolded(segments []*set.Segment) []*set.Segment {
 	})
 }
 
+func TestAClaimThatIsToGoFirstIsTakenBeforeOneThatAddsMore(t *testing.T) {
+	n := newNode("free")
+	alone := network.Segment(n.row(), 1, 0)
+	n.receive(1, alone)
+	n.receive(2, network.Segment(n.row(), 2, 0), network.Segment(n.row(), 3, 0))
+	next, _, _ := n.Start(0, fold.Plan{
+		Cutoff: fixture.Now, Claims: n.claims, Usual: 1, Most: 1,
+		First: func(peer genesis.Node) bool { return peer == 1 }, Rewrites: func(set.RowID) bool { return true },
+	})
+	if folded := slices.Collect(next().Set.Segments()); !slices.Equal(folded, []*set.Segment{alone}) {
+		t.Errorf("it has folded %d other segments", len(folded))
+	}
+}
+
 // adversary outbids an honest peer in every tick, with more news than that has.
 type adversary struct {
 	News   int

@@ -44,7 +44,7 @@ func (f *Folder) Gather(wanted []wire.Cells, claims []Claim, most int) *Gatherin
 	if len(g.reach) > 0 {
 		g.Inputs = append(g.Inputs, f.input)
 	}
-	f.gather(g, claims, most, most, maps.Clone(f.turns))
+	f.gather(g, Plan{Claims: claims, Usual: most, Most: most}, maps.Clone(f.turns))
 	return g
 }
 
@@ -58,7 +58,7 @@ func (f *Folder) Insist(g *Gathering, until set.Tick, claims []Claim, most int) 
 		return forgotten
 	})
 	more := most - len(g.Inputs)
-	f.gather(g, claims, more, more, maps.Clone(f.turns))
+	f.gather(g, Plan{Claims: claims, Usual: more, Most: more}, maps.Clone(f.turns))
 }
 
 func (f *Folder) begin(wanted []wire.Cells) *Gathering {
@@ -121,11 +121,18 @@ type turns map[genesis.Node]uint64
 
 // gather takes up to usual claims, each time the one that adds the most, and
 // up to most for the sake of overdue covers. Those get every other choice.
-func (f *Folder) gather(g *Gathering, claims []Claim, usual, most int, turns turns) {
+func (f *Folder) gather(g *Gathering, plan Plan, turns turns) {
 	if len(g.lacks) == 0 {
 		return
 	}
-	candidates, overdue := f.candidates(g, claims)
+	usual, most := plan.Usual, plan.Most
+	candidates, overdue := f.candidates(g, plan.Claims)
+	var first []*candidate
+	for _, c := range candidates {
+		if plan.First != nil && plan.First(c.Peer()) {
+			first = append(first, c)
+		}
+	}
 	for taken := 0; taken < most; {
 		var must *set.Segment
 		if taken >= usual || (uint64(taken)+f.ticks)%2 == 1 {
@@ -134,7 +141,10 @@ func (f *Folder) gather(g *Gathering, claims []Claim, usual, most int, turns tur
 		if must == nil && taken >= usual {
 			return
 		}
-		c := best(candidates, must)
+		c := best(first, must)
+		if c == nil {
+			c = best(candidates, must)
+		}
 		if c == nil {
 			return
 		}

@@ -33,7 +33,7 @@ func (f *Folder) Prefold(plan Plan) *core.Task {
 		}
 	}
 	g := f.begin(wanted)
-	if f.gather(g, plan.Claims, plan.Usual, plan.Most, f.turns); len(g.Inputs) < 2 {
+	if f.gather(g, plan, f.turns); len(g.Inputs) < 2 {
 		return nil
 	}
 	f.prefold = prefold{running: true, whole: true}

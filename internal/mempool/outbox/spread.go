@@ -58,7 +58,7 @@ func (o *Outbox) foldAndOffer(own *proof.Own) {
 	if inputs = o.peersToFold(inputs); o.prefold.planned && o.mesh.Folder().Prefolding() {
 		inputs = min(inputs, 1) // if the prefold is late
 	}
-	next, _ := o.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: o.rewrites(), Metered: o.mindsCrowding()})
+	next, _ := o.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, First: o.feedsElsewhere, Rewrites: o.rewrites(), Metered: o.mindsCrowding()})
 	o.judgeQuiet(segment)
 	o.publisher.Publish(next(), segment, o.offerees(segment))
 	o.exportColumns()

@@ -305,6 +305,16 @@ func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
 	}
 }
 
+func TestARelayThatTakesFewerInputsGivesUpTheOneThatFeedsItsOwnBuilder(t *testing.T) {
+	n := newNode()
+	layout := overlay.NewLayout(n.g)
+	if first := n.Find(layout.Lanes(self)[0].Candidate(0)); !first.Subscribed || layout.Home(first.Node) != layout.Home(self) {
+		t.Fatalf("relay %d, the next on the first ring, is no input or has another builder", first.Node)
+	} else if n.Subscribe(genesis.Rings - 1); first.Subscribed || len(n.inputs()) != genesis.Rings-1 {
+		t.Errorf("its inputs are %v, and relay %d has the same builder", n.inputs(), first.Node)
+	}
+}
+
 // A relay in shards has room under its bound for about 13 more proofs in 10 s.
 func TestInputsThatAreBehindCostFewProofsBeyondTheFanInUnlessTheyAreInNeed(t *testing.T) {
 	const window, judgedAfter, room = 20, 4, 10
@@ -329,7 +339,7 @@ func TestInputsThatAreBehindCostFewProofsBeyondTheFanInUnlessTheyAreInNeed(t *te
 			t.Errorf("it took %d proofs beyond its fan-in in %d ticks", proofs, window)
 		}
 	}
-	for _, need := range []*wire.Beat{{Wanted: true, Stranded: true}, {Wanted: true, Unvouched: make([]wire.Unvouched, 1)}} {
+	for _, need := range []*wire.Beat{{Wanted: true, Stranded: true}, {Wanted: true, Unvouched: make([]wire.Unvouched, 1)}, {Wanted: true, Hurry: 1}} {
 		n.beat(slow[0], need)
 		for range 2 {
 			if extra(true); !slow[0].Subscribed {

@@ -313,7 +313,7 @@ func (t *Table) keepsSpare(p *Peer) bool {
 	switch {
 	case !p.behind || !p.Heard() || t.g.ShardCount() == 1 || !t.g.IsRelay(t.self):
 		return p.Subscribed
-	case p.Beat.Stranded || len(p.Beat.Unvouched) > 0:
+	case p.Beat.Stranded || p.NeedsMesh():
 		return true
 	case p.Subscribed && t.affordsLaggards(0):
 		t.laggards++
@@ -333,6 +333,8 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		ailing, spare = func(p *Peer) bool { return !p.Heard() }, 0
 	}
 	stranded := func(p *Peer) bool { return p.Beat != nil && p.Beat.Stranded && t.g.IsRelay(t.self) }
+	// A relay that takes fewer inputs keeps those whose segments it brings to another builder.
+	dispensable := func(p *Peer) bool { return inputs < t.g.Inputs() && p.OnFeedsRing() }
 	t.laggards = 0
 	byShard := make([][]*Peer, t.g.ShardCount())
 	for _, p := range t.linked {
@@ -345,7 +347,7 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		if len(order) > inputs {
 			slices.SortFunc(order, func(a, b *Peer) int {
 				return cmp.Or(falseFirst(ailing(a), ailing(b)), falseFirst(a.Flaps(), b.Flaps()), byNeed(a, b),
-					falseFirst(b.dial.wanted, a.dial.wanted), a.Rank.Compare(b.Rank))
+					falseFirst(b.dial.wanted, a.dial.wanted), falseFirst(dispensable(a), dispensable(b)), a.Rank.Compare(b.Rank))
 			})
 		}
 		taken := 0
