@@ -155,11 +155,7 @@ func TestASlowBuilderTakesBackTheFeedsOfOneThatDies(t *testing.T) {
 
 func TestNoFeedIsAskedToLeaveWhileMostBuildersAreSlow(t *testing.T) {
 	c := newCrowd(firstBuilder, firstBuilder+1, firstBuilder+2)
-	var all []genesis.Node
-	for relay := range crowdRelays {
-		all = append(all, relay)
-	}
-	if c.load(8, all); c.asked {
+	if c.load(8, everyRelay()); c.asked {
 		t.Error("some feed was")
 	}
 }
@@ -179,4 +175,55 @@ func TestABuilderThatComesBackToABacklogTakesItsFeedsOnlyOnceItHasSettled(t *tes
 	if c.load(30, c.feeds); c.away() != 0 {
 		t.Errorf("other builders still export for %d of its feeds", c.away())
 	}
+}
+
+func TestOnlyARobbedBuilderAmongOthersWithRoomDealsGently(t *testing.T) {
+	for slow, want := range []bool{false, true, false} {
+		c := newCrowd([]genesis.Node{firstBuilder, firstBuilder + 1}[:slow]...)
+		c.load(8, everyRelay())
+		if gently := c.Nodes[firstBuilder].Machine.(interface{ DealsGently() bool }).DealsGently(); gently != want {
+			t.Errorf("with %d slow builders of 3, the first deals gently: %v", slow, gently)
+		}
+	}
+}
+
+// Its line carries half of what it is sent, or nothing.
+func TestABuilderThatLosesGroundGivesUpItsFeedsAtOnceAndNoExport(t *testing.T) {
+	const step, ticks = 5 * time.Millisecond, 5
+	for _, cut := range []bool{false, true} {
+		c := newCrowd()
+		c.load(2, everyRelay())
+		var queue []slowFold
+		began, declined, starved := c.Time(), map[genesis.Node]bool{}, false
+		c.Intercept = func(from int, effect core.Effect) core.Effect {
+			e, ok := effect.(core.Send)
+			if beat, isBeat := e.Message.(*wire.Beat); isBeat && from == firstBuilder {
+				if starved = starved || beat.Starved; e.Peer < crowdRelays && !beat.Subscribed {
+					declined[e.Peer] = true
+				}
+			}
+			if !ok || e.Peer != firstBuilder {
+				return effect
+			}
+			if !cut {
+				queue = append(queue, slowFold{ends: c.Time().Add(c.Time().Sub(began)), event: core.Received{Peer: from, Message: e.Message}})
+			}
+			return nil
+		}
+		for range ticks * set.DefaultTick / step {
+			for c.Pass(step); len(queue) > 0 && queue[0].ends <= c.Time(); queue = queue[1:] {
+				c.Post(firstBuilder, queue[0].event)
+			}
+		}
+		if kept := len(c.feeds) - len(declined); kept <= 2*c.Genesis.Shards == cut || !cut && !starved {
+			t.Errorf("in a cut: %v; after %d ticks it takes proofs from %d of %d feeds, and has asked for every export: %v", cut, ticks, kept, len(c.feeds), starved)
+		}
+	}
+}
+
+func everyRelay() (all []genesis.Node) {
+	for relay := range crowdRelays {
+		all = append(all, relay)
+	}
+	return all
 }

@@ -319,15 +319,15 @@ func (x *exchange) takeTurn(p *peers.Peer) {
 }
 
 func (x *exchange) send(to []*peers.Peer, a proof.Aggregate, late ...wire.Cells) {
-	var heard []*peers.Peer
+	var linked []*peers.Peer
 	for _, p := range to {
-		if x.partner(p).proving = false; p.Heard() {
+		if x.partner(p).proving = false; p.Link != nil && p.Beat != nil {
 			x.takeTurn(p)
-			heard = append(heard, p)
+			linked = append(linked, p)
 			x.backfill.Sent(p, a.Set)
 		}
 	}
-	x.line.add(x.mesh.Steady(), heard, a, late...)
+	x.line.add(x.mesh.Steady(), linked, a, late...)
 }
 
 // returnColumn gives a feed that has lost its disk its own segments back. Its peers would, unless they are all hostile.

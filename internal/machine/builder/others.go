@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/mempool/backfill"
 	"github.com/tidewater-chain/tidewater/internal/mempool/export"
@@ -27,10 +28,18 @@ func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 		b.replicas.Exported(a)
 	}
 	if b.relief.shed < b.relief.lastStep() { // or else it was begun before the builder gave up, and the others have stopped waiting
-		if plain := b.exchange.serve(a, b.builders((*peers.Peer).Heard)); a.Proof != nil {
+		if plain := b.exchange.serve(a, b.importers()); a.Proof != nil {
 			b.exchange.send(b.holdForLatecomers(a, plain), a)
 		}
 	}
+}
+
+// importers are the builders that are sent exports. One that is silent has most likely stalled, and should find its exports waiting; or else this one has.
+// But while many are late, it is the lines that are full.
+func (b *Builder) importers() []*peers.Peer {
+	prompt := b.builders(func(p *peers.Peer) bool { return p.Live() && p.Unread() <= b.cfg.Genesis.Tick().Of(longestWait) })
+	stalled := 1+len(prompt) >= chain.Quorum(b.mesh.Roster().Builders()) || b.mesh.Steady() < b.relief.stalled
+	return b.builders(func(p *peers.Peer) bool { return p.Heard() || stalled && p.Beat != nil })
 }
 
 func (b *Builder) ask() {

@@ -21,6 +21,8 @@ const (
 	shortTicks, calmTicks = 2, 8
 	// With a queue of swampedAt, a builder gets items after their deadline.
 	swampedAt set.Ticks = 3
+	// A queue that grows by groundLost in a tick takes in a fifth more than is read.
+	groundLost set.Ticks = 0.2
 	// Folds that take crowdedAt times their price show a want of cores before any export is late.
 	crowdedAt = 2
 	// A wake that is stalledAt late shows a stall of the loop. What it held up shows in the builder's next beats, which leave within stallShows.
@@ -34,7 +36,7 @@ const (
 )
 
 // relief has a builder that is short of time take on less. First it stops what it does for others' faults: it declines strangers,
-// stands in for nobody, and makes few patches. Then it halves its feeds, step by step, and only at the last does it stop exporting.
+// stands in for nobody, and makes few patches. Then it halves its feeds, step by step unless it is losing ground, and only at the last does it stop exporting.
 // The feeds keep their links and dial nobody, since the mesh carries their segments. The builder still gets everything from the others' exports.
 type relief struct {
 	cfg  core.Config
@@ -49,6 +51,7 @@ type relief struct {
 
 	slowdown time.Duration // how much longer than usual the median builder's beats take
 	unread   time.Duration // how long that builder's messages are waiting now
+	grown    time.Duration // how much longer that is than a tick ago
 	swamped  int           // ticks, since for want of cores it was far behind with its messages
 	stale    bool          // it is, if overdue beats count. They may never have been sent, so it sheds nothing for that.
 	unshedAt time.Duration // when it last shed nothing
@@ -80,13 +83,16 @@ func (r *relief) tick(overran bool) {
 	}
 	backlogged := r.watchQueues()
 	backlogged = r.watchDownlink() || backlogged
+	losing := r.losesGround()
 	r.crowded = starved || r.mesh.Folder().Slowdown() > crowdedAt || r.shed > 0 && r.wantsEveryExport() // what it has shed may hide the cause
-	if starved || backlogged {
+	if starved || backlogged || losing {
 		r.short, r.calm = r.short+1, 0
 	} else {
 		r.short, r.calm = 0, r.calm+1
 	}
 	switch felt := r.felt(); {
+	case losing && r.shed < r.lastStep()-1: // all the halvings at once
+		r.shed, r.short = r.lastStep()-1, 0
 	case r.short >= shortTicks || backlogged && r.shed > 0: // a queue that outlasts one step is no chance, and grows while it waits for the next
 		for ; r.felt() == felt && r.shed < r.lastStep(); r.short = 0 {
 			r.shed++
@@ -103,6 +109,33 @@ func (r *relief) tick(overran bool) {
 	}
 }
 
+// losesGround reports whether exports wait a tick to be read, and longer than they did a tick ago, while more keeps coming on links that all queue.
+// Feeds are two thirds of what comes in. To halve them step by step takes seconds, since the news of each step waits in the same queue.
+// In a cut or a stall nothing comes, or what does is prompt.
+func (r *relief) losesGround() bool {
+	tick, linked := r.cfg.Genesis.Tick(), r.mesh.Peers().Linked()
+	if r.unread < tick.Length() || r.grown < tick.Of(groundLost) || !r.hasFeedsToShed() || !r.othersHaveRoom() {
+		return false
+	}
+	queued := 0
+	for _, p := range linked {
+		if p.Heard() && !p.Quiet() && p.Unread() > tick.Of(longestWait) {
+			queued++
+		}
+	}
+	return 2*queued > len(linked)
+}
+
+// hasFeedsToShed reports whether feeds are most of what the builder is sent, or were until it began to shed.
+func (r *relief) hasFeedsToShed() bool {
+	return r.shed < r.lastStep() && r.load.mostFeeds() > peers.LeastFeeds && len(r.mesh.Peers().Linked()) > 2*r.mesh.Roster().Builders()
+}
+
+// othersHaveRoom reports whether half of the builders could take some of this one's feeds, as far as they have said.
+func (r *relief) othersHaveRoom() bool {
+	return 2*len(builders(r.mesh, func(p *peers.Peer) bool { return p.Heard() && p.Beat.Roomy })) >= r.mesh.Roster().Builders()
+}
+
 // noteWake is for each Wake, before it is handled. To the others a stall looks like a full line, for which each would hold back an export.
 func (r *relief) noteWake() {
 	if tick, now := r.cfg.Genesis.Tick(), r.mesh.Steady(); r.mesh.Ticks() > 0 && now-r.mesh.AlarmAt() > tick.Of(stalledAt) {
@@ -110,13 +143,18 @@ func (r *relief) noteWake() {
 	}
 }
 
+// noteUnread is for each tick, before its beats.
+func (r *relief) noteUnread() {
+	unread := r.median((*peers.Peer).Unread)
+	r.unread, r.grown = unread, unread-r.unread
+}
+
 // watchQueues is for each tick, and reports whether the builder is backlogged. The feeds that it has declined
 // are soon read in time again, so once it is swamped only the builders' beats can show that this has ended.
 func (r *relief) watchQueues() (backlogged bool) {
 	tick := r.cfg.Genesis.Tick()
-	wait, unread := r.median(func(p *peers.Peer) time.Duration { return p.In.Wait }), r.median((*peers.Peer).Unread)
+	wait, unread := r.median(func(p *peers.Peer) time.Duration { return p.In.Wait }), r.unread
 	r.slowdown, r.swamped, backlogged = min(wait, tick.Length()), max(0, r.swamped-1), r.backlogged()
-	r.unread = unread
 	farBehind := func(was bool, wait time.Duration) bool {
 		return r.shed > 0 && r.unstarved < 2*calmTicks && wait >= tick.Of(swampedAt) || was && wait >= tick.Length()
 	}
@@ -160,9 +198,10 @@ func (r *relief) oneOfFew() bool {
 	return 3*(1+len(builders(r.mesh, func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < r.mesh.Roster().Builders()
 }
 
-// wantsEveryExport reports whether the builder's queues are for its cores, and still short enough for exports to be read in time.
+// wantsEveryExport reports whether the builder's queues are for its cores, or it has feeds to give up before any export; and whether those are still read in time.
 func (r *relief) wantsEveryExport() bool {
-	return (r.crowded || r.mesh.Steady() < r.stalled) && r.swamped == 0 && !r.stale && r.unread < r.cfg.Genesis.Tick().Of(swampedAt)
+	canShed := r.unread > r.cfg.Genesis.Tick().Of(longestWait) && r.hasFeedsToShed() && r.othersHaveRoom()
+	return (r.crowded || r.mesh.Steady() < r.stalled || canShed) && r.swamped == 0 && !r.stale && r.unread < r.cfg.Genesis.Tick().Of(swampedAt)
 }
 
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
@@ -53,6 +54,32 @@ func TestExportsPauseForAFullLineAndNotForAStall(t *testing.T) {
 		}
 		if starved > 0 != stalls || starved > until+tick.Of(3) {
 			t.Errorf("with a stall: %v; a builder last said that it was starved at %v", stalls, starved)
+		}
+	}
+}
+
+// The last builder has nothing but the first one's exports to go by.
+func TestABuilderThatIsSilentIsStillSentEveryExport(t *testing.T) {
+	const relays, exporter, silent, ticks = 8, 8, 11, 4
+	n := fixture.NewChain(relays, 4, 0)
+	n.Genesis.Shards = 2
+	s, muted := stage.New(n), false
+	s.Intercept = func(from int, effect core.Effect) core.Effect {
+		if e, ok := effect.(core.Send); ok {
+			kind := e.Message.Kind()
+			if e.Peer == silent && (kind == wire.KindHave || from != exporter && kind != wire.KindBeat) || muted && from == silent && e.Peer == exporter {
+				return nil
+			}
+		}
+		return effect
+	}
+	feed := overlay.Peers(n.Genesis, exporter)[0]
+	s.Ticks(4)
+	for i := range 3 * ticks {
+		muted = i/ticks == 1
+		s.Submit(feed, s.Body(i))
+		if s.Ticks(1); i > 0 && !s.Covered(s.Body(i-1)) {
+			t.Errorf("item %d did not come in two ticks", i-1)
 		}
 	}
 }

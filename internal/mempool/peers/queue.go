@@ -57,11 +57,11 @@ func (p *Peer) Unread() time.Duration {
 
 // Pause is how much longer than a tick to leave between two proofs for a peer whose line is full. A proof is as large for
 // several ticks' items as for one's, so the items arrive sooner if they wait here for a later proof than if they join that queue.
-// If most links show a queue, it is this node's own, and to single out a peer would not help.
+// A peer that has fallen silent keeps the pace of its last beat. If most links show a queue, it is this node's own, and to single out a peer would not help.
 // So it is if most of a builder's links to builders do: its hundred feeds must not outvote a queue that all builders have.
 func (p *Peer) Pause() time.Duration {
 	tick := p.table.cadence
-	if !p.Heard() || !p.ahead().Full(tick) {
+	if p.Link == nil || p.Beat == nil || !p.ahead().Full(tick) {
 		return 0
 	}
 	if !p.standsOut(func(*Peer) bool { return true }) || !p.table.g.IsRelay(p.table.self) && !p.standsOut(func(q *Peer) bool { return !q.IsRelay() }) {
