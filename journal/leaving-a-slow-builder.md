@@ -69,7 +69,9 @@ What is left is from the seconds in which the feeds leave. **A wrong guess:** we
 
 All five break promise 3, each first with the same item of a busy relay, sent just before the attack began. [A review](reviews/review-of-exports-and-the-quiet-mesh.md) later traced such items to relays that rest from the mesh, and cured its own heats.
 
-## Not built: cumulative exports
+## Not built then: cumulative exports
+
+[They have been tried since.](a-robbed-builders-pairs.md#cumulative-exports)
 
 If each export took in the last one, builders would need no aggregate, and a proposer would fold 40 proofs. The aggregate costs 0.16 core of a builder's 2.2, where 4 are allowed, and an aligned builder folds it while no export needs the cores.
 Leaving it out altogether gained 0.04 tick in an earlier heat, which bounds the gain. With 1 s blocks a proposer would fold 40 inputs for 80, which is about 30 ms on 8 cores.

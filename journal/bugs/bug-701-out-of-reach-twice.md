@@ -15,3 +15,5 @@
 **Traced, and tried again,** in the simulator. A proposal has 16 inputs, and under load leaves about a fifth of its ripe segments out of reach.
 We gave the turns of every fold, the aggregate's too, first to peers with a segment that the last block owed. With seed 1, 8 items missed their two blocks in place of 18, and 4 overtook.
 With every input given to such segments, 93 missed and 11 overtook. Neither was kept: the builder folds too little in all, whatever the order.
+
+**Since** relays [keep their hop to another builder](../a-second-way.md) and cells are asked of two builders, the first seed no longer shows it, by chance. That seed is a regression, and the open file has another that does.

@@ -51,3 +51,5 @@ The first seed of the last row showed the bug at 9979ce14, and no longer at 1aff
 `scenarios/open/a-thinner-line-fills-at-a-heal.toml` has 20 Mbit/s down, with the same seed, mark and caps. At d11e7985 seeds 1 to 4 all show the bug there, with 2.2% to 5.3% of the pairs late. With 18 none does, which is not traced.
 
 **Tried, and failed:** a builder takes one more feed of a shard only every four ticks. That scenario breaks the same bound, simulated.
+
+**Since** cells are [asked of two builders](../a-second-way.md), `a-thinner-line-fills-at-a-heal` shows it on one seed of four. The open file has that seed, and its first is a regression.
