@@ -83,15 +83,15 @@ func (r *relief) tick(overran bool) {
 	}
 	backlogged := r.watchQueues()
 	backlogged = r.watchDownlink() || backlogged
-	losing := r.losesGround()
-	r.crowded = starved || r.mesh.Folder().Slowdown() > crowdedAt || r.shed > 0 && r.wantsEveryExport() // what it has shed may hide the cause
+	losing := r.shed < r.lastStep()-1 && r.losesGround()
+	r.crowded = starved || r.mesh.Folder().Slowdown() > crowdedAt || r.shed > 0 && r.waitsForCores() // what it has shed may hide the cause
 	if starved || backlogged || losing {
 		r.short, r.calm = r.short+1, 0
 	} else {
 		r.short, r.calm = 0, r.calm+1
 	}
 	switch felt := r.felt(); {
-	case losing && r.shed < r.lastStep()-1: // all the halvings at once
+	case losing: // all the halvings at once
 		r.shed, r.short = r.lastStep()-1, 0
 	case r.short >= shortTicks || backlogged && r.shed > 0: // a queue that outlasts one step is no chance, and grows while it waits for the next
 		for ; r.felt() == felt && r.shed < r.lastStep(); r.short = 0 {
@@ -198,10 +198,18 @@ func (r *relief) oneOfFew() bool {
 	return 3*(1+len(builders(r.mesh, func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Shedding }))) < r.mesh.Roster().Builders()
 }
 
-// wantsEveryExport reports whether the builder's queues are for its cores, or it has feeds to give up before any export; and whether those are still read in time.
+// wantsEveryExport reports whether the builder's queues are for its cores, or it has feeds to give up before any export.
 func (r *relief) wantsEveryExport() bool {
-	canShed := r.unread > r.cfg.Genesis.Tick().Of(longestWait) && r.hasFeedsToShed() && r.othersHaveRoom()
-	return (r.crowded || r.mesh.Steady() < r.stalled || canShed) && r.swamped == 0 && !r.stale && r.unread < r.cfg.Genesis.Tick().Of(swampedAt)
+	return r.waitsForCores() || r.readsInTime() && r.unread > r.cfg.Genesis.Tick().Of(longestWait) && r.hasFeedsToShed() && r.othersHaveRoom()
+}
+
+func (r *relief) waitsForCores() bool {
+	return (r.crowded || r.mesh.Steady() < r.stalled) && r.readsInTime()
+}
+
+// readsInTime reports whether the builder's queues are still short enough for an export to be read by its items' deadline.
+func (r *relief) readsInTime() bool {
+	return r.swamped == 0 && !r.stale && r.unread < r.cfg.Genesis.Tick().Of(swampedAt)
 }
 
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
