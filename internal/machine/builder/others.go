@@ -43,7 +43,7 @@ func (b *Builder) importers() []*peers.Peer {
 }
 
 func (b *Builder) ask() {
-	pace := backfill.Pace{Exports: b.exports(), Patient: b.relief.shed > 0}
+	pace := backfill.Pace{Exports: b.exports(), Patient: b.relief.shed > 0, Ample: b.relief.atEase()}
 	b.backfill.Ask(b.builders((*peers.Peer).Live), pace)
 	b.backfill.AskFar(b.builders(func(p *peers.Peer) bool { return p.Heard() && !p.Live() }), pace)
 }

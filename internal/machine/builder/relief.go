@@ -212,6 +212,11 @@ func (r *relief) readsInTime() bool {
 	return r.swamped == 0 && !r.stale && r.unread < r.cfg.Genesis.Tick().Of(swampedAt)
 }
 
+// atEase reports whether the builder has given nothing up, and reads what it is sent at once.
+func (r *relief) atEase() bool {
+	return r.shed == 0 && r.muted == 0 && r.unread <= r.cfg.Genesis.Tick().Of(longestWait)
+}
+
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
 func (r *relief) felt() int {
 	feeds, steps := r.load.mostFeeds(), min(r.shed, 1)

@@ -93,6 +93,8 @@ type Pace struct {
 	Exports bool
 	// Patient says that this one is short of time, and so may itself be why a cell is late.
 	Patient bool
+	// Ample says that it has the time and the line to be sent some cells twice.
+	Ample bool
 }
 
 // Ask asks some builders for the cells that are due: first the reliable ones, and of those the quickest.
@@ -129,7 +131,7 @@ func (b *Backfill) Ask(builders []*peers.Peer, pace Pace) {
 	for _, c := range candidates {
 		peer, m, want := c.peer, c.member, new(wire.Want)
 		room, reliable := peer.Room()-wire.MessageBytes, m.failures <= failures[(len(failures)-1)/2]
-		want.Rows = b.choose(m, b.dueFresh(m), ask{reserves: reliable, seconded: pace.Exports && !pace.Patient, until: b.now + c.wait + b.g.Tick().Of(freshPatience)}, &room)
+		want.Rows = b.choose(m, b.dueFresh(m), ask{reserves: reliable, seconded: pace.Exports && pace.Ample, until: b.now + c.wait + b.g.Tick().Of(freshPatience)}, &room)
 		if b.now >= m.oldAt && len(m.old) > 0 && !slices.ContainsFunc(m.asks, func(a ask) bool { return a.old }) {
 			want.Rows = append(want.Rows, b.choose(m, b.dueOld(m), ask{reserves: reliable, old: true, until: b.now + b.g.Tick().Of(oldPatience)}, &room)...)
 			m.oldAt = b.now + b.g.Tick().Length()/2

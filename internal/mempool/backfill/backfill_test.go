@@ -201,17 +201,17 @@ func TestACellIsAskedOfOneBuilderAndThenOfAll(t *testing.T) {
 }
 
 func TestBesideExportsAFreshCellIsAskedOfTwoBuildersUnlessTimeIsShort(t *testing.T) {
-	for patient, want := range map[bool]int{false: 2, true: 1} {
+	for ample, want := range map[bool]int{true: 2, false: 1} {
 		us := newBuilder(0)
 		for index := 1; index < builders; index++ {
 			us.Have(us.link(index), have(set.Name{Tick: fixture.Tick - 3}))
 		}
 		for range 3 { // which is before the first has failed
 			us.wake()
-			us.Ask(us.table.Linked(), backfill.Pace{Exports: true, Patient: patient})
+			us.Ask(us.table.Linked(), backfill.Pace{Exports: true, Ample: ample})
 		}
 		if asked := len(take[*wire.Want](us)); asked != want {
-			t.Errorf("short of time: %v; %d builders were asked, want %d", patient, asked, want)
+			t.Errorf("with time to spare: %v; %d builders were asked, want %d", ample, asked, want)
 		}
 	}
 }
