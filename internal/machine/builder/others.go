@@ -39,11 +39,11 @@ func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 func (b *Builder) importers() []*peers.Peer {
 	prompt := b.builders(func(p *peers.Peer) bool { return p.Live() && p.Unread() <= b.cfg.Genesis.Tick().Of(longestWait) })
 	stalled := 1+len(prompt) >= chain.Quorum(b.mesh.Roster().Builders()) || b.mesh.Steady() < b.relief.stalled
-	return b.builders(func(p *peers.Peer) bool { return p.Heard() || stalled && p.Beat != nil })
+	return b.builders(func(p *peers.Peer) bool { return p.Heard() || stalled && b.relief.mostlyFeeds() && p.Beat != nil })
 }
 
 func (b *Builder) ask() {
-	pace := backfill.Pace{Exports: b.exports(), Patient: b.relief.shed > 0, Ample: b.relief.atEase()}
+	pace := backfill.Pace{Exports: b.exports(), Patient: b.relief.shed > 0, Ample: b.relief.atEase() && b.relief.mostlyFeeds()}
 	b.backfill.Ask(b.builders((*peers.Peer).Live), pace)
 	b.backfill.AskFar(b.builders(func(p *peers.Peer) bool { return p.Heard() && !p.Live() }), pace)
 }

@@ -128,7 +128,12 @@ func (r *relief) losesGround() bool {
 
 // hasFeedsToShed reports whether feeds are most of what the builder is sent, or were until it began to shed.
 func (r *relief) hasFeedsToShed() bool {
-	return r.shed < r.lastStep() && r.load.mostFeeds() > peers.LeastFeeds && len(r.mesh.Peers().Linked()) > 2*r.mesh.Roster().Builders()
+	return r.shed < r.lastStep() && r.load.mostFeeds() > peers.LeastFeeds && r.mostlyFeeds()
+}
+
+// mostlyFeeds reports whether most of the builder's links are to feeds. Otherwise exports are most of its bytes, and any more of those could fill a thin line.
+func (r *relief) mostlyFeeds() bool {
+	return len(r.mesh.Peers().Linked()) > 2*r.mesh.Roster().Builders()
 }
 
 // othersHaveRoom reports whether half of the builders could take some of this one's feeds, as far as they have said.

@@ -60,7 +60,7 @@ func TestExportsPauseForAFullLineAndNotForAStall(t *testing.T) {
 
 // The last builder has nothing but the first one's exports to go by.
 func TestABuilderThatIsSilentIsStillSentEveryExport(t *testing.T) {
-	const relays, exporter, silent, ticks = 8, 8, 11, 4
+	const relays, exporter, silent, ticks = 24, 24, 27, 4
 	n := fixture.NewChain(relays, 4, 0)
 	n.Genesis.Shards = 2
 	s, muted := stage.New(n), false
