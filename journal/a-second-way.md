@@ -37,7 +37,7 @@ Each saving was made for a healthy network, and together they left some relays w
 | all of it | 11,795 | 1,713 | 85 | 5.00 |
 | all but the resting relay's two peers | 13,091 | 2,648 | 406 | 4.51 |
 
-So pairs over 4 ticks are a twelfth of what they were, and the worst pair is within chance of where it was. **The aim is missed.**
+These heats came before the limits on asking twice that are below. Pairs over 4 ticks are a twelfth of what they were, and the worst pair is within chance of where it was. **The aim is missed.**
 A healthy heat at half size has the same p99 and mean bytes as before. The worst relay takes in 1.62 MB/s for 1.56.
 
 ## Tried, and not kept
@@ -46,7 +46,8 @@ A healthy heat at half size has the same p99 and mean bytes as before. The worst
 | --- | --- |
 | Any builder rescues from 1.8 ticks, and not 2.5. | Fewer pairs over 3 ticks (1,095 for 1,635), as many over 4, and exports 9% larger. |
 | [An export's root leaves out what another export has brought meanwhile,](results/spare-room-freed.patch) and what had no room waits. | Exports 17% smaller, and the same tail: 851 over 3 ticks, and a worst of 4.78. |
-| Asking as soon as a cell is announced, and not at the next wake. It is in both tables, and its own gain was not measured. | With it `a-gateway-returns-among-hostile-builders` has 1.4% `unconfirmed`, for a bound of 1%. Other sets of these changes give 0 to 0.9%. In the trace, three honest builders wrote a gateway's segment 0.8 s after they had covered it, and we did not find why. So that scenario passes by its timing. |
+| Asking as soon as a cell is announced, and not at the next wake. It is in both tables, and its own gain was not measured. | With it `a-gateway-returns-among-hostile-builders` has 1.4% `unconfirmed`, for a bound of 1%. Other sets of these changes give 0 to 0.9%. In the trace the gateway's segment was excess, so builders probed each other for 0.9 s before they vouched, and the relay had left its clients only the usual time. So that scenario passes by its timing. |
+| Asking two builders, and exports for a silent one, in a network of any shape. | Over 12 seeds of `builders-on-thin-uplinks`, 135 pairs were late and 20 never covered, for 94 and 23 before. With both only at builders that have more feeds than builders, as now, 41 and 4. |
 
 A standing second builder for every relay needs 200 links at a builder, of 128. To export each segment twice would double a healthy export. Neither was built.
 

@@ -52,4 +52,4 @@ The first seed of the last row showed the bug at 9979ce14, and no longer at 1aff
 
 **Tried, and failed:** a builder takes one more feed of a shard only every four ticks. That scenario breaks the same bound, simulated.
 
-**Since** cells are [asked of two builders](../a-second-way.md), `a-thinner-line-fills-at-a-heal` shows it on one seed of four. The open file has that seed, and its first is a regression.
+**Since** a builder [gives up its feeds sooner](../a-robbed-builders-pairs.md), `a-thinner-line-fills-at-a-heal` shows it on one seed of nine. The open file has that seed, and its first is a regression.
