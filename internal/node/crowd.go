@@ -46,10 +46,10 @@ func drawTurn(g *genesis.Genesis, crowding float64) time.Duration {
 }
 
 // awaitTurn returns how long it has waited. The chain waits for a builder, so that takes no turn.
-// Nor does a relay with an empty folder, which may need all of its time to get its own segments back.
+// Nor does a relay with an empty folder, which may need all of its time to get its own segments back. Nor does a gateway, which has 3 s.
 func (n *node) awaitTurn(ctx context.Context, clients net.Listener) time.Duration {
 	turn := n.opts.turn
-	if n.opts.turn = 0; turn == 0 || !n.opts.Genesis.IsRelay(n.self) || !store.Claimed(n.opts.FS, n.opts.Dir) {
+	if n.opts.turn = 0; turn == 0 || !n.opts.Genesis.IsRelay(n.self) || !store.Claimed(n.opts.FS, n.opts.Dir) || store.Busy(n.opts.FS, n.opts.Dir) {
 		return 0
 	}
 	n.log.Info("its machine is crowded, so it waits for its turn to start", "wait", turn.Round(time.Millisecond))

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 )
 
@@ -33,6 +34,19 @@ func TestTurnsAreSpreadOverTheTimeThatAReturnCanSpare(t *testing.T) {
 	if last := slices.Max(draw(500*time.Millisecond, 0.05)); last > 0 {
 		t.Errorf("on a quiet machine, a relay waits %v", last)
 	}
+}
+
+func TestAGatewayWaitsForNoTurn(t *testing.T) {
+	w, disk := newNetwork(t), vfs.NewMem()
+	w.start(1, vfs.NewMem())
+	w.start(theBuilder, vfs.NewMem())
+	var dir string
+	relay, stop := w.start(0, disk, func(o *Options) { dir = o.Dir })
+	w.eventually("its first life", relay.Ready)
+	stop()
+	fixture.Must(disk.Create(disk.PathJoin(dir, "000000000001-ended.stories"), vfs.WriteCategoryUnspecified)).Close()
+	relay, _ = w.start(0, disk, func(o *Options) { o.turn = time.Hour })
+	w.eventually("its return", relay.Ready)
 }
 
 func TestOnlyARelayThatComesBackWaitsForItsTurnAndItAnswersMeanwhile(t *testing.T) {

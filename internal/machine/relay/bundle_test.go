@@ -157,6 +157,21 @@ func TestALoggedBundleOutlivesACrash(t *testing.T) {
 	}
 }
 
+func TestAGatewaysLogHasNoMoreThanARestartSendsInATick(t *testing.T) {
+	n := fixture.NewNetwork(3, "rated")
+	n.Genesis.SegmentItems = n.Genesis.AmpleCeiling()
+	s := stage.New(n)
+	for tick := range 12 {
+		first, second := bundleOf(s, bodiesFrom(s, 1200*tick, 600)...), bundleOf(s, bodiesFrom(s, 1200*tick+600, 600)...)
+		first.Ack, second.Ack = core.AckLogged, core.AckLogged
+		answers := sendAtOnce(t, s, first, second)
+		if records := len(s.Nodes[0].Disk.Items); records > 2 || answers[0].Refusal != nil || answers[1].Refusal != nil {
+			t.Fatalf("in tick %d the log has %d bundles, after the refusals %v and %v", tick, records, answers[0].Refusal, answers[1].Refusal)
+		}
+		s.Ticks(1)
+	}
+}
+
 // quietRelay is one whose own lease has no room for the bundle.
 func quietRelay(rewrite func(wire.Loan) wire.Loan) (*stage.Stage, core.Submitted) {
 	n := fixture.NewNetwork(40, "free")

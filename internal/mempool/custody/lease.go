@@ -20,7 +20,7 @@ type lease struct {
 	busy       func() bool
 	earlier    set.Tick // how far the lease of earlier lives went
 	failed     bool     // the last checkpoint has
-	savedFolds uint64   // the outbox's SparedFolds when the last one began
+	savedFolds uint64   // the outbox's HurriedFolds when the last one began
 }
 
 // MaySpare reports whether the relay may leave a new item out of its log.
@@ -35,15 +35,15 @@ func (c *Custody) nextLease() set.Tick {
 	return c.saved.SparesUntil
 }
 
-// owesFold reports whether clients wait for a checkpoint of the last fold.
-func (c *Custody) owesFold() bool { return c.savedFolds != c.outbox.SparedFolds() }
+// owesFold reports whether the last fold needs a checkpoint at once.
+func (c *Custody) owesFold() bool { return c.savedFolds != c.outbox.HurriedFolds() }
 
 // hurried reports whether a checkpoint is due, however recent the last is.
 func (c *Custody) hurried() bool {
 	return c.owesFold() || !c.failed && (c.outbox.OwesSpent() || c.busy() && !c.MaySpare())
 }
 
-// EndStep begins a checkpoint that clients wait for, as soon as the last has ended.
+// EndStep begins such a checkpoint as soon as the last has ended.
 func (c *Custody) EndStep() {
 	if c.owesFold() && c.proving == nil {
 		c.Checkpoint()

@@ -16,11 +16,12 @@ type writes struct {
 	relogged map[uint64]uint64    // by the Seq of a late item's new record, until that is synced: the Seq of its old one
 	spared   map[uint64][]item.ID // by Seq, likewise
 	closed   []run                // the spared parts of segments, until a checkpoint has those
-	folds    uint64               // that have had any
+	folds    uint64               // see HurriedFolds
 }
 
-// SparedFolds counts the folds that have had spared items. A checkpoint should follow each at once.
-func (o *Outbox) SparedFolds() uint64 { return o.writes.folds }
+// HurriedFolds counts the folds that a checkpoint should follow at once. They have had spared items, whose clients wait for it.
+// Or they have had so many from the log that a restart could send no more in a tick, and would take a tick for each that the log still had.
+func (o *Outbox) HurriedFolds() uint64 { return o.writes.folds }
 
 // LogSpared implements ingress.Outbox. A run's record has the Seq of its first spared item. All of a run is folded together, so no checkpoint comes between them.
 func (o *Outbox) LogSpared(through uint64) {

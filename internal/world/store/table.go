@@ -43,6 +43,12 @@ type bucket struct{ print, offset uint32 }
 
 func tableName(number uint64) string { return fmt.Sprintf("%012d%s", number, tableSuffix) }
 
+// Busy reports whether a relay's folder has a table, which it has only if the relay has lately taken over 80 items a second.
+func Busy(disk vfs.FS, path string) bool {
+	names, _ := folder{disk, path}.list(tableSuffix) // OpenLog reports any error
+	return len(names) > 0
+}
+
 func (t *table) name() string { return tableName(t.number) }
 
 func (t *table) hash(id item.ID) (bucket int, print uint16) {
