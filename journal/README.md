@@ -45,6 +45,8 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [an-overloaded-gateway](an-overloaded-gateway.md) | Why did a relay that was offered too much accept nothing? |
 | [sparing-the-log](sparing-the-log.md) | Must a gateway write 128 KB for each item? |
 | [ended-stories](ended-stories.md) | Where does a busy relay keep the stories of the last 11 minutes? |
+| [a-gateways-stalls](a-gateways-stalls.md) | Why did a gateway stall, and take 3 s to restart? |
+| [stripes](stripes.md) | Must a gateway's builder send each body 39 times? |
 | [gateways](gateways.md), [the-ceiling](the-ceiling.md) | How much can one relay take, and what does that cost against floods? |
 | [large-on-real-machines](large-on-real-machines.md), [sifts](sifts.md) | What breaks at 100,000 items a second, and when a gateway restarts? |
 | [damage](damage.md) | How does a relay know what its disk has lost, and what does it tell clients? |

@@ -28,5 +28,8 @@ So it repeats a quarter of its former load, from its oldest saved segment. All t
 **What it costs.** Each tick has one more fold, of two inputs, and about six syncs. A spared item's `Server-Timing` and the report's `sync_ms` are those of the checkpoint, so up to a tick and a fold later than before.
 Its six ticks count from then, though it left as early as ever. At a tick of over 1.25 s nothing is spared.
 
+**The audit** had held every sync to the bound on `logged`, which no sparing relay can keep. That bound is for the answer `logged`, which only a client that asks for it hears. Syncs for `replicated`, at a relay that is sent 64 such submissions a tick,
+now have a row of their own, with 1.5 ticks more. All other syncs keep the old bound. In the simulator, `gateway.toml` has 759 ms at p99 in the new row, for the fast target's 850.
+
 **Tests.** `spare_test.go` in `machine/relay` looks at the disk at every answer, and the one in `node` cuts the power of the real log there. `a-gateway-with-no-log-loses-its-power.toml` is simulated.
 `experiments/gateway/power` has the steps for real machines.

@@ -1,0 +1,40 @@
+# A gateway's stalls, and its restart
+
+**The problem.** At 25,000 items a second in bundles, [a long run](long-runs-on-quiet-machines.md) stalled twice, and its restart took 3,001 ms. All figures here are from real processes under `experiments/gateway/endure`.
+
+## The stall
+
+The question needed quiet machines of 8 cores: does a short stall feed on itself, by the loop's looking for endings again?
+
+**Only in part.** After a pause of 1.5 s the old gateway recovered within seconds, twice. It stalled later, for 40 s, exactly while its host stole 21 to 42% of the machine.
+In that stall the loop's own lookups did rise from 0.05 of a core to 0.26, since the 16,384 remembered ones had turned over. So the guess named a burden, and not the cause.
+
+| change | by itself, in cores of 2.0 |
+| --- | --- |
+| A lookup lasts as long as its request, in place of a cache | The loop can't be left to do it again while the request waits. Calm: 0.25 to 0.21. |
+| An item is looked for only in the notices that its own expiry allows, and not its bundle's soonest | 0.68 to 0.39 |
+
+The new gateway then ran for 14 minutes on a quiet machine, and refused nothing in the first 13. It took 1.6 cores and 408 MB.
+In the last minute it and a second gateway on that machine each left about 4 s of requests late or unanswered. A third run's client had been thrashing beside them. We did not trace it.
+
+**Heavy theft still stalls it.** `STEAL=60` stops the gateway for 60 ms of each 100, for 30 s. In three alternating runs of each version, both confirmed next to nothing in that time.
+The old one mostly answered `timeout` (588,000 to 637,500 items), and the new one more often `unconfirmed` (146,000 to 336,500 timeouts). It should refuse a part early, and confirm the rest. That is not built.
+
+## The restart
+
+1.4 s of it went on sending the log again, at one segment a tick. Checkpoints were six ticks apart, however many items that left. Now one follows each fold of over 1,024 logged items.
+
+| ready after a kill, in ms | |
+| --- | --- |
+| before | 3,132; 3,038; 2,304 |
+| now | 1,880; 1,436; 1,450 |
+| now, after 14 minutes | 2,242 |
+
+It costs a fold of two inputs in each tick, and 1.25 to 1.6 KB written for an item, where that was 1.2 to 1.3.
+A relay that comes back to a crowded machine [waits for a turn](a-gentle-return.md), which took a gateway up to 3.6 s. One that has tables of endings now takes none.
+
+## Single items
+
+- **910 a second at `rated`** refused nothing in 400 s on one machine, nor in the first 13 minutes on another. The 1% of the earlier run did not come again, and its cause is unknown.
+- **4,000 a second at `free` collapsed twice, in the client.** The machine spent 90% of its time in the kernel, with 400,000 interrupts a second. The forger read each fresh page before it wrote there, so the kernel mapped the page twice and interrupted every core.
+  In runs of 24 s that forger collapsed three times of three. One that only writes did once, while its host was short of cores, and otherwise refused nothing. There has been no long run since, and the 54 lost connections remain untraced.
