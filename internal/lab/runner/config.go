@@ -66,8 +66,8 @@ func (c *Config) place() (*place.Layout, error) {
 		return nil, errors.New("a process can't cut its machine's power: run the scenario with --simulate, " +
 			"or on several --hosts with --outside power-loss, and cut it yourself")
 	}
-	if c.Plan.Network.SlowStart && !c.Outside.Has(labnode.RoundTrips) {
-		return nil, errors.New("TCP does not feel the round trips that the lab adds: run a scenario with slow_start with --simulate, or with --outside round-trip")
+	if (c.Plan.Network.SlowStart || c.Plan.Network.LossPercent > 0) && !c.Outside.Has(labnode.RoundTrips) {
+		return nil, errors.New("TCP does not feel the round trips that the lab adds: run a scenario with slow_start or loss_percent with --simulate, or with --outside round-trip")
 	}
 	layout, err := place.New(c.Plan, hosts, c.outsideOutages())
 	if err != nil {
@@ -124,6 +124,9 @@ func (c *Config) describeOutside(layout *place.Layout) []string {
 	var lines []string
 	if c.Outside.Has(labnode.RoundTrips) && c.Plan.Network.RoundTrip != nil {
 		lines = append(lines, fmt.Sprintf("applied from outside: round trips of %v", c.Plan.Network.RoundTrip))
+	}
+	if loss := c.Plan.Network.LossPercent; loss > 0 {
+		lines = append(lines, fmt.Sprintf("applied from outside: a loss of %v%% of packets, each way", loss))
 	}
 	for _, o := range c.outsideOutages() {
 		until := "for good"

@@ -127,6 +127,7 @@ func (c *checker) checkNetwork(n Network) {
 	within(c, "network.most_cores", n.MostCores, 0, maxCores)
 	within(c, "network.pool_items", n.PoolItems, 0, maxSends)
 	within(c, "network.keep_batches", n.KeepBatches, 0, maxSends)
+	within(c, "network.loss_percent", n.LossPercent, 0, 20)
 	if n.RoundTrip != nil {
 		c.checkRange("network.round_trip", n.RoundTrip, 0, time.Minute)
 	}

@@ -110,6 +110,7 @@ const (
 	streamTheft
 	streamResend
 	streamBundles
+	streamLoss
 	streamBundleAcks
 	streamFollowed
 )

@@ -50,10 +50,12 @@ type Network struct {
 	RoundTrip      []Duration `toml:"round_trip"`     // empty, or least and most
 	// SlowStart has the simulator model TCP's congestion window. It is off since the lab's real processes have their
 	// distance added above TCP, and the two must agree. Turn it on to predict a wide-area network. See journal/slow-start.md.
-	SlowStart   bool  `toml:"slow_start"`
-	PoolItems   int   `toml:"pool_items"`   // zero: the nodes' default
-	KeepBatches int   `toml:"keep_batches"` // zero: builders keep them all
-	ProofKiB    []int `toml:"proof_kib"`    // least and most; empty: the profile's size
+	SlowStart bool `toml:"slow_start"`
+	// LossPercent of the links' packets are lost, each way, in the simulator. On processes the loss must be real.
+	LossPercent float64 `toml:"loss_percent"`
+	PoolItems   int     `toml:"pool_items"`   // zero: the nodes' default
+	KeepBatches int     `toml:"keep_batches"` // zero: builders keep them all
+	ProofKiB    []int   `toml:"proof_kib"`    // least and most; empty: the profile's size
 	// ProverSocket gives each node's prover a process of its own. The simulator has none.
 	ProverSocket      bool     `toml:"prover_socket"`
 	ProverKilledEvery Duration `toml:"prover_killed_every"` // on average; zero: never

@@ -236,7 +236,7 @@ func (s *socket) transmit(bytes int, arrive func()) {
 		c.fillerEvery = p2p.FillerEvery(c.roundTrip)
 		leaves = c.leaves(leaves, bytes)
 	}
-	lands := from.plan.Arrival(from.node, to.node, leaves)
+	lands := from.plan.Arrival(from.node, to.node, leaves+from.plan.Resending(from.node, to.node, leaves, bytes))
 	if s.lastLands = max(s.lastLands, lands, from.now+from.actor.engine.lookahead); s.lastLands != scenario.Never {
 		from.countOut(to, bytes)
 		from.post(to.actor, s.lastLands-from.now, arrive)
