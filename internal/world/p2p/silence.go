@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/dial"
+	"github.com/tidewater-chain/tidewater/internal/tcp"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -17,14 +18,14 @@ const deadAfter, leastSilence = set.Ticks(6), 3 * time.Second
 
 // watchSilence has the kernel end a call on which nothing is acknowledged. If this end may have nothing to send meanwhile, it is to probe.
 func (h *Host) watchSilence(c *conn, probe bool) {
-	tcp, ok := c.socket.raw.(*net.TCPConn)
-	if !ok {
+	bare := tcp.Bare(c.socket.raw)
+	if bare == nil {
 		return
 	}
 	silence := max(leastSilence, h.cfg.Genesis.Tick().Of(deadAfter))
-	err := dial.EndAfterSilence(tcp, silence)
+	err := dial.EndAfterSilence(bare, silence)
 	if err == nil && probe {
-		err = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: silence / 3, Interval: silence / 3, Count: 2})
+		err = bare.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: silence / 3, Interval: silence / 3, Count: 2})
 	}
 	if err != nil {
 		h.cfg.Log.Debug("a dead call may be found late", "err", err)
