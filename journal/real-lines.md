@@ -57,7 +57,40 @@ So a thin line gets plain BBR. The second sign is for a policer, which drops pac
 
 ## On real machines
 
-REAL
+These are [real-lines.toml](../scenarios/real-lines.toml): 80 relays in 2 shards, 7 builders, 1,500 items a second for 30 s, and 1 s blocks. The sites lie in a row, with round trips of 20, 80, 140, 170 and then 200 ms, and three machines at each.
+Each machine drops a share of what it sends to any other. Wallets are on their relays' machines, and lose nothing. The machines differ in speed, have time stolen, and spend about a core of four on their tunnel. Each row is one run, with nothing apart in its p99.
+
+| | loss, % | six ticks | p50, p99, worst | `unconfirmed` | `final`: p50, p99, s |
+| --- | --- | --- | --- | --- | --- |
+| `cubic`, with fillers | 0 | kept | 0.97, 1.80, 3.06 | 0 | 2.2, 2.9 |
+| | 0.1 | kept | 1.32, 2.67, 4.16 | 0 | 2.5, 3.6 |
+| | 1 | **broken** | 2.44, 5.28, over 9.7 | 4.5% | 7.5, 10.8 |
+| `bbr` | 0 | kept | 1.00, 1.81, 2.88 | 0 | 1.9, 2.6 |
+| | 0.1 | kept | 1.09, 2.01, 2.98 | 0 | 2.0, 2.7 |
+| | 1 | kept | 1.35, 2.64, 4.11 | 0 | 2.3, 3.4 |
+| | 2 | kept | 1.49, 2.92, 4.22 | 0.004% | 2.6, 3.7 |
+| | 5 | kept | 1.66, 3.19, 4.51 | 0.005% | 3.2, 4.6 |
+| links over KCP, and services over `bbr` | 1 | kept | 0.94, 1.74, 2.55 | 0 | 1.9, 2.6 |
+
+The loss was changed as the load began, so four of these runs had warmed up under the loss of the run before: `bbr` at 0, 2 and 5%, and `cubic` at 0.1%.
+Under `cubic` at 1%, relays hung up on 5,172 links, and four builders were shedding work at the end. At 2% under `bbr` one builder took its line for full, and stopped its exports. We did not find out why.
+
+We began with 120 relays, 10 builders and 2,500 items a second, which kept the machines 80% busy. At 1% loss `cubic` had a p99 of 8.48 and 40% `unconfirmed`. `bbr` had 3.12, but **that run was void,** with 36 late pairs on machines that were short.
+
+## Whole nodes with fresh starts
+
+**Fresh starts came after those runs, and have not run on many machines.** These are real processes and real TCP on four cores of one busy machine: `lines play` with `small.toml`, but 1 s blocks and 30 s of load. That is 24 relays and 4 builders, with the free prover.
+
+| | loss, % | six ticks | p50 | p99 | worst | `unconfirmed` | links that relays hung up |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bbr`, alternately with the next | 1 | kept | 1.07; 1.05; 1.01 | 2.20; 2.17; 2.10 | 3.10; 2.92; 2.90 | 0 | |
+| **with fresh starts** | 1 | kept | 0.95; 0.95; 0.96 | 2.04; 1.94; 2.07 | 3.17; 2.71; **3.53** | 0 | 95 |
+| and a third of the relays and a builder killed for 8 s | 1 | kept | 1.01 | 2.15 | 3.48 | 0 | |
+| | 5 | kept | 1.23 | 2.69 | 3.98 | 0 | 123 |
+| | 10 | **2 pairs late** | 1.77 | 3.51 | 6.52 | 0.8% | 199 |
+| | 15 | **287 late** | 2.47 | 5.55 | 10.50 | 9.4% | 440 |
+
+So fresh starts gain about a tenth of a tick, and no run of 30 s shows a gain in the worst pair. Relays hung up 97 links in a run with no loss, so links begin to flap at about 5%. That count includes the network's start and its end.
 
 ## In the simulator
 
@@ -68,21 +101,33 @@ REAL
 | `real-lines` | 1.49, 1.85 | 2.23, 3.03 | 2.46, 3.63 | 2.98, 4.31 | 3.43, 4.78 | 4.74, broken |
 | 1,000 relays in one mesh, 5,000 items/s, 16 s | 2.21, 2.80 | 2.81, 4.00 | | | | |
 | 1,000 in 4 shards, a third killed for 12 s | 2.57, 3.80 | 3.19, 4.56 | | | | |
-BIG
+| `sharded`, full size, 14 s | 2.70, 3.14 | 3.53, 5.22 | | | | |
+| the same, `--target fast --machines 160 --cores 8` | | 3.47, 5.43 | | | | |
+
+**So at full size 1% leaves little margin.** Six ticks held, but 0.7% of the requests for `replicated` ended `unconfirmed` in `sharded`, and 0.2% in the run with faults. Both fail the bound of 0.1%.
 
 **Does a lost packet pass for a full line?** Sometimes. A beat that waits over 150 ms makes its sender [pause](full-lines.md) for a tick, and on a far link one lost packet does that. We tried two cures, and kept neither:
 
-| p99 and worst, ticks | `real-lines`, 1% | 5% | 240 relays and 40 builders, 1% |
-| --- | --- | --- | --- |
-| **as it is** | 2.23, 3.03 | 2.98, 4.31 | 2.26, 3.63 |
-| [allow a round trip and a quarter](results/real-lines-long-wait.patch) | 2.21, 3.24 | 2.89, 4.06 | 2.24, 3.62 |
-| pause only for a wait of a whole tick | 2.19, 3.14 | 2.64, 4.00 | 2.17, 2.92 |
+| p99 and worst, ticks | `real-lines`, 1% | 5% | 240 relays and 40 builders, 1% | `sharded`, 1% |
+| --- | --- | --- | --- | --- |
+| **as it is** | 2.23, 3.03 | 2.98, 4.31 | 2.26, 3.63 | 3.53, 5.22 |
+| [allow a round trip and a quarter](results/real-lines-long-wait.patch) | 2.21, 3.24 | 2.89, 4.06 | 2.24, 3.62 | 3.47, 4.86 |
+| pause only for a wait of a whole tick | 2.19, 3.14 | 2.64, 4.00 | 2.17, 2.92 | 3.42, 4.69 |
 
-The first gains nothing that one seed can show. The second gains under a tenth of a tick at 1%, and a full line would get its relief a second later.
+Each is one seed. Neither gains over 0.11 tick of the p99 at 1%, though both trim the worst pair at full size. Both would delay the relief of a line that is full, and we have not played them on thin lines.
 
 ## Priority over the chain's bytes
 
-PRIORITY
+We measured first, and built nothing. Consensus, pieces and fetches each have connections of their own, so no loss of theirs holds up a link. Pieces already wait while an export leaves. On a link, notices and catching up wait for all else, but one that has begun is not overtaken.
+
+| at 1% loss; p99, ticks | with the chain's bytes | without |
+| --- | --- | --- |
+| simulated, 40 builders, a notice of 95 KB each second; without means that [it holds up nothing](results/real-lines-notices-apart.patch) | 2.26; `replicated` 1,111 ms | 2.29; 1,131 ms |
+| `lines play`, 12 relays on home lines, pieces of about 1.2 MB each 10 s; without means no chain | 3.32; `replicated` 1,522 ms | 3.30; 1,466 ms |
+| the same, but the 4 builders have home lines, as have 8 of the relays | **3.86,** and 4.13 around blocks | 3.17 |
+
+Each is one run, and the last two shared a busy machine. So a second connection for notices would buy nothing. The chain's bytes do cost time where a builder's pieces fill its uplink, which there took over a second for each block.
+That line is a fortieth of what a builder is taken to have. The cure would be to pace a deal by `--uplink-mbit`, at a cost to `final`.
 
 ## Why not forward error correction
 
