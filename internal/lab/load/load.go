@@ -59,6 +59,18 @@ type Generator struct {
 // pages took three quarters of the generator's CPU, and more the further it fell behind.
 var spaces sync.Pool
 
+// Prepare derives the senders' keys, as their wallets did long ago. Under load that would be most of this process's garbage,
+// and on a robbed machine each collection stalls all its clients. See journal/second-tries.md.
+func (g *Generator) Prepare() {
+	for u := range g.Plan.Uploads() {
+		if g.makes(u) {
+			g.Items.Prepare(u)
+		}
+	}
+}
+
+func (g *Generator) makes(u scenario.Upload) bool { return g.Makes == nil || g.Makes(u) }
+
 // Send makes the generator's share of the plan's uploads, and returns when each
 // has its answer in the record.
 func (g *Generator) Send(ctx context.Context) {
@@ -81,7 +93,7 @@ func (g *Generator) send(ctx context.Context, bundles bool) {
 		headStart = g.Plan.HeadStart(true)
 	}
 	for u := range g.Plan.Uploads() {
-		if len(u) > 1 != bundles || g.Makes != nil && !g.Makes(u) {
+		if len(u) > 1 != bundles || !g.makes(u) {
 			continue
 		}
 		if !g.Clock.SleepUntil(ctx, u[0].At-headStart) {

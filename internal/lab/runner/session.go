@@ -59,6 +59,9 @@ func (m *machine) newSession(start item.Time) *session {
 		Plan: m.Plan, Items: m.items, Prover: m.prover, Relays: m.clientsHere(), Client: m.client, Wallet: m.wallet, Clock: s.clock, Recorder: s.recorder,
 		Makes: func(u scenario.Upload) bool { return m.layout.ClientOf(u) == m.Index },
 	}
+	if !m.Resume && !slices.ContainsFunc(m.here.Nodes, m.Plan.IsBuilder) { // which derives every key below
+		s.clients.Prepare()
+	}
 	if slices.ContainsFunc(m.here.Nodes, m.Plan.IsBuilder) {
 		s.builders = &observe.Builders{
 			Network: m.genesis.Network(), Tick: m.genesis.Tick(), Relays: m.Plan.Network.Relays, Verifier: m.prover,

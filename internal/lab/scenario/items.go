@@ -87,6 +87,13 @@ func (it *Items) Upload(u Upload, start item.Time, prover proof.System) (bodies 
 	return bodies, it.spoil(u[0], parts[0].Proof), nil
 }
 
+// Prepare derives the keys that an upload needs.
+func (it *Items) Prepare(u Upload) {
+	for _, s := range u {
+		it.sender(s.Sender)
+	}
+}
+
 // QuickUpload returns the same bytes as Upload, without the signing and folding, which cost a client about 2 ms for each item.
 func (it *Items) QuickUpload(u Upload, start item.Time, prover *proof.StandIn) (bodies []item.Body, _ proof.Proof) {
 	var ids []item.ID
