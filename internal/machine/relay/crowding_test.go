@@ -80,11 +80,14 @@ type meshWork struct {
 func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
 	const relays, ticks, step = 12, 8, 5 * time.Millisecond // a free fold's price counts as two steps
 	for name, c := range map[string]struct {
-		foldSteps  int
-		busy, idle meshWork
+		foldSteps    int
+		strays       bool // by its builder's word
+		busy, idle   meshWork
+		inputsIfLate int
 	}{
-		"crowded": {5, meshWork{2, 1, 0.5, 1, 1, 0}, meshWork{2, 0.5, 0.5, 0.5, 0.5, 0}},
-		"starved": {25, meshWork{1, 1, 0.25, 0.25, 1, 2}, meshWork{1, 0.25, 0.25, 0.25, 0.25, 0}},
+		"crowded, among strays":      {5, true, meshWork{2, 1, 0.5, 1, 1, 0}, meshWork{2, 0.5, 0.5, 0.5, 0.5, 0}, 2},
+		"crowded, while all is calm": {5, false, meshWork{1, 1, 0.25, 0.25, 1, 2}, meshWork{1, 0.25, 0.25, 0.25, 0.25, 0}, 2},
+		"starved":                    {25, false, meshWork{1, 1, 0.25, 0.25, 1, 2}, meshWork{1, 0.25, 0.25, 0.25, 0.25, 0}, 1},
 	} {
 		n := fixture.NewChain(relays, 2, 0)
 		n.Genesis.Shards, n.Genesis.FanIn = 2, 4
@@ -98,6 +101,10 @@ func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
 				return nil
 			}
 			send, ok := e.(core.Send)
+			if beat, ok := send.Message.(*wire.Beat); ok && c.strays && send.Peer == 0 && beat.Report != nil {
+				beat.Report = new(*beat.Report)
+				beat.Report.Strays = true
+			}
 			if ok && from == 0 && send.Message.Kind() == wire.KindProof {
 				proofs[send.Peer]++
 			}
@@ -160,7 +167,7 @@ func TestARelayGivesUpTheMeshAsItsFoldsSlowUnlessTheMeshIsNeeded(t *testing.T) {
 			t.Errorf("%s, with no items of its own: %+v, want %+v", name, w, c.idle)
 		}
 		detoured = map[int][]core.Received{} // as when its builder censors it, and the mesh brings each segment to others before it is overdue
-		if w := settled(0); w.toRelays < 1 {
+		if w := settled(0); w.toRelays < 1 || w.inputs < c.inputsIfLate {
 			t.Errorf("%s, while its own vouchers came late: %+v", name, w)
 		}
 		withheld = true
