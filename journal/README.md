@@ -159,6 +159,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [prompt-refusal](prompt-refusal.md) | How can a starved relay answer in time, and refuse at once what it can't deliver? |
 | [folds-on-robbed-machines](folds-on-robbed-machines.md) | How can a relay's items make their builder's export when the host steals its cores? |
 | [robbed-relays](robbed-relays.md) | How can a relay know that its host steals its cores before a load shows it? |
+| [second-tries](second-tries.md) | Why did a second try out of a robbed machine take seconds, and do its relays refuse too much? |
 | [quiet-mesh](quiet-mesh.md) | Can relays send each other fewer proofs while all is well, and still keep every bound under attack? |
 | [a-block-once](a-block-once.md) | How can a block and its votes reach each builder once, and not 40 times? |
 | [a-cheap-block](a-cheap-block.md) | How can a builder vet and apply a block without taking the cores that its folds need, or fetching what it nearly has? |
