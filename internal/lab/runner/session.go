@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -88,6 +89,7 @@ func (s *session) play(ctx context.Context, nodes *fleet.Fleet, failure error) e
 		stop()
 	} else if !s.alone() && !s.Resume {
 		defer s.checkStart(playing, nodes)()
+		runtime.GC() // so that the launch's garbage brings on no collection under load
 	}
 	var background sync.WaitGroup
 	background.Go(func() {
