@@ -24,14 +24,15 @@ With 60% stolen, a second try was logged after 45 ms at the median, 0.3 s at p99
 | relays rest sooner, and refuse less | 59% | 7.6 s | 5.0 s | 1.8 s |
 | a buffer of 140 KB for each connection | 63% | 3.2 s | 9.3 s | 3.8 s |
 
-That machine's relays went on answering other machines' wallets meanwhile. The wallets share one Go process, whose heap has about 140 MB of room when the load begins. Each upload made about 120 KB of garbage, which fills that in 7 s.
+That machine's relays went on answering other machines' wallets meanwhile. The wallets share one Go process, and each upload made about 120 KB of garbage there. So we suspect its collections.
 
 | garbage for each upload | KB | now |
 | --- | --- | --- |
 | The shipped client's body passed through two new buffers, in five writes. | 64 | It goes to the kernel in one write, with no copy. An upload and its server's side allocate 11 KB, from 75. |
 | The lab derived a key for each sender that it had not seen. | about 45 | It derives them before the load. No byte, time or place of a send changes. |
 
-GCTRACE
+**That cause is likely, and not shown.** On a second set of machines we traced the collections. In 24 s of load the process had three as it was, at about 2, 9 and 18 s, and one with both changes. That one was due to the launch's garbage, which is now collected before the load.
+But no relays' machine there lost over 22%, no collection took over 0.2 s, and no wallet stood still. `GODEBUG=gctrace=1` in a run at full size would settle it.
 
 ## Rest sooner
 
@@ -41,13 +42,23 @@ Far more machines lose a quarter of their time than a half, and those have most 
 **Now a crowded relay does as little as a starved one, while all is calm.** That is the quiet mesh's test: its builder aligns and reports no strays or level, and no peer has said `hurry`, for 8 ticks. When the calm ends, it is crowded as before.
 A relay whose folds take under twice their price does what it did. On machines that lost 2, 3, 11, 18, 21 and 28%, relays were crowded for 0, 0, 9, 61, 43 and 66% of the time.
 
-On real machines we played only a first form, which began at 1.5 times the price or at wakes 2 ms late, and did not ask for calm.
+The first set played only a first form, which began at 1.5 times the price or at wakes 2 ms late, and did not ask for calm.
 
 | stolen | as it was: slow pairs beyond a healthy machine's, %; refused, % | the first form |
 | --- | --- | --- |
 | 21 to 28% | 1.5 to 7.2; 0.1 to 3.5 | 1.6; 0 |
 | 35 to 40% | 8.7 to 10.6; 2.6 to 15 | 3.5; 0.2 |
 | 52 to 62% | 13 to 21; 35 to 49 | 11 to 12; 45 to 51 |
+
+The second set played the design, in turn with the old rule, twice each. The loop took 35% of two machines. Two more runs are left out, since a builder started after the load.
+
+| those two machines | as it was | the design |
+| --- | --- | --- |
+| slow pairs beyond a healthy machine's, % | 3.7, 3.7, 4.3, 3.2 | 3.4, 2.6, 3.2, 3.6 |
+| refused, % | 1.6, 1.0, 0.3, 0.4 | 0.2, 0.1, 0.1, 0.7 |
+| MB/s to peers | 40 to 44 | 25 to 33 |
+
+So the gain in the wait is small there. **The design's runs had the worse p99,** 1.87 and 1.85 ticks for 1.73. A host stole a fifth from one builder in just those two, and the time was lost in builders' folds, off their cores.
 
 Simulated: a quarter of `sharded-10s.toml` on 40 shared machines, for 14 s, with nothing apart. One run each, of one seed. The first 4 s have three quarters of the slow pairs.
 
@@ -62,7 +73,7 @@ Simulated: a quarter of `sharded-10s.toml` on 40 shared machines, for 14 s, with
 
 The mean of 8 folds adds a rule and no gain in the wait. It would also rest a fifth of the relays on a machine that loses a tenth of its time, so it lost.
 
-The same quarter, with a hostile tenth of the relays from 7 s. Both columns have `hurry` in the usual mesh.
+The same quarter, with a hostile tenth of the relays from 7 s. Both columns, and the real runs of the design, have `hurry` in the usual mesh too.
 
 | as it was; now | judged p99 | the worst judged pair | late pairs at short machines |
 | --- | --- | --- | --- |
