@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -129,8 +130,13 @@ func TestARelayWhoseFoldsVaryClosesSoonerThanTheirMeanNeeds(t *testing.T) {
 			s.play(1)
 		}
 		_, closes := overlay.Aligned(s.Genesis, overlay.NewLayout(s.Genesis).Home(0))
-		last, tick := s.began[len(s.began)-1], s.Genesis.Tick()
-		return (last.Sub(tick.Start(0).Add(closes))+tick.Length()/2)%tick.Length() - tick.Length()/2
+		var offsets []time.Duration // a single one may be two steps off
+		for _, began := range s.began[len(s.began)-9:] {
+			tick := s.Genesis.Tick()
+			offsets = append(offsets, (began.Sub(tick.Start(0).Add(closes))+tick.Length()/2)%tick.Length()-tick.Length()/2)
+		}
+		slices.Sort(offsets)
+		return offsets[len(offsets)/2]
 	}
 	if steady, varying := closesAt(2), closesAt(1, 1, 1, 5); steady < -5*time.Millisecond || varying > -30*time.Millisecond {
 		t.Errorf("it closes %v from its time with steady folds, and %v with varying ones", steady, varying)
