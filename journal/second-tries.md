@@ -73,7 +73,7 @@ Simulated: a quarter of `sharded-10s.toml` on 40 shared machines, for 14 s, with
 
 The mean of 8 folds adds a rule and no gain in the wait. It would also rest a fifth of the relays on a machine that loses a tenth of its time, so it lost.
 
-The same quarter, with a hostile tenth of the relays from 7 s. Both columns, and the real runs of the design, have `hurry` in the usual mesh too.
+The same quarter, with a hostile tenth of the relays from 7 s. Both columns, and the real runs of the design, have `hurry` in the usual mesh too. Without it, the design's worst judged pairs were 5.88 and 5.37.
 
 | as it was; now | judged p99 | the worst judged pair | late pairs at short machines |
 | --- | --- | --- | --- |
