@@ -12,8 +12,11 @@ Those guests pass their traffic through a process, so we take a robbed host to b
 | before (for 14 s) | 24,004 | 34,897 |
 | it gives up its feeds at once, and silent builders are sent exports | 2,831 | 2,115 |
 | and it asks for every export while it has feeds to give up | 3,184 | 40 |
+| **as it is:** that, but a full line is no longer taken for a want of cores | 5,643 | 5,451 |
+| [and it asks for every export for 8 ticks after,](results/exports-while-draining.patch) which is not kept | 5,952 | 3,756 |
 
-The first column leaves out pairs that were never covered. The paused builder's pairs over 2 ticks fell from 23,780 to 17,778, and those over 5.5 from 6 to none.
+The first column leaves out pairs that were never covered. The third row broke `an-overload-on-thin-lines`, where a builder then said that it was not ready. The last two also have other changes of the same day.
+So late pairs are a sixth of what they were, and **not gone**: the queue still reaches 1.5 s, and takes 2.5 s to drain. The paused builder's pairs over 2 ticks fell from 23,780 to 18,188, and it has 9 over 5.5, for 6.
 
 - **Feeds go at once.** Before, the first step came 2 s after the queue began and the first halving after 4.5 s, since each step waited for beats that were in the same queue. Overdue beats now count, and all the halvings are one step.
 - **Exports go last.** A pause of up to 3 ticks, on top of a queue of 2, is a late pair. It saves only proofs, and feeds are three times as many. This holds only where feeds are most of a builder's links: without that limit `a-builder-too-thin-for-the-exports` failed.
@@ -29,6 +32,11 @@ Four of the five builders' hosts stole 25 to 73%. In three runs a builder was no
 
 [The trial](results/cumulative-exports.patch) folds each export into the last, sends a peer the bodies that it has not been sent, and keeps no aggregate unless covers pile up. It is for the simulator only, and charges the best case for the old rows: 40 bytes each, outside the budget of set encoding.
 
-| half size, simulated, both with the changes above | as it is | cumulative |
+| half size, simulated, one run each; the trial has an earlier form of the changes above | as it is | cumulative |
 | --- | --- | --- |
 | healthy: p99; the mean builder's cores | 1.83; 1.92 | 1.85; **1.73** |
+| the heat above: pairs over 5.5 ticks or never, on the line; at the paused builder | 5,451; 9 | 4,467; 16 |
+| [hostile builders](a-second-way.md): pairs over 3.5 ticks; the worst | 200; 4.44 | 98; 4.75 |
+
+They save 0.2 core, as was foreseen, and cure neither tail: a later export makes up for a skipped one only once the skipped bodies have crossed the same line.
+They would cost a view of each peer's set, a decoder for it, and a way to recover when that view is lost. **So they are not kept.** Proposals were not measured with them.

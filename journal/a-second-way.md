@@ -30,6 +30,7 @@ Each saving was made for a healthy network, and together they left some relays w
 | a peer that says `hurry` is taken as an input again | 1,522 | 181 | 54 | 4.29 |
 | a crowded relay gives up the first ring's input first | 956 | 182 | 44 | 4.13 |
 | and a fold leaves that one out first | 738 | 169 | 60 | 4.15 |
+| as it is, with the limits below and other changes of the same day | 895 | 200 | 32 | 4.44 |
 
 | full size, 3.9 million pairs | over 3 ticks | over 3.5 | over 4 | worst |
 | --- | --- | --- | --- | --- |
@@ -37,7 +38,7 @@ Each saving was made for a healthy network, and together they left some relays w
 | all of it | 11,795 | 1,713 | 85 | 5.00 |
 | all but the resting relay's two peers | 13,091 | 2,648 | 406 | 4.51 |
 
-These heats came before the limits on asking twice that are below. Pairs over 4 ticks are a twelfth of what they were, and the worst pair is within chance of where it was. **The aim is missed.**
+The heats at full size came before the limits on asking twice that are below. Pairs over 4 ticks are a twelfth of what they were, and the worst pair is within chance of where it was. **The aim is missed.**
 A healthy heat at half size has the same p99 and mean bytes as before. The worst relay takes in 1.62 MB/s for 1.56.
 
 ## Tried, and not kept
