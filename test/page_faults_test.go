@@ -2,17 +2,16 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 )
@@ -33,10 +32,11 @@ func posts(path string) string { return `fetch("` + path + `", {method: "POST"})
 
 func TestADevnetResumesWithItsHistoryAndItsPage(t *testing.T) {
 	ctx, dir := openBrowser(t), t.TempDir()
-	first, page := startDevnet(t, "--dir", dir, "--relays", "2", "--builders", "1", "--followers", "1", "--prover", "free")
+	ports := fixture.Must(launch.ReservePorts(9)) // so that no other test takes them between the two starts
+	defer ports.Release()
+	port := fmt.Sprint(ports.First + 1)
+	first, page := startDevnet(t, "--dir", dir, "--port", port, "--page", fmt.Sprint("127.0.0.1:", ports.First+8), "--relays", "2", "--builders", "1", "--followers", "1", "--prover", "free")
 	network := filepath.Join(dir, "genesis.json")
-	_, peers, _ := strings.Cut(fixture.Must(genesis.Load(network)).Relays[0].Address, ":")
-	port := strconv.Itoa(fixture.Must(strconv.Atoi(peers)) - 1)
 	submit := func() string {
 		return string(regexp.MustCompile(`[0-9a-f]{64}`).Find(tidewater(ctx, t, nil, "submit", "--genesis", network, "--relay", "127.0.0.1:"+port, "--wait")))
 	}

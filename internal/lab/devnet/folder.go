@@ -35,6 +35,13 @@ func (d *devnet) open() (page net.Listener, err error) {
 		return nil, err
 	}
 	d.Port, d.held = ports.First, append(d.held, ports)
+	if host, found := strings.CutSuffix(d.Page, ":0"); found { // the kernel's choice could be any connection's by the next start
+		spare, err := launch.ReservePorts(1)
+		if err != nil {
+			return nil, err
+		}
+		d.Page, d.held = fmt.Sprint(host, ":", spare.First), append(d.held, spare)
+	}
 	if page, err = net.Listen("tcp", d.Page); err != nil {
 		return nil, fmt.Errorf("--page: %w", err)
 	}

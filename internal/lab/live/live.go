@@ -37,7 +37,8 @@ type state struct {
 	Prover     string       `json:"prover"`
 	ProofBytes int          `json:"proof_bytes"`
 	Chain      bool         `json:"chain"`
-	Halt       string       `json:"halt"` // empty while the chain goes on
+	Halt       string       `json:"halt"`     // empty while the chain goes on
+	Surveyed   bool         `json:"surveyed"` // until then nothing is known of any node
 	Nodes      []node       `json:"nodes"`
 	Followed   *followed    `json:"followed"`
 	Waits      []delay      `json:"waits"`

@@ -64,6 +64,7 @@ func (p *Page) survey(ctx context.Context) {
 		visits.Wait()
 		p.listPending(ctx)
 		p.update(func(s *state) {
+			s.Surveyed = true
 			s.Waits = slices.DeleteFunc(s.Waits, func(d delay) bool { return now().Sub(d.At) > window })
 		})
 		if readings = append(readings, r); len(readings) > smoothing {

@@ -140,7 +140,7 @@ function clicked(id) {
 }
 
 byID("submit").onclick = () => {
-  const ready = ofRole(latest.nodes, "relay").filter((n) => n.ready);
+  const ready = ofRole(latest?.nodes ?? [], "relay").filter((n) => n.ready);
   post(`follow?relay=${ready[Math.floor(Math.random() * ready.length)]?.id ?? 0}`);
 };
 
@@ -155,6 +155,6 @@ function draw(state) {
 for (;;) {
   const state = await fetch("state").then((response) => response.json()).catch(() => null);
   byID("offline").hidden = state !== null;
-  if (state) draw(state);
+  if (state?.surveyed) draw(state);
   await new Promise((resolve) => setTimeout(resolve, POLL_MS));
 }
