@@ -64,7 +64,7 @@ def chain(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Chain:
     subprocess.run(["tidewater", "keygen", "sender"], check=True)
     made, now = Chain(), [time.time()]
     http = httpx.Client(transport=httpx.MockTransport(made), trust_env=False)
-    monkeypatch.setattr(httpx, "Client", lambda: http)
+    monkeypatch.setattr(httpx, "Client", lambda **_: http)
     monkeypatch.setattr(time, "sleep", lambda seconds: now.append(now[-1] + seconds))
     monkeypatch.setattr(time, "time", lambda: now[-1])
     monkeypatch.setattr(time, "monotonic", lambda: now[-1])

@@ -46,7 +46,7 @@ def test_it_prints_what_was_pending_and_what_the_stream_missed(monkeypatch: pyte
         return httpx.Response(200, json={"/v1/status": status, "/v1/pool": {"items": pool}, "/v1/items": included}[request.url.path])
 
     http = httpx.Client(transport=httpx.MockTransport(builder))
-    monkeypatch.setattr(httpx, "Client", lambda: http)
+    monkeypatch.setattr(httpx, "Client", lambda **_: http)
     monkeypatch.setattr("time.monotonic", lambda: 1.0)
     monkeypatch.setattr(sys, "argv", ["follow_pool.py", "builder", SHOP])
     with pytest.raises(InterruptedError):
@@ -62,7 +62,7 @@ def follow(monkeypatch: pytest.MonkeyPatch, stream: Iterator[bytes], answer: Cal
         return httpx.Response(503) if (said := answer(request)) is None else httpx.Response(200, json=said)
 
     http = httpx.Client(transport=httpx.MockTransport(builder))
-    monkeypatch.setattr(httpx, "Client", lambda: http)
+    monkeypatch.setattr(httpx, "Client", lambda **_: http)
     monkeypatch.setattr("time.monotonic", lambda: 1.0)
     monkeypatch.setattr("time.sleep", lambda _: None)
     monkeypatch.setattr(sys, "argv", ["follow_pool.py", *args])
