@@ -230,8 +230,6 @@ type Chain struct {
 	Unsure       string `json:"unsure,omitempty"`         // why finality may wait for every node
 	NotFinal     string `json:"not_final,omitempty"`      // what an overdue batch waits for, and what an operator can do
 	Missing      int    `json:"batches_missing"`          // finalized batches that a builder should serve, and lacks
-	// FinalTime is the date of the newest batch that the node knows to be final.
-	FinalTime item.Time `json:"final_time_ms,omitempty"`
 	// LostHeight is the latest batch that the chain has had to go on without. While it lacks a notice too, it includes no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`
 	LostUntil  item.Time `json:"lost_until,omitempty"`

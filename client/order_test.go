@@ -86,7 +86,8 @@ func (c *orderChain) paid(o *item.Order) (n int) {
 	return n
 }
 
-func tellingAll(req *http.Request, state func(item.ID, time.Time) State) (*http.Response, error) {
+// tellingAll answers as a node whose newest final batch has some date.
+func tellingAll(req *http.Request, final time.Time, state func(item.ID, time.Time) State) (*http.Response, error) {
 	var asked struct {
 		Items []struct {
 			Question
@@ -100,6 +101,7 @@ func tellingAll(req *http.Request, state func(item.ID, time.Time) State) (*http.
 			q.Question = About(body)[0]
 		}
 		f := Fate{ID: q.ID, State: state(q.ID, time.UnixMilli(int64(q.Expiry)))}
+		f.Missed = f.State == StateUnseen && q.Expiry < item.TimeOf(final)
 		if f.Final = f.State == StateIncluded || f.State == StateNever; f.State == StateIncluded {
 			f.Height = 7
 		}
@@ -113,13 +115,13 @@ func (c *orderChain) RoundTrip(req *http.Request) (*http.Response, error) {
 	defer c.mu.Unlock()
 	switch req.URL.Path {
 	case "/v1/status":
+		return reply(req, 200, Status{Network: c.genesis.Network(), Ready: true, Time: item.TimeOf(time.Now())})
+	case "/v1/fates":
 		final := time.Now().Add(-3 * time.Second)
 		if final.After(c.halts.Add(-3*time.Second)) && final.Before(c.resumes) {
 			final = c.halts.Add(-3 * time.Second)
 		}
-		return reply(req, 200, Status{Network: c.genesis.Network(), Ready: true, Time: item.TimeOf(time.Now()), Chain: &Chain{FinalTime: item.TimeOf(final)}})
-	case "/v1/fates":
-		return tellingAll(req, c.state)
+		return tellingAll(req, final, c.state)
 	}
 	rest, _ := io.ReadAll(req.Body)
 	c.received, c.uploads = rest, c.uploads+1
@@ -301,7 +303,7 @@ func TestNoPayersOfOneOrderPayItTwice(t *testing.T) {
 			lie := []State{StateNever, StateIncluded, StatePruned, StatePending, StateUnseen}[random.IntN(5)]
 			liar := transport(func(req *http.Request) (*http.Response, error) {
 				if req.URL.Path == "/v1/fates" {
-					return tellingAll(req, func(item.ID, time.Time) State { return lie })
+					return tellingAll(req, time.Now().Add(day), func(item.ID, time.Time) State { return lie })
 				}
 				return c.RoundTrip(req)
 			})
@@ -324,6 +326,28 @@ func TestNoPayersOfOneOrderPayItTwice(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The one address that a second payer has leads to a fresh node for all but fates, and for those to one that is 7 s behind.
+func TestABalancerOverALaggingNodeHasNoOrderPaidTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := chainOf(4, day, 0)
+		p := c.order(t, day)
+		time.Sleep(item.OrderStep - 4*time.Second)
+		c.want(t, p, time.Minute, nil, 1)
+		final := time.Now().Add(-time.Second)
+		balancer := transport(func(req *http.Request) (*http.Response, error) {
+			if req.URL.Path == "/v1/fates" && time.Since(final) < 7*time.Second {
+				return tellingAll(req, final.Add(-time.Second), func(item.ID, time.Time) State { return StateUnseen })
+			}
+			return c.RoundTrip(req)
+		})
+		time.Sleep(time.Until(time.UnixMilli(int64(p.Order.Term().Expiry(0))).Add(4 * time.Second)))
+		p.Records = t.TempDir()
+		if _, err := c.payer(balancer).pay(within(t, time.Minute), p, unsynced); err != nil || c.paid(p.Order) != 1 {
+			t.Errorf("it is paid %d times: %v", c.paid(p.Order), err)
+		}
+	})
 }
 
 func TestOrdersShareBundlesAndOneThatIsDeclinedFailsAlone(t *testing.T) {

@@ -112,8 +112,8 @@ func partsMayDoBetter(err error) bool {
 // An inquiry is one caller's part of a poll.
 type inquiry struct {
 	bodies []item.Body
-	// byDates takes a node's `unseen` for `never` if, before it was asked, it had a final batch that is dated after the item's expiry. The two
-	// differ only after an outage of the builders' machines. Nodes then hold `never` back for as long as the outage lasted, in case all their clocks are wrong.
+	// byDates takes an item that has [Fate.Missed] its batches for `never`. The two differ only after an outage of the builders' machines, when nodes hold
+	// `never` back in case all their clocks are wrong. No date from another answer would do: behind a balancer, that may be a fresher node's.
 	byDates bool
 }
 
@@ -124,20 +124,15 @@ func (w *Wallet) pollTogether(ctx context.Context, panels []panel, q inquiry) ([
 	}
 	defer w.questions.Release(int64(len(q.bodies)))
 	return w.polls.join(ctx, q, func(ctx context.Context, asked []inquiry) (answers [][]poll) {
-		var dates map[*Node]item.Time
-		heard := panels
-		if slices.ContainsFunc(asked, func(q inquiry) bool { return q.byDates }) {
-			dates, heard = finalDates(ctx, panels)
-		}
 		var bodies []item.Body
 		for _, q := range asked {
 			bodies = append(bodies, q.bodies...)
 		}
-		said := w.poll(ctx, heard, bodies...)
+		said := w.poll(ctx, panels, bodies...)
 		for _, q := range asked {
 			for i, body := range q.bodies {
 				for node, f := range said[i] {
-					if q.byDates && f.State == StateUnseen && dates[node] > body.Expiry() && lifeLeft(body) < 0 {
+					if q.byDates && f.State == StateUnseen && f.Missed && lifeLeft(body) < 0 {
 						said[i][node] = Fate{ID: f.ID, State: StateNever, Final: true, Expiry: f.Expiry}
 					}
 				}
@@ -146,30 +141,4 @@ func (w *Wallet) pollTogether(ctx context.Context, panels []panel, q inquiry) ([
 		}
 		return answers
 	})
-}
-
-// finalDates asks each node for the date of its newest final batch. It also returns the panels less their silent nodes, so that a poll waits for those only once.
-func finalDates(ctx context.Context, panels []panel) (dates map[*Node]item.Time, heard []panel) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin+uploadTime)
-	defer cancel()
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	dates, heard = map[*Node]item.Time{}, make([]panel, len(panels))
-	for i, p := range panels {
-		for _, node := range p.nodes {
-			asking.Go(func() {
-				status, err := node.Status(ctx)
-				mu.Lock()
-				defer mu.Unlock()
-				if err == nil && status.Chain != nil {
-					dates[node] = status.Chain.FinalTime
-				}
-				if err == nil || ctx.Err() == nil {
-					heard[i].nodes = append(heard[i].nodes, node)
-				}
-			})
-		}
-	}
-	asking.Wait()
-	return dates, heard
 }

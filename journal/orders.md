@@ -36,7 +36,7 @@ Against a model of the chain, the strict rule passed a halt of 3 days. Against w
 | --- | --- |
 | wait for `never` | by reading, 3 days behind for good |
 | pass it if the node says `never` of a later item | not paid in 15 minutes: with no item to bear the date out, no later expiry is closed either |
-| **pass it if it is `unseen` at a node whose newest final batch is dated after it** | paid after 11 min 50 s, which is the chain's own wait for its first block. Chosen, with `final_time_ms` in the status |
+| **pass it if it is `unseen` at a node whose newest final batch is dated after it** | paid after 11 min 50 s, which is the chain's own wait for its first block. Chosen. The date was at first the status's, which [paid twice behind a balancer](bugs/bug-1880-an-order-paid-twice-behind-a-balancer.md). The fate now says `missed` |
 
 With machines that stayed up it was 6 to 8 s. The chosen rule is wrong only if a quorum's clocks and the wallet's are all ahead, the dates later fall back, and another payer with other records had that item on its way. An item in the record still needs its `never`.
 

@@ -30,7 +30,7 @@ type signCmd struct {
 	Genesis    string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	keyFlags   `embed:""`
 	termFields `embed:""`
-	Deadline   time.Duration `required:"" placeholder:"DURATION" help:"How long from its start the order can be paid: up to 168h."`
+	Deadline   time.Duration `required:"" placeholder:"DURATION" help:"How long from its start the order can be paid: 100s to 168h."`
 	Start      time.Time     `placeholder:"TIME" help:"When it starts, such as 2027-01-31T09:00:00Z (now, by this machine's clock)."`
 	Stdin      bool          `help:"Sign one order for each line of JSON on standard input, as prove --stdin reads them."`
 	Out        string        `placeholder:"FILE" help:"Write a new file that only you can read, in place of standard output."`
@@ -43,7 +43,9 @@ func (*signCmd) Help() string {
     tidewater sign --sender sender.key --target HEX --amount 250 --deadline 72h --out rent.order
     tidewater submit --relay URL --signed rent.order
 
-Keep the order secret until its deadline. This wallet pays it once, but a thief could pay it every 100 s.`
+Keep the order secret until its deadline. This wallet pays it once, but a thief could pay it every 100 s.
+
+If it is first submitted over about 17 minutes after its start, submit needs --unsent-until, or a trusted node that keeps every batch. If you know when it will be submitted, give that as --start.`
 }
 
 func (c *signCmd) Validate() error {
@@ -202,11 +204,11 @@ func (c *submitCmd) payOrders(ctx context.Context, k *kong.Context, wallet *clie
 	if err := paying.Wait(); err != nil {
 		return exitError{err, undecidedStatus}
 	}
-	return sumUp(failures)
+	return sumUp(failures, !c.UnsentUntil.IsZero())
 }
 
 // sumUp gives the gravest of the orders' errors, with what to do about it.
-func sumUp(failures []error) error {
+func sumUp(failures []error, vouched bool) error {
 	var gravest error
 	unpaid := 0
 	for _, err := range failures {
@@ -222,9 +224,11 @@ func sumUp(failures []error) error {
 	}
 	err := fmt.Errorf("%d of %d orders are paid: %w", len(failures)-unpaid, len(failures), withMoreNodes(gravest))
 	switch {
+	case errors.Is(err, client.ErrUnvouched) && vouched: // as on a restored disk, where a later time would pay again
+		return exitError{fmt.Errorf("%w\nit may have been paid since --unsent-until, so don't move that later; --trust a node that has kept every batch since", err), undecidedStatus}
 	case errors.Is(err, client.ErrUnvouched):
 		now := time.Now().UTC().Format(time.RFC3339)
-		return exitError{fmt.Errorf("%w\nif you know that nobody has ever submitted it, add --unsent-until %s, and keep that same time for any later run", err, now), undecidedStatus}
+		return exitError{fmt.Errorf("%w\nif you know that nobody has ever submitted any of these orders, add --unsent-until %s, and keep that same time for any later run\nif one was paid, that pays it again; to be sure, --trust a node that has kept every batch", err, now), undecidedStatus}
 	case errors.Is(err, client.ErrUndecided):
 		return exitError{fmt.Errorf("%w\nrun this again, and don't pay in any other way", err), undecidedStatus}
 	}

@@ -59,9 +59,13 @@ func TestSignAndSubmitSignedSayWhatIsWrong(t *testing.T) {
 
 func TestAnOrderThatMayBePaidDecidesTheExitStatus(t *testing.T) {
 	unvouched := errors.Join(client.ErrUndecided, client.ErrUnvouched)
-	err := sumUp([]error{nil, client.ErrLapsed, unvouched, client.ErrLapsed})
+	err := sumUp([]error{nil, client.ErrLapsed, unvouched, client.ErrLapsed}, false)
 	if exit, _ := errors.AsType[exitError](err); exit.status != undecidedStatus || !strings.Contains(err.Error(), "1 of 4") || !strings.Contains(err.Error(), "--unsent-until 20") {
 		t.Errorf("status %d: %v", exit.status, err)
+	}
+	err = sumUp([]error{unvouched}, true)
+	if exit, _ := errors.AsType[exitError](err); exit.status != undecidedStatus || strings.Contains(err.Error(), "--unsent-until 20") {
+		t.Errorf("a caller who has given a time is offered a later one: status %d: %v", exit.status, err)
 	}
 }
 

@@ -63,8 +63,6 @@ type ChainStatus struct {
 	NotFinal     string `json:"not_final,omitempty"`      // what an overdue batch waits for, and what an operator can do
 	Missing      int    `json:"batches_missing"`          // finalized batches that a builder should serve, and lacks
 	Keep         *int   `json:"keep_batches,omitempty"`   // a builder's setting, where 0 is all
-	// FinalTime is the date of the newest head that is witnessed.
-	FinalTime item.Time `json:"final_time_ms,omitempty"`
 	// LostHeight is the latest batch that the chain has had to go on without. While it lacks a notice too, it includes no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`
 	LostUntil  item.Time `json:"lost_until,omitempty"`

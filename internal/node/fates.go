@@ -52,7 +52,7 @@ func (b *builderRole) Fates(ctx context.Context, _ fair.Source, questions []chai
 	}
 	fates, _ := survey.Fates(records{b})
 	for i, f := range fates {
-		if f.Outcome == chain.Unseen && unready != nil { // its pool may lack the item
+		if fates[i] = f.Below(survey.Witnessed); f.Outcome == chain.Unseen && unready != nil { // its pool may lack the item
 			fates[i] = chain.Fate{}
 		}
 	}

@@ -36,6 +36,14 @@ def order():
     return service_prover().sign_orders(Payment(amount=250), deadline=timedelta(hours=72))[0]
 
 
+def test_a_service_that_only_pays_orders_needs_no_key():
+    prover = ServiceProver("127.0.0.1:1")
+    with pytest.raises(ValueError, match="no key"):
+        prover.prove(Payment())
+    with pytest.raises(ValueError, match="with a key"):
+        prover.sign_orders(Payment(), deadline=timedelta(hours=1))
+
+
 def test_an_order_is_signed_with_no_service_and_reads_back(order):
     assert order.last.expiry_ms - order.start_ms == 72 * 3600_000
     assert order.signature == sha256(b"tidewater/order" + order.last + order.start_ms.to_bytes(8)).digest()

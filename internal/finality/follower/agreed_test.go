@@ -68,3 +68,49 @@ func TestBuildersThatKeepDifferentAmountsOfHistoryHaveAnOldItemToldAsPruned(t *t
 		}
 	}
 }
+
+// anyKeys has every denial's tag hold.
+type anyKeys struct{ h *Follower }
+
+func (anyKeys) PledgeTag(int, wire.Pledge) (wire.Tag, bool) { return wire.Tag{}, true }
+
+func (anyKeys) DenialTag(int, *wire.Inquiry, wire.Denial) (wire.Tag, bool) { return wire.Tag{}, true }
+
+func (k anyKeys) MemberKey(n int) item.Hash { return k.h.Roster().Latest(n).MemberKey }
+
+type deafJury struct{ Jury }
+
+func (deafJury) Told(int, wire.Mark, uint64) {}
+
+func (deafJury) Firm(*chain.Notice) bool { return false }
+
+func (deafJury) Witnessed() *chain.Notice { return nil }
+
+// The relay knows batch 9 to be witnessed. A liar and a builder that lags are enough for `unseen`, and must not be for more.
+func TestARelaySaysMissedOnlyIfAQuorumHaveSearchedUpToALaterDate(t *testing.T) {
+	firm := chain.Head{Height: 9, Time: 2000}
+	unseen, decided := chain.Fate{Outcome: chain.Unseen}, chain.Fate{Outcome: chain.Pending, Height: 8}
+	for name, c := range map[string]struct {
+		expiry  item.Time
+		through uint64
+		third   chain.Fate
+		missed  bool
+	}{
+		"all have searched":         {1000, 9, unseen, true},
+		"the item lives":            {3000, 9, unseen, false},
+		"no expiry is stated":       {0, 9, unseen, false},
+		"one lags":                  {1000, 7, unseen, false},
+		"one has it in a new batch": {1000, 9, decided, false},
+	} {
+		h := New(core.Config{Genesis: fixture.NewChain(3, 4, time.Second).Genesis}, nil)
+		h.keys, h.jury = anyKeys{h}, deafJury{}
+		denial := func(builder int, through uint64, f chain.Fate) wire.Denial {
+			return wire.Denial{Builder: builder, Scope: chain.Scope{Through: through, Current: true, Whole: true}, Fates: []chain.Fate{f}}
+		}
+		q := &inquiry{asked: &wire.Inquiry{Questions: []chain.Question{{Expiry: c.expiry}}}, by: new(peer), tip: firm.Height, firm: firm}
+		got := h.asker.told(q, []wire.Denial{denial(3, 9, unseen), denial(4, c.through, unseen), denial(5, 9, c.third)}).Answers[0].Fate
+		if got.Outcome != chain.Unseen || got.Missed != c.missed {
+			t.Errorf("%s: the relay says %+v", name, got)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (a *Asker) AskFates(questions []chain.Question) {
 	a.sent++
 	p, nonce := a.wayForFates(), sha256.Sum256(binary.BigEndian.AppendUint64(append(a.random[:], "fates"...), a.sent))
 	m := &wire.Inquiry{About: wire.Fates, Questions: questions, Asker: a.follower.self, Nonce: binary.BigEndian.Uint64(nonce[:])}
-	p.fates.inquiry = &inquiry{asked: m, by: p, tip: a.follower.tip.Height(), askedAt: a.follower.ticks}
+	p.fates.inquiry = &inquiry{asked: m, by: p, tip: a.follower.tip.Height(), firm: a.follower.firm(), askedAt: a.follower.ticks}
 	a.follower.send(p, m)
 }
 
@@ -113,7 +113,10 @@ func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
 		answer := Answer{question, h.agreed(denials, i), h.finding(current, i, question)}
 		switch {
 		case answer.Fate.Outcome == chain.Unseen:
-			answer.Fate.Expiry = question.Expiry
+			// Unseen alone may be the word of builders that lag.
+			if answer.Fate.Expiry = question.Expiry; answer.Finding >= Absent && q.firm.Height <= told.Tip {
+				answer.Fate = answer.Fate.Below(q.firm)
+			}
 		case !answer.Fate.Told() && h.splitByPruning(denials, i, question.Expiry, owedFrom):
 			answer.Fate = chain.Fate{Outcome: chain.Pruned, Expiry: question.Expiry}
 		}

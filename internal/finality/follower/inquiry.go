@@ -53,6 +53,7 @@ type inquiry struct {
 	asked        *wire.Inquiry // for fates or evidence, in place of doubts
 	by           *peer         // who was asked for that
 	tip, askedAt uint64        // when that began
+	firm         chain.Head    // likewise
 	steady       time.Duration // likewise, if it is for the time; or else 0
 }
 

@@ -250,7 +250,7 @@ func (t *Tracker) withOwn(q chain.Question, fate chain.Fate) chain.Fate {
 		return chain.Fate{Outcome: chain.Pending, Expiry: s.Expiry}
 	case fate.Ends():
 		t.fates.remember(q.ID, fate)
-	case before.Outcome == chain.Never && fate == chain.Fate{Outcome: chain.Unseen, Expiry: before.Expiry}: // only then: that expiry may be wrong, and the item included since
+	case before.Outcome == chain.Never && fate.Outcome == chain.Unseen && fate.Expiry == before.Expiry: // only then: that expiry may be wrong, and the item included since
 		return before
 	}
 	return fate

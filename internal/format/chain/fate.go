@@ -37,6 +37,8 @@ type Fate struct {
 	// Expiry is the item's own if the item was found, and otherwise the question's.
 	Expiry item.Time
 	Height uint64 // of the item's batch, if it is in one. A client hears only a Final one's
+	// Missed is for clients, and on no link: see Below.
+	Missed bool
 }
 
 // Told is false of a fate that says nothing.
@@ -44,6 +46,13 @@ func (f Fate) Told() bool { return f.Outcome != Untold }
 
 // Ends reports whether the fate will never change.
 func (f Fate) Ends() bool { return f.Outcome == Final || f.Outcome == Never }
+
+// Below is for a fate from a search of every batch up to a witnessed one. An Unseen item has Missed its batches if that one is dated after its expiry.
+// Only dates that fall back could still include it. It is Never instead, unless the builders' machines have been off.
+func (f Fate) Below(witnessed Head) Fate {
+	f.Missed = f.Outcome == Unseen && f.Expiry != 0 && f.Expiry < witnessed.Date()
+	return f
+}
 
 // A Place is the batch that includes an item, and the item.
 type Place struct {
@@ -86,12 +95,12 @@ func (s Survey) Fates(r Records) ([]Fate, Scope) {
 	for i, id := range ids {
 		switch place, found := places[id]; {
 		case found && first <= place.Height && place.Height <= s.Witnessed.Height:
-			fates[i] = Fate{Final, place.Body.Expiry(), place.Height}
+			fates[i] = Fate{Outcome: Final, Expiry: place.Body.Expiry(), Height: place.Height}
 		case !current:
 		case !found:
 			missing = append(missing, i)
 		case place.Height > s.Witnessed.Height:
-			fates[i] = Fate{Pending, place.Body.Expiry(), place.Height}
+			fates[i] = Fate{Outcome: Pending, Expiry: place.Body.Expiry(), Height: place.Height}
 		default: // below a hole, where only the notices can show a batch to be the chain's
 			fates[i].Expiry, missing = place.Body.Expiry(), append(missing, i)
 		}

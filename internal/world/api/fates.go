@@ -127,7 +127,7 @@ func (s *Server) postFates(w http.ResponseWriter, r *http.Request) error {
 	answer := client.Fates{Items: make([]client.Fate, len(fates))}
 	for i, f := range fates {
 		told := &answer.Items[i]
-		*told = client.Fate{ID: questions[i].ID, State: fateStates[f.Outcome], Final: f.Ends(), Expiry: cmp.Or(f.Expiry, questions[i].Expiry)}
+		*told = client.Fate{ID: questions[i].ID, State: fateStates[f.Outcome], Final: f.Ends(), Missed: f.Missed, Expiry: cmp.Or(f.Expiry, questions[i].Expiry)}
 		if f.Outcome == chain.Final {
 			told.Height, told.Evidence = f.Height, fmt.Sprintf("/v1/batches/%d/items/%v", f.Height, told.ID)
 		}

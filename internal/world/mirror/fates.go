@@ -27,6 +27,7 @@ func (m *Mirror) Fates(ctx context.Context, _ fair.Source, questions []chain.Que
 	r := &records{m: m, ctx: ctx}
 	fates, _ := survey.Fates(r)
 	for i, q := range questions {
+		fates[i] = fates[i].Below(survey.Witnessed)
 		if place, found := r.places[q.ID]; found && place.Height <= survey.Witnessed.Height { // unlike a builder's, a batch below a hole is final too
 			fates[i] = chain.Fate{Outcome: chain.Final, Expiry: place.Body.Expiry(), Height: place.Height}
 		}

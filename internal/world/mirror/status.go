@@ -65,7 +65,6 @@ func (m *Mirror) Status(context.Context) (core.Status, error) {
 	s.Ready, s.Chain = s.NotReady == "", &core.ChainStatus{Unwitnessed: checkpoint, Keep: &m.Keep, Missing: a.missing()}
 	if tip := a.tip.Load(); tip != nil {
 		s.Chain.Checkpoint, s.Chain.LostHeight = checkpointAt(tip.Head, now).Of(m.network).String(), tip.Head.Lost.Height
-		s.Chain.FinalTime = tip.Head.Date()
 	}
 	if fork := a.fork.Load(); fork != nil {
 		s.Chain.Fork = *fork

@@ -165,13 +165,23 @@ class ServiceProver(Prover):
 
     `network` is the network's ID, from a source that you trust. `sign` takes a message and a context string, in the scheme that the
     network's prover checks, which for the stand-in is ML-DSA-44. Give `sender` if in that scheme it is not the key's SHA-256.
+    To pay orders that were signed elsewhere, give only `service`.
     """
 
     def __init__(
-        self, service: str | Node, network: str, public_key: bytes, sign: Callable[[bytes, bytes], bytes], *, timeout: float = 60.0, sender: str | None = None
+        self,
+        service: str | Node,
+        network: str = "",
+        public_key: bytes = b"",
+        sign: Callable[[bytes, bytes], bytes] | None = None,
+        *,
+        timeout: float = 60.0,
+        sender: str | None = None,
     ) -> None:
         self._service, self._network, self._timeout = nodes_of(service)[0], bytes.fromhex(network), timeout
-        self._public_key, self._sign = public_key, sign
+        if sign and not (network and public_key):
+            raise ValueError("to sign, a prover needs the network's ID and the public key too")
+        self._public_key, self._sign, self.keeps_key = public_key, sign or _no_key, bool(sign)
         self.sender = hash_text(sender) if sender else sha256(public_key).hexdigest()
 
     def _prove(self, payments: list[Payment]) -> bytes:
@@ -235,6 +245,10 @@ class ServiceProver(Prover):
             log.warning("order %s: %s", order.id, error)
             return Outcome(order.id, "undecided", detail=str(error))
         return outcome if outcome.order == order.id else Outcome(order.id, "undecided", detail=f"{self._service.name} told of another order")
+
+
+def _no_key(_message: bytes, _context: bytes) -> bytes:
+    raise ValueError("this prover has no key, and only pays orders")
 
 
 def _sizes(key: bytes, signature: bytes) -> dict[str, int]:
