@@ -319,6 +319,24 @@ func TestOnlyABusyRelayMaySyncAfterItsFoldAndOnlyForReplicated(t *testing.T) {
 	}
 }
 
+func TestALaterSyncBuysNoLaterDeadline(t *testing.T) {
+	const builder = 100
+	covered := func(after record.Time) *run {
+		r := sharded(t, "[[load]]\nfrom = '0s'\nuntil = '20s'\nrelays = '1'\nlifetime = ['30s', '30s']\nitems_per_s = 200\nlogged_share = 0")
+		for i, s := range r.sends {
+			if a := &r.Answers[i]; s.Load > 0 {
+				a.Answered = record.At(s.At) + 2*tick
+				r.answerLater(a, 2*tick)
+			}
+		}
+		s := r.sends[slices.IndexFunc(r.sends, func(s scenario.Send) bool { return s.Load > 0 && record.At(s.At) > 11*second })]
+		r.cover(builder, s, record.At(s.At)+after)
+		return r
+	}
+	covered(7 * tick).passes()
+	covered(7*tick+1).breaks(Bounds, inTimeByALaterSync)
+}
+
 func TestALaterTryIsOwedAllThatAFirstIs(t *testing.T) {
 	r := flawless(t, "0s")
 	s := r.accepted(1, 20*second)

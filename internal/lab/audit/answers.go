@@ -14,7 +14,7 @@ const answeredLate = "a running relay gave no answer within 2 s"
 // checkAnswers checks that each answer was the right kind and in time.
 func (a *audit) checkAnswers() {
 	var syncs, spared, acks, lags histogram
-	firstAnswers, maySpare := a.firstAnswers(), a.sparable()
+	firstAnswers := a.firstAnswers()
 	for seq := range a.ledger.sends {
 		s := &a.ledger.sends[seq]
 		e, relay := &a.ledger.items[s.item], &a.world.nodes[s.relay]
@@ -35,7 +35,7 @@ func (a *audit) checkAnswers() {
 		}
 		switch {
 		case s.outcome != record.Accepted || !relay.serving(s.sent, s.answered):
-		case maySpare(s):
+		case a.maySpare(s):
 			spared.add(s.answered - s.meant(e))
 		default:
 			syncs.add(s.answered - s.meant(e))

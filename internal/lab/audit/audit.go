@@ -69,6 +69,7 @@ type audit struct {
 	ledger     *ledger
 	injections []record.Sample
 	busyFrom   []record.Time // by relay
+	maySpare   func(*send) bool
 	// overloads leaves out the submissions that hostile relays turned away, and offered counts them.
 	overloads, offered spans
 
@@ -96,7 +97,7 @@ func Check(records []*record.Record) (*Result, error) {
 		return nil, err
 	}
 	a.ledger.enter(seen)
-	a.busyFrom = a.findBusy()
+	a.busyFrom, a.maySpare = a.findBusy(), a.sparable()
 	spells := findSpells(plan, machines, seen.Samples)
 	result := a.judge(records, machines, spells)
 	if !result.Passed() && slices.ContainsFunc(spells, unasked) { // a run that passes with nothing apart is never void

@@ -16,6 +16,8 @@ type builderAudit struct {
 	builder   int
 	node      *node
 	obstacles []spans // from each node
+	// loggedWithin is the run's bound on send to `logged`, or 0.
+	loggedWithin record.Time
 
 	own     findings
 	slowest []SlowPair // by relay
@@ -66,6 +68,7 @@ func (a *audit) checkPairs() {
 		running.Go(func() {
 			defer func() { <-cores }()
 			b := a.newBuilderAudit(a.plan.Network.Relays + i)
+			b.loggedWithin = record.Time(a.target.loggedMs[a.health()])
 			b.checkItems()
 			merging.Lock()
 			defer merging.Unlock()
@@ -167,6 +170,9 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 			if broken, lost = b.checkDeadlines(item, e, s, t, c); lost && excuse != noExcuse {
 				excuse = diskLost
 			}
+		}
+		if !broken {
+			b.checkSpared(item, e, s, t)
 		}
 		if !broken && s.replicated() {
 			b.checkOutlivesRelay(item, e, s, t, c)

@@ -6,6 +6,7 @@ import (
 )
 
 // A gateway may write only 3 KB for an item, so it syncs those that ask for `replicated` under the tick's one proof. Their syncs have a row of their own.
+// No target bounds such a sync, but promise 3 counts from it. So the item must also be in time by the clock of a sync that kept the bound on `logged`.
 // The audit tells them by what clients sent, and never by what a relay says that it did.
 const (
 	// A relay is busy with sparedFrom such submissions in a tick, each of under sparedItems.
@@ -32,4 +33,22 @@ func (a *audit) sparable() func(*send) bool {
 		}
 	}
 	return func(s *send) bool { return small(s) && submissions[spanOf(s)] >= ticks*sparedFrom }
+}
+
+const inTimeByALaterSync = "an item kept its six ticks only by its relay's later sync"
+
+// checkSpared is for a pair that has kept promise 3.
+func (b *builderAudit) checkSpared(item int32, e *entry, s *send, t terms) {
+	prompt := s.meant(e) + b.loggedWithin
+	if b.loggedWithin == 0 || s.answered <= prompt || !b.maySpare(s) || b.world.onShortMachine(int(s.relay), s.sent, s.told) {
+		return
+	}
+	deadline := b.obstacles[s.relay].run(prompt, t.within).deadline
+	if deadline >= e.gone() || deadline > b.seen.Machine.End {
+		return
+	}
+	if covered := b.node.covered(item, deadline); covered > deadline && !b.lostWithDisk(item, e, s, deadline) {
+		b.own.add(Bounds, inTimeByALaterSync, "item %d, synced by relay %d at %v, would have been due at %s by %v; covered: %v",
+			item, s.relay, s.answered, b.name(b.builder), deadline, covered)
+	}
 }
