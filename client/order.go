@@ -293,6 +293,9 @@ func (e *orderErrand) issue(ctx context.Context, body item.Body) (bool, error) {
 	if found, err := e.findRelay(ctx); err != nil || !found || lifeLeft(body) <= w.minLife {
 		return false, err
 	}
+	if body.Expiry() <= item.TimeOf(e.payment.UnsentUntil) { // a later call with that word would pass over it
+		return false, nil
+	}
 	if lifeLeft(body) > DefaultLifetime {
 		w.complain(ctx, fmt.Errorf("the order can't be sent before %s", time.UnixMilli(int64(body.Expiry().Add(-DefaultLifetime))).UTC().Format(time.RFC3339)))
 		return false, nil

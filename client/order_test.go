@@ -241,6 +241,20 @@ func TestAnOrderThatIsOlderThanTheBatchesNeedsTheCallersWord(t *testing.T) {
 	})
 }
 
+// The word's time may be a little ahead, by another machine's clock or by rounding.
+func TestAWalletMakesNoWordFalse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := chainOf(4, 0, 0)
+		p := c.order(t, 7*day)
+		time.Sleep(day + item.OrderStep - 20*time.Second)
+		p.UnsentUntil = time.Now().Add(25 * time.Second)
+		c.want(t, p, time.Minute, nil, 1)
+		time.Sleep(time.Until(p.UnsentUntil.Add(17 * time.Minute))) // the nodes have forgotten just what the word covers
+		p.Records = t.TempDir()
+		c.want(t, p, time.Minute, nil, 1)
+	})
+}
+
 func TestAWalletThatWasAwayForLongerThanFatesLastIssuesNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := chainOf(4, 0, 0)

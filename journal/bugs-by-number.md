@@ -563,3 +563,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1693](bugs/bug-1693-a-follower-keeps-a-damaged-amendment.md) | a running follower never fetched a damaged amendment again | closed |
 | [1860](bugs/bug-1860-unfinished-headers-fill-nginx.md) | one client's unfinished headers fill nginx | open |
 | [1880](bugs/bug-1880-an-order-paid-twice-behind-a-balancer.md) | an order was paid twice behind a balancer | closed |
+| [1881](bugs/bug-1881-a-wallet-makes-its-word-false.md) | a wallet could make its caller's word false | closed |

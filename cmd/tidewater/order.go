@@ -222,7 +222,7 @@ func sumUp(failures []error, vouched bool) error {
 	if gravest == nil {
 		return nil
 	}
-	err := fmt.Errorf("%d of %d orders are paid: %w", len(failures)-unpaid, len(failures), withMoreNodes(gravest))
+	err := fmt.Errorf("%d of %d orders are known to be paid: %w", len(failures)-unpaid, len(failures), withMoreNodes(gravest))
 	switch {
 	case errors.Is(err, client.ErrUnvouched) && vouched: // as on a restored disk, where a later time would pay again
 		return exitError{fmt.Errorf("%w\nit may have been paid since --unsent-until, so don't move that later; --trust a node that has kept every batch since", err), undecidedStatus}
