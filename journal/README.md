@@ -131,7 +131,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [outside-check](outside-check.md) | How are power cuts, hostile peers and wrong clocks played from outside, and what did they find? |
 | [measured-steps](measured-steps.md) | Can the simulator see a builder's loop fill, as real machines did? |
 | [invariant-tests](invariant-tests.md) | Does each part keep its invariant against a peer that tries to break it? |
-| [operators](operators.md) | Can an operator see why items are late, and does what ships run where it is deployed? |
+| [seeing-why-items-are-late](seeing-why-items-are-late.md) | Can an operator see why items are late, and does what ships run where it is deployed? |
 
 ## Bugs and attacks
 
