@@ -41,7 +41,7 @@ var mutants = []mutant{
 	{"expired-charged", "mempool/mesh/shards.go", "m.clock.Trusted() && s.Expiry() <= m.Time()", "false", "./internal/lab/siege"},
 	{"never-outwaited", "mempool/mesh/ready.go", "m.behindSince >= outwaitedAfter", "m.behindSince >= 100*outwaitedAfter", builder},
 	{"future-export", "mempool/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
-	{"rash-proposer", "machine/builder/propose.go", ", unavailable: e.Unavailable,", ",", builder},
+	{"rash-proposer", "machine/builder/propose.go", ", unavailable: unavailable,", ",", builder},
 	{"one-witness", "finality/witness/witness.go", "\treturn t.quorumOfBuilders()", "\treturn 1", "./internal/finality/witness"},
 	{"uninvited-witness", "finality/follower/witness.go", ".uninvited = !chosen", ".uninvited = false", follower},
 

@@ -10,8 +10,10 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/internal/mempool/pool"
 	"github.com/tidewater-chain/tidewater/set"
 	"pgregory.net/rapid"
@@ -170,5 +172,43 @@ func TestALargeRivalGetsItsTurnAmongSmallOnes(t *testing.T) {
 	}
 	if c.had[genesis.Seat{Origin: hostile}] == 0 {
 		t.Error("each of the others has had as much, and it is in no block")
+	}
+}
+
+func TestABlockHasLittleOfTheLargeOldSegmentsThatOnlyItsProposerHolds(t *testing.T) {
+	const relays, builders, squatter, returning, rows, items = 400, 40, 0, 1, 20, 2000
+	network := fixture.NewChain(relays, builders, 10*time.Second)
+	g := network.Genesis
+	b := New(core.Config{Genesis: g, Self: relays})
+	b.mesh.Pool().Advance(fixture.Tick)
+	b.backfill.Advance(0, fixture.Now)
+	var waiting []pending
+	come := func(origin, age, items int) {
+		name := set.Name{Origin: origin, Tick: fixture.Tick - 20 - set.Tick(age)}
+		s := fixture.Must(set.NewSegment(name, 0, bytes.Repeat(network.Body(0), items)))
+		b.mesh.Pool().Row(name.Row()).Prove(s)
+		waiting = append(waiting, pending{Segment: s, late: true})
+	}
+	have := &wire.Have{Described: set.Bitmap{1}}
+	for age := range rows {
+		come(squatter, age, items)
+		have.Rows = append(have.Rows, wire.Cells{RowID: waiting[len(waiting)-1].Name().Row(), Origins: set.Bitmap{1 << squatter}})
+		come(returning, age, genesis.SmallCeiling)
+	}
+	b.backfill.Tick(nil)
+	proposed := func() (got [2]int) {
+		for _, s := range b.caution(harvest{ripe: math.MaxInt64}, 0).choose(waiting, chain.LimitsOf(g)) {
+			got[s.Name().Origin]++
+		}
+		return got
+	}
+	if got, want := proposed(), [2]int{1, rows}; got != want {
+		t.Errorf("the block has %v of the relays' segments, want %v", got, want)
+	}
+	for range builders / 3 {
+		b.backfill.Have(new(peers.Peer), have)
+	}
+	if got := proposed(); got != [2]int{rows, rows} {
+		t.Errorf("the block has %v of the relays' segments once over a third of the builders hold them, want all", got)
 	}
 }

@@ -51,6 +51,9 @@ func (b *Backfill) Tick(builders []*peers.Peer) {
 	if len(builders) > 0 { // one in each tick
 		m := b.member(builders[b.ticks%uint64(len(builders))])
 		b.prune(m.fresh, m.old) // asking does that too, but one that is not heard is never asked
+		maps.DeleteFunc(m.has, func(id set.RowID, origins set.Bitmap) bool {
+			return b.news(id, origins) == nil && origins.Common(b.pool.Find(id).Live) == 0
+		})
 	}
 	for _, peer := range b.sure(builders) {
 		b.announce(peer)

@@ -47,6 +47,9 @@ func (b *Backfill) Have(peer *peers.Peer, have *wire.Have) (overdue bool) {
 		} else {
 			m.old.add(row.RowID, news)
 		}
+		if b.pool.Current(row.RowID) {
+			m.has.add(row.RowID, row.Origins)
+		}
 	}
 	for _, row := range have.Gone {
 		m.fresh.remove(row.RowID, row.Origins)
@@ -85,6 +88,24 @@ func (b *Backfill) Common(name set.Name) bool {
 		}
 	}
 	return 3*n >= len(b.g.Builders)
+}
+
+// Rare returns those of a row's live cells that at most a third of the builders hold, this one among them.
+// A backlog takes many ticks to announce. So a cell that this builder has yet to announce is not rare, since
+// the others may be no further; and one that has yet to describe the shard on its link counts as a holder.
+func (b *Backfill) Rare(id set.RowID, origins set.Bitmap) (rare set.Bitmap) {
+	for origin := range origins.And(b.announced[id]).All() {
+		holders := 1
+		for _, m := range b.members {
+			if m.link != nil && (!m.described.Has(id.Shard) || m.has[id].Has(origin)) {
+				holders++
+			}
+		}
+		if 3*holders <= len(b.g.Builders) {
+			rare.Add(origin)
+		}
+	}
+	return rare
 }
 
 // Pace is how a builder should ask.

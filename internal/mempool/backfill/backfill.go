@@ -76,6 +76,7 @@ type link struct {
 	gone    cells                       // that it wants, and that we no longer have
 
 	fresh, old cells      // that it has, and that we may lack
+	has        cells      // all that it has announced, while that is live here or news
 	described  set.Bitmap // the shards that it has told us all of
 	asks       []ask
 	oldAt      time.Duration // when it may next be asked for old cells
@@ -96,7 +97,7 @@ func (b *Backfill) member(peer *peers.Peer) *member {
 		b.members[peer] = m
 	}
 	if m.link == nil {
-		m.link = &link{wants: cells{}, wantsAt: map[set.RowID]time.Duration{}, gone: cells{}, fresh: cells{}, old: cells{}}
+		m.link = &link{wants: cells{}, wantsAt: map[set.RowID]time.Duration{}, gone: cells{}, fresh: cells{}, old: cells{}, has: cells{}}
 	}
 	return m
 }

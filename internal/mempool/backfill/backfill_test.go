@@ -527,3 +527,32 @@ func TestWithOneShardABuilderWaitsForNoMeshThatHasStoppedBringingAnOrigin(t *tes
 		t.Error("it does not wait for the mesh, which has the origin's segments again")
 	}
 }
+
+func TestACellIsRareUntilOverAThirdHoldItWheneverTheySaidSo(t *testing.T) {
+	us := newBuilder(0)
+	s := network.Segment(fixture.Tick, 0, 0)
+	name, cell := s.Name(), set.Bitmap{1}
+	first, second := us.link(1), us.link(2)
+	all := have(name)
+	all.Described = set.Bitmap{1}
+	us.Have(first, all)
+	us.Have(first, all)
+	for range 4 * (pool.FreshTicks + 2) {
+		us.wake()
+	}
+	if us.prove(s); us.Rare(name.Row(), cell) != nil {
+		t.Error("it is rare before this builder has come to announce it")
+	}
+	for range 4 * builders { // in which all that they have said is pruned
+		us.wake()
+	}
+	if us.Rare(name.Row(), cell) != nil {
+		t.Error("it is rare before the second builder has said what it holds")
+	}
+	if us.Have(second, &wire.Have{Described: all.Described}); us.Rare(name.Row(), cell) == nil {
+		t.Error("it is not rare, with two holders of eight")
+	}
+	if us.Have(second, all); us.Rare(name.Row(), cell) != nil {
+		t.Error("it is rare, with three holders of eight")
+	}
+}
