@@ -147,6 +147,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [hostile-builders](hostile-builders.md) | What would a third of the builders do, and what is the dearest thing that a relay may legally send? |
 | [siege](siege.md) | Can anybody fill a builder's loop or memory, keep it waiting, or halt the chain with honest blocks? |
 | [builders-under-siege](builders-under-siege.md) | What do hostile relays make a builder spend at full size? |
+| [hoarded-segments](hoarded-segments.md) | What must voters fetch from a proposer under attack, and how is it kept small? |
 | [starved-machines](starved-machines.md) | What does a machine that loses half of its time give up first, and why is `sharded` still worse than ca3703d? |
 
 ## Measurements
