@@ -52,9 +52,10 @@ So the first wave is gone, and the last run was no better on the whole. In the s
 An earlier heat with blocks, and with all relays at once, was worse with it: 3.18 and a worst pair of 6.4, against 2.97 and 6.0. There a block fell 2 s after the return, and not 6 s, so that pair of runs says little.
 It does show that a block on top of an unspread return can still break six ticks on such machines. [An older trial](results/late-handover.patch) gained nothing, in a simulator that priced a backlog by its table.
 
+**5. A robbed machine has less to spare.** [At full size](faults-at-full-size.md), on machines that lost up to two thirds of their time, eight relays took 10 to 12.3 s to return. So the time that a return needs is now stretched by what the host takes during the wait, and over 35% ends the wait.
+
 ## Not done
 
-- **None of this has run at full size on real machines.**
 - **Relays that each have a machine take no turns,** so builders meet them all at once. Only change 1 helps there.
 - **[Bug 74](bugs/bug-74-relays-start-at-once.md)'s test still fails.** It is of the 90 ms before a relay knows its genesis. We did not build a lower priority for that time: on a full machine it could cost a relay its 10 s.
 - **Backlogs on thin or long lines** (bugs 15, 76 and 82) are bound by the line, or by a new link's round trips. They are as they were.

@@ -24,6 +24,9 @@ import (
 // A machine is crowded if a start has queued for crowdedAt of the time that it has run.
 const crowdedAt = 0.25
 
+// theftStep is how often a relay that waits looks at what its host takes.
+const theftStep = 250 * time.Millisecond
+
 var errCrowded = core.Refuse(core.CodeNotReady, "its machine is crowded, so it waits for its turn to start")
 
 // crowding is how long the process has waited for a core, over how long it has had one. It is 0 where the kernel doesn't say.
@@ -42,7 +45,7 @@ func drawTurn(g *genesis.Genesis, crowding float64) time.Duration {
 	if crowding < crowdedAt {
 		return 0
 	}
-	return time.Duration(rand.Float64() * float64(mesh.Leisure(g)))
+	return time.Duration(rand.Float64() * float64(mesh.Leisure(g, 0)))
 }
 
 // awaitTurn returns how long it has waited. The chain waits for a builder, so that takes no turn.
@@ -54,6 +57,39 @@ func (n *node) awaitTurn(ctx context.Context, clients net.Listener) time.Duratio
 	}
 	n.log.Info("its machine is crowded, so it waits for its turn to start", "wait", turn.Round(time.Millisecond))
 	defer n.serveMeanwhile(ctx, clients, errCrowded)()
-	wait.For(ctx, turn)
-	return turn
+	stolen := n.opts.stolen
+	if stolen == nil {
+		stolen = func() float64 { return 0 }
+	}
+	return waitWhileAffordable(ctx, n.opts.Genesis, turn, stolen)
+}
+
+// waitWhileAffordable brings a turn forward by as much as theft will lengthen the return.
+func waitWhileAffordable(ctx context.Context, g *genesis.Genesis, turn time.Duration, stolen func() float64) (waited time.Duration) {
+	for waited < turn-mesh.Leisure(g, 0)+mesh.Leisure(g, stolen()) {
+		step := min(turn-waited, theftStep)
+		if !wait.For(ctx, step) {
+			break
+		}
+		waited += step
+	}
+	return waited
+}
+
+// watchTheft returns the share of the machine's time that its host has taken since the call. It is 0 where the kernel doesn't say.
+func watchTheft() func() float64 {
+	read := func() (stolen, all float64) {
+		kernel, err := procfs.NewDefaultFS()
+		if err != nil {
+			return 0, 0
+		}
+		stat, _ := kernel.Stat()
+		t := stat.CPUTotal
+		return t.Steal, t.Steal + t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Iowait + t.Idle
+	}
+	stolenBefore, before := read()
+	return func() float64 {
+		stolen, all := read()
+		return (stolen - stolenBefore) / max(theftStep.Seconds(), all-before)
+	}
 }

@@ -36,6 +36,15 @@ func TestTurnsAreSpreadOverTheTimeThatAReturnCanSpare(t *testing.T) {
 	}
 }
 
+func TestARobbedMachineHasLessTimeToSpare(t *testing.T) {
+	const turn = 3 * time.Second
+	for stolen, want := range map[float64]time.Duration{0: turn, 0.2: 1500 * time.Millisecond, 0.4: 0, 1: 0} {
+		if waited := waitWhileAffordable(t.Context(), &genesis.Genesis{}, turn, func() float64 { return stolen }); waited != want {
+			t.Errorf("with %v stolen it waits %v, want %v", stolen, waited, want)
+		}
+	}
+}
+
 func TestAGatewayWaitsForNoTurn(t *testing.T) {
 	w, disk := newNetwork(t), vfs.NewMem()
 	w.start(1, vfs.NewMem())

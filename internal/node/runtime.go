@@ -47,7 +47,7 @@ var loggedBytes atomic.Int64
 // nothing else, and fills in o.Cores. It leaves the collector alone if the
 // operator has set GOGC.
 func (o *Options) TuneRuntime() {
-	o.turn = drawTurn(o.Genesis, crowding())
+	o.turn, o.stolen = drawTurn(o.Genesis, crowding()), watchTheft()
 	budget := relayHeapBytes
 	if o.Role == "builder" {
 		budget = float64(builderHeap(o.Genesis))

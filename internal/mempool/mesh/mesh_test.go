@@ -240,7 +240,7 @@ func TestTheWaitForATurnCountsTowardsTheTenSecondsOfAReturn(t *testing.T) {
 	const relays, builders = 6, 4
 	s := stage.New(fixture.NewChain(relays, builders, 0))
 	s.Kill(0)
-	s.Nodes[0].Waited = mesh.Leisure(s.Genesis)
+	s.Nodes[0].Waited = mesh.Leisure(s.Genesis, 0)
 	s.Start(0)
 	ageBeats(s, relays, 0)
 	if s.Pass(9*time.Second - s.Nodes[0].Waited); !s.Nodes[0].Status().Ready {

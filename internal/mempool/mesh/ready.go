@@ -23,10 +23,12 @@ const (
 	mostPatience, outwaitedAfter = 2 * genesis.LongestTick, 8 * time.Second
 )
 
-// Leisure is how long a node may put off its start. What is left of its 10 s is about twice what a return usually takes.
-func Leisure(g *genesis.Genesis) time.Duration {
+// Leisure is how long a node may put off its start, while its machine's host takes some share of its time.
+// What is left of its 10 s is about twice what a return usually takes, and more by what is stolen.
+func Leisure(g *genesis.Genesis, stolen float64) time.Duration {
 	const promised, needed = 10 * time.Second, set.Ticks(13)
-	return max(0, promised-max(g.Tick().Of(needed), set.DefaultCadence.Of(needed)))
+	work := max(g.Tick().Of(needed), set.DefaultCadence.Of(needed))
+	return time.Duration(max(0, float64(promised)-float64(work)/(1-stolen)))
 }
 
 func (m *Mesh) fallBehind() {
