@@ -525,7 +525,7 @@ async def play(run: Run, name: str) -> bool:
     for node in UPSTREAMS:
         synced = await run.apis[node].call("/readyz" if run.lost else "/syncz")
         judge.check(node, "recovers", synced.status == 200 and (await run.fetch(node, f"/v1/batches/{run.lost + 1}")).status == 200, synced.body)
-        await run.fetch(node, "/v1/roster")
+        judge.check(node, "recovers", (await run.fetch(node, "/v1/roster")).status == 200, "its roster")
         (run.folder / "history").write_bytes(await run.command("roster", "history", "--api", f"127.0.0.1:{PORTS[node]}"))
         for item, height in run.draw.sample(sorted(place for place in judge.height.items() if place[1] > run.lost), 8):
             (run.folder / "evidence").write_bytes((await run.fetch(node, f"/v1/batches/{height}/items/{item}")).body)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -78,6 +79,9 @@ func TestOnlyARelayThatComesBackWaitsForItsTurnAndItAnswersMeanwhile(t *testing.
 	stopRelay()
 	relay, stopRelay = start(0, endless)
 	w.eventually("/livez", relay.Live)
+	if answer := fixture.Must(http.Get(relay.URL() + "/livez")); answer.Body.Close() != nil || !answer.Close {
+		t.Error("its client keeps a connection that the end of the wait will reset")
+	}
 	if p := client.AsProblem(w.offer(t.Context(), relay)); p == nil || !p.Refused() || !strings.Contains(p.Detail, "its turn") {
 		t.Errorf("while it waits, a relay answers %v", p)
 	}

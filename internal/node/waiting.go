@@ -98,6 +98,7 @@ func duplicate(clients net.Listener) (again net.Listener) {
 // serveRefusals answers /livez, and refuses what needs the machine.
 func (n *node) serveRefusals(ctx context.Context, clients net.Listener, why *core.Refusal) (stop func()) {
 	cfg := n.apiSettings(waiting{why}, prometheus.NewRegistry())
+	cfg.Interim = true
 	if n.roster != nil {
 		cfg.Roster = rosterAPI{n.roster, n}
 	}
