@@ -564,3 +564,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1860](bugs/bug-1860-unfinished-headers-fill-nginx.md) | one client's unfinished headers fill nginx | open |
 | [1880](bugs/bug-1880-an-order-paid-twice-behind-a-balancer.md) | an order was paid twice behind a balancer | closed |
 | [1881](bugs/bug-1881-a-wallet-makes-its-word-false.md) | a wallet could make its caller's word false | closed |
+| [1920](bugs/bug-1920-resets-as-a-wait-ends.md) | a submission could be reset as a relay's wait for its turn ended | closed |
+| [1921](bugs/bug-1921-submit-is-silent-about-a-halt.md) | `submit` did not tell of a halt once its item was accepted | closed |

@@ -56,12 +56,12 @@ Once the downlink is full, an overdue beat also counts as a full uplink. In `bui
 - **Starved relays, and relays on thin lines,** are as before: 1 to 3.5% `unconfirmed`, and in one mesh 2 to 13% late.
 - **A thin uplink alone, or a slow disk,** makes no builder say that it is short. With syncs of 600 ms, 18% of the requests end `unconfirmed`. Their items are on time, so a refusal would serve no client.
 - **One mesh with lines of 20 Mbit/s** has a few hundred late pairs, and the audit calls that no shortage. A builder that took only its first step of shedding by the segments' age had 9.
-- Nothing here ran on real processes. Lines that lose packets may look full.
+- Only [one run](reviews/review-of-refusals-returns-and-closed-ports.md) was on real processes. Lines that lose packets may look full.
 
 ## A test that asked for the opposite
 
 `short-lives-come-while-builders-lag` gave every builder 6 Mbit/s, and asked that no item expire, and that the long-lived ones be accepted. Relays now refuse 77% there, as they must when they can't deliver.
 `nothing-expires-while-builders-lag` has that network and the first demand, and allows no refusal after the shortage. `long-lives-are-taken-while-builders-lag` has the second demand, with a delay in place of the line.
-The first no longer needs [the rule on short lives](bugs/bug-960-short-lives-are-taken-while-builders-lag.md), so only unit tests now fail without that rule.
+The first no longer needs [the rule on short lives](bugs/bug-960-short-lives-are-taken-while-builders-lag.md), and the second caps its expiries so that it does.
 
 **Tests.** `an-overload-on-thin-lines` and `an-overload-on-thin-lines-in-one-mesh` fail without either half. `a-short-builder-and-a-liar-shut-no-relay` guards against needless refusals.

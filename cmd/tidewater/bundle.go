@@ -93,7 +93,7 @@ func (c *submitCmd) submitBundle(ctx context.Context, k *kong.Context, wallet *c
 		fmt.Fprintf(k.Stdout, "%6.2fs  %-8s  %s: %s\n", time.Since(sent).Seconds(), story.State, which, explain(story, receipt.Relay))
 	}
 	if err == nil {
-		show("all", client.Story{State: client.StateAccepted, Replicated: c.Ack == client.AckReplicated})
+		show("all", client.Story{State: client.StateAccepted, Replicated: c.Ack == client.AckReplicated, Halt: receipt.Stories[0].Halt})
 	}
 	if !c.Wait {
 		return nil

@@ -78,7 +78,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 		fmt.Fprintf(k.Stdout, "%6.2fs  %-8s  %s\n", time.Since(sent).Seconds(), story.State, explain(story, receipt.Relay))
 	}
 	if err == nil {
-		if show(client.Story{State: client.StateAccepted, Replicated: receipt.Story.Replicated}); receipt.Story.State != client.StateAccepted {
+		if show(client.Story{State: client.StateAccepted, Replicated: receipt.Story.Replicated, Halt: receipt.Story.Halt}); receipt.Story.State != client.StateAccepted {
 			show(receipt.Story)
 		}
 	}
@@ -120,6 +120,13 @@ func unresolved(out io.Writer, err error, bodies ...item.Body) error {
 }
 
 func explain(story client.Story, relay *client.Node) string {
+	if story.Halt != nil {
+		return fmt.Sprintf("%s; %v", explainState(story, relay), story.Halt)
+	}
+	return explainState(story, relay)
+}
+
+func explainState(story client.Story, relay *client.Node) string {
 	switch story.State {
 	case client.StateAccepted:
 		holder := "a relay" // that took it during the wait

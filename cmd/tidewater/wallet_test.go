@@ -42,6 +42,13 @@ func TestSubmitDoesNotCallALostItemExpired(t *testing.T) {
 	}
 }
 
+func TestSubmitTellsOfAHalt(t *testing.T) {
+	story := client.Story{State: client.StateCovered, Halt: &client.Halt{ForMs: 9000, WaitsFor: "builders"}}
+	if said := explain(story, nil); !strings.Contains(said, "stood for 9s") {
+		t.Errorf("in a halt, it says %q", said)
+	}
+}
+
 func TestTheVersionFlagIsTheVersionCommand(t *testing.T) {
 	var out strings.Builder
 	status := -1
