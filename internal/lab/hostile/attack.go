@@ -115,7 +115,7 @@ var builderKinds = map[scenario.HostileKind]kind{
 	scenario.Withhold:   {attacks: builderWithholdAttacks},
 	scenario.Equivocate: {attacks: builderEquivocateAttacks},
 	scenario.Replay:     {attacks: builderReplayAttacks},
-	scenario.Flood:      {attacks: builderFloodAttacks},
+	scenario.Flood:      {attacks: builderFloodAttacks, variants: builderFloodVariants},
 	scenario.Garbage:    {attacks: garbageAttacks},
 	scenario.Silent:     {attacks: silentAttacks},
 	scenario.Stall:      {attacks: builderStallAttacks, seizes: relays},

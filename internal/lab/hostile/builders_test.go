@@ -68,7 +68,8 @@ var tells = map[string][]string{
 	"all-expired": {"future cutoff"},
 	"old-notices": {"false height"},
 
-	"all-again": {"same body again"},
+	"all-again":    {"same body again"},
+	"junk-stripes": {"a stripe"},
 
 	"repeated-pulls": {"guilty: pull"},
 	"malformed":      {"malformed"},
@@ -247,6 +248,8 @@ func (s *sentry) heard(now time.Duration, node genesis.Node, message wire.Messag
 		s.exported(now, node, m, at)
 	case *wire.Proof:
 		t.unproven = 0
+	case *wire.Stripe:
+		s.note("a stripe", true)
 	case *wire.Want:
 		t.wants++
 		s.note("many wants", t.wants > 60)

@@ -1,11 +1,14 @@
 package hostile
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 var floodAttacks = []*attack{
@@ -20,6 +23,31 @@ var builderFloodAttacks = []*attack{{name: "all-again", towards: builders, compo
 	}
 	return a.past
 }}}
+
+var builderFloodVariants = []*attack{{name: "junk-stripes", towards: builders, eachTick: junkStripes}}
+
+// junkStripes asks an honest builder to pass made-up stripes on to the first few honest ones. To do that on every link takes half of a line of 1 Gbit/s.
+func junkStripes(t *traitor, l *link) {
+	const halfALine, stripes = 62_500_000, 2
+	n := t.cfg.Plan.Network
+	honest := func(node int) bool { _, turns := t.cfg.Plan.Turn(node); return !turns }
+	if !honest(l.peer) {
+		return
+	}
+	var victims set.Bitmap
+	for b := range n.Builders {
+		if honest(n.Relays+b) && victims.Len() <= n.Builders/8 {
+			victims.Add(b)
+		}
+	}
+	for range stripes {
+		data := make([]byte, min(wire.MaxStripeBytes, int(halfALine*t.cfg.tick().Length().Seconds())/n.Builders/stripes))
+		binary.BigEndian.PutUint64(data, t.random.Uint64())
+		junk := wire.NewStripe(data)
+		junk.For = victims
+		t.send(l, junk)
+	}
+}
 
 // flood fills every segment to the ceiling with the largest, longest-lived
 // items. Half of the flooders overstate their demand, and the others hide it.

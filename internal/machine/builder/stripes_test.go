@@ -204,6 +204,23 @@ func TestBuildersThatBringNothingSoonGetNothingBorne(t *testing.T) {
 	}
 }
 
+func TestBearersCannotBeAimedAtOneBuilder(t *testing.T) {
+	s := newStriping(t)
+	junk, liars, bearer, victim := wire.NewStripe(make([]byte, 300<<10)), s.bearers[:13], s.bearers[13], s.bearers[14]
+	junk.For.Add(victim - stripingRelays)
+	s.Nodes[bearer].Effects = nil
+	const ticks, line = 4, 125e6 / 2 // in a tick
+	for range ticks {
+		for _, liar := range slices.Repeat(liars, 3) {
+			s.Post(bearer, core.Received{Peer: liar, Message: junk})
+		}
+		s.Ticks(1)
+	}
+	if all := s.sent(bearer) * len(s.bearers); all == 0 || all > ticks*line/2 {
+		t.Errorf("all bearers would send it %d bytes in %d ticks", all, ticks)
+	}
+}
+
 func TestAGatewaysBuilderEarnsItsCredit(t *testing.T) {
 	s := newStriping(t)
 	for n := range 20 { // of which it may owe 15

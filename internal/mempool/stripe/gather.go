@@ -115,12 +115,14 @@ func (s *Striper) take(from genesis.Node, stripe *wire.Stripe) {
 	s.rebuild()
 }
 
-// rebuild begins on the exports that have all that they need.
+// rebuild begins on the exports that have all that they need, and on one of a dealer's at a time. A head costs little, and may name another's megabytes.
 func (s *Striper) rebuild() {
 	s.gathering = slices.DeleteFunc(s.gathering, func(g *gathering) bool {
-		if g.lacks > 0 || g.proof == nil {
+		m := s.member(g.dealer)
+		if g.lacks > 0 || g.proof == nil || m.rebuilding {
 			return false
 		}
+		m.rebuilding = true
 		s.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
 			export, err := join(g.head, slices.Clone(g.shards), s.decoder)
 			return Rebuilt{export, g.dealer, g.proof, err}

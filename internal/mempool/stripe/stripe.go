@@ -30,17 +30,18 @@ type Striper struct {
 	uplink  float64 // in bytes a second
 	decoder *wire.Decoder
 
-	dealt     []*Deal // oldest first
-	borne     peers.Bucket
+	dealt     []*Deal      // oldest first
 	gathering []*gathering // oldest first
 	members   map[genesis.Node]*member
 }
 
 // member is another builder. Its limits outlive its links.
 type member struct {
-	owes     int        // bytes that were passed on for it, less what it has earned since
-	brought  []arrival  // oldest first
-	unproven *gathering // its last Striped, until the proof comes
+	owes       int          // bytes that were passed on for it, less what it has earned since
+	borne      peers.Bucket // bytes that were passed on to it
+	brought    []arrival    // oldest first
+	unproven   *gathering   // its last Striped, until the proof comes
+	rebuilding bool         // one of its exports
 }
 
 // New returns the striper of a builder whose line sends so many bytes a second.
@@ -93,6 +94,8 @@ func (s *Striper) Import(e Rebuilt) {
 	} else {
 		s.mesh.CheckExport(e.dealer, e.Export, e.proof)
 	}
+	s.member(e.dealer).rebuilding = false
+	s.rebuild()
 }
 
 // Unlinked is for a link that has ended. No proof on the next is for a Striped on this one.

@@ -1,0 +1,1 @@
+# An independent test of stripes, and of a gateway's restart
