@@ -352,3 +352,40 @@ func TestInputsThatAreBehindCostFewProofsBeyondTheFanInUnlessTheyAreInNeed(t *te
 		t.Errorf("the inputs were %v, and are %v now that all keep up", usual, n.inputs())
 	}
 }
+
+func TestAilingInputsCostFewProofsBeyondTheFanInWhateverTheySay(t *testing.T) {
+	const window, room = 20, 10
+	for name, c := range map[string]struct {
+		ailing, kept int
+		behind       bool
+		beat         wire.Beat
+	}{
+		"one in a hurry":           {1, 1, true, wire.Beat{Wanted: true, Hurry: 1}},
+		"all in a hurry":           {4, 2, true, wire.Beat{Wanted: true, Hurry: wire.MaxHurry}},
+		"two without vouchers":     {2, 2, true, wire.Beat{Wanted: true, Unvouched: make([]wire.Unvouched, 1)}},
+		"two that answer late":     {2, 0, false, wire.Beat{Wanted: true}},
+		"two late, and in a hurry": {2, 2, false, wire.Beat{Wanted: true, Hurry: 1}},
+	} {
+		n := newNode()
+		usual := n.inputs()
+		for range 5 {
+			extra := 0
+			for range window {
+				for _, node := range usual[:c.ailing] {
+					n.beat(n.Find(node), new(c.beat))
+					n.Find(node).Judge(c.behind, !c.behind)
+				}
+				n.Subscribe(len(usual))
+				sound := slices.DeleteFunc(n.inputs(), func(node genesis.Node) bool { return slices.Contains(usual[:c.ailing], node) })
+				if len(sound) < 2 || len(n.inputs())-len(sound) < c.kept {
+					t.Fatalf("%s: its inputs are %v, of which %v are sound", name, n.inputs(), sound)
+				}
+				extra += len(n.inputs()) - len(usual)
+				n.pass(set.DefaultTick)
+			}
+			if extra > room {
+				t.Errorf("%s: it took %d proofs beyond its fan-in in %d ticks", name, extra, window)
+			}
+		}
+	}
+}

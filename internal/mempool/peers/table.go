@@ -26,8 +26,10 @@ const (
 	// A node takes proofs from up to spareInputs ailing peers beyond its fan-in, so that it sees them recover.
 	// A stranded peer is taken whatever the others say, since some of them may be lying.
 	spareInputs = 2
-	// In shards one more input is a sixth of all a relay's bytes. So it takes only so many proofs of those that are behind, and need nothing of it.
+	// In shards one more input is a sixth of all a relay's bytes. So it takes only so many proofs beyond its fan-in.
 	laggardsPerTick, laggardsBurst = 0.2, 3
+	// leastPlaces of the fan-in are for the best peers whatever the ailing ones say, since those may be lying.
+	leastPlaces = 2
 	// leastTakers of a relay's proofs leave it one, if the other is lost.
 	leastTakers = 2
 )
@@ -306,15 +308,24 @@ func (t *Table) Stranded() bool {
 	return t.g.IsRelay(t.self) && takers < leastTakers
 }
 
-// keepsSpare reports whether to take an ailing peer's proofs beyond the fan-in, and counts a laggard.
+// rationsInputs reports whether this is a relay in shards.
 //
-// Invariant: the ration of laggards' proofs never holds up a peer's own late segments.
+// Invariant: such a relay takes its fan-in and a ration, however its peers lag and whatever they say is late. Only a stranded peer adds to that.
+// The ration never holds up a peer's late segments: that peer has a place in the fan-in. See journal/a-place-in-the-fan-in.md.
+func (t *Table) rationsInputs() bool { return t.g.ShardCount() > 1 && t.g.IsRelay(t.self) }
+
+// needsPlace reports whether a peer that ailed as an input has late segments.
+func (t *Table) needsPlace(p *Peer) bool {
+	return t.rationsInputs() && p.Health() > New && p.Heard() && p.NeedsMesh() && (p.behind || p.Subscribed)
+}
+
+// keepsSpare reports whether to take a peer's proofs beyond the fan-in, and counts it against the ration.
 func (t *Table) keepsSpare(p *Peer) bool {
 	switch {
-	case !p.behind || !p.Heard() || t.g.ShardCount() == 1 || !t.g.IsRelay(t.self):
+	case !p.Heard() || !t.rationsInputs():
 		return p.Subscribed
-	case p.Beat.Stranded || p.NeedsMesh():
-		return true
+	case p.Beat.Stranded:
+		return p.behind || p.Subscribed
 	case p.Subscribed && t.affordsLaggards(0):
 		t.laggards++
 		return true
@@ -350,9 +361,24 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 					falseFirst(b.dial.wanted, a.dial.wanted), falseFirst(dispensable(a), dispensable(b)), a.Rank.Compare(b.Rank))
 			})
 		}
-		taken := 0
-		for _, p := range order {
-			take := taken < inputs || !ailing(p) && stranded(p) || taken < inputs+spare && ailing(p) && t.keepsSpare(p)
+		var needy []*Peer
+		places, taken := inputs, 0
+		for _, p := range order[min(inputs, len(order)):] {
+			if len(needy) < spare && t.needsPlace(p) {
+				needy = append(needy, p)
+				places = min(inputs, max(t.g.Inputs()-len(needy), leastPlaces))
+			}
+		}
+		for i, p := range order {
+			var take bool
+			switch {
+			case taken < places || slices.Contains(needy, p) || !ailing(p) && stranded(p):
+				take = true
+			case i < inputs: // its place has gone to one of the needy
+				take = t.needsPlace(p) || t.keepsSpare(p)
+			default:
+				take = taken < inputs+spare && ailing(p) && t.keepsSpare(p)
+			}
 			if take = take && !t.appealHasLine() && !t.spares(p, taken) && !(t.Short && !p.Needed() && !t.isHome(p)); take {
 				taken++
 			}
