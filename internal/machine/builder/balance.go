@@ -31,7 +31,6 @@ func (b *Builder) balance() {
 	s.leavers = slices.DeleteFunc(s.leavers, func(p *peers.Peer) bool { return p.Link == nil })
 	load, stretch := b.exporter.Load()
 	table.Robbed = b.relief.shed > 0 || stretch > robbedAt || table.Robbed && stretch > soundAt
-	s.gentle = (table.Robbed || stretch > soundAt) && b.relief.othersHaveRoom()
 	switch {
 	case b.settling():
 		s.leavers = append(s.leavers, b.staying()...)
@@ -46,10 +45,6 @@ func (b *Builder) balance() {
 		s.leavers = s.leavers[:max(0, len(s.leavers)-1)]
 	}
 }
-
-// DealsGently reports whether the builder should spread its pieces out. On a machine that loses a third of its time, their burst
-// holds up the exports that are coming in. A batch is witnessed without this builder's deal, as long as most others have room.
-func (b *Builder) DealsGently() bool { return b.schedule.gentle }
 
 // askToLeave asks up to so many more feeds. The farthest go first, since their next builders are likely to be nearer.
 func (b *Builder) askToLeave(feeds int) {

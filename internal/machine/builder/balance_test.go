@@ -177,16 +177,6 @@ func TestABuilderThatComesBackToABacklogTakesItsFeedsOnlyOnceItHasSettled(t *tes
 	}
 }
 
-func TestOnlyARobbedBuilderAmongOthersWithRoomDealsGently(t *testing.T) {
-	for slow, want := range []bool{false, true, false} {
-		c := newCrowd([]genesis.Node{firstBuilder, firstBuilder + 1}[:slow]...)
-		c.load(8, everyRelay())
-		if gently := c.Nodes[firstBuilder].Machine.(interface{ DealsGently() bool }).DealsGently(); gently != want {
-			t.Errorf("with %d slow builders of 3, the first deals gently: %v", slow, gently)
-		}
-	}
-}
-
 // Its line carries half of what it is sent, or nothing.
 func TestABuilderThatLosesGroundGivesUpItsFeedsAtOnceAndNoExport(t *testing.T) {
 	const step, ticks = 5 * time.Millisecond, 5

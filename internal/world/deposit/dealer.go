@@ -27,8 +27,6 @@ type Dealer struct {
 	Genuine func(height uint64, notice, file []byte) bool
 	// Busy, if it is set before any deal, says for how much longer the builder's line has more urgent work.
 	Busy func() time.Duration
-	// Gentle, likewise, reports whether the builder should deal as slowly as it may.
-	Gentle func() bool
 
 	grouping
 	self     genesis.Node

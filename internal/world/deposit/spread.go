@@ -31,11 +31,8 @@ func Spread(g *genesis.Genesis, bytes int) time.Duration {
 	if brisk := at(briskBytesPerS); brisk <= g.Tick().Of(briefDeal) {
 		perS = max(perS, briskBytesPerS)
 	}
-	return max(min(g.BlockInterval()/spreadParts, at(perS)), min(longestSpread(g), at(mostBytesPerS)))
+	return max(min(g.BlockInterval()/spreadParts, at(perS)), min(g.BlockInterval()/2, at(mostBytesPerS)))
 }
-
-// longestSpread leaves the time to cut the next batch before that is decided.
-func longestSpread(g *genesis.Genesis) time.Duration { return g.BlockInterval() / 2 }
 
 // A pace is when each piece of one deal leaves.
 //
@@ -48,9 +45,6 @@ type pace struct {
 
 func (d *Dealer) pace(pieces, each int) *pace {
 	spread := Spread(d.g, pieces*each)
-	if d.Gentle != nil && d.Gentle() {
-		spread = longestSpread(d.g)
-	}
 	return &pace{time.Now(), spread / time.Duration(pieces), (d.g.Tick().Length() + spread) / 4, d.Busy}
 }
 

@@ -93,14 +93,3 @@ func TestADealGivesWayToAnExportButNotForEver(t *testing.T) {
 		})
 	}
 }
-
-func TestAGentleDealTakesHalfOfTheInterval(t *testing.T) {
-	inBank(t, func(b *bank) {
-		d, began := b.dealer(dealerNode), time.Now()
-		d.Gentle = func() bool { return true }
-		b.deal(d, 1, 1000)
-		if took, half := time.Since(began), d.g.BlockInterval()/2; took <= half*3/4 || took > half || !b.returns(1, 1000) {
-			b.t.Errorf("the deal took %v, and blocks are %v apart", took, d.g.BlockInterval())
-		}
-	})
-}
