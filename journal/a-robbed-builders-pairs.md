@@ -21,7 +21,7 @@ So late pairs are a sixth of what they were, and **not gone**: the queue still r
 - **Feeds go at once.** Before, the first step came 2 s after the queue began and the first halving after 4.5 s, since each step waited for beats that were in the same queue. Overdue beats now count, and all the halvings are one step.
 - **Exports go last.** A pause of up to 3 ticks, on top of a queue of 2, is a late pair. It saves only proofs, and feeds are three times as many. This holds only where feeds are most of a builder's links: without that limit `a-builder-too-thin-for-the-exports` failed.
 - **A silent builder is sent its exports,** and finds them when it wakes. That needs no fold, and is a tick sooner than [making them up](results/exports-for-the-unheard.patch). To do so always made `builders-on-thin-uplinks` worse (83 late pairs for 31), so it takes a prompt quorum, or a stall of the sender's.
-- **A robbed builder deals over half of the interval,** and not a fifth. **Its gain is not measured,** since the simulator's pieces take no time on a line.
+- **A robbed builder dealt over half of the interval,** and not a fifth. That showed no gain, and [was taken out](a-place-in-the-fan-in.md#the-gentle-deal).
 
 ## On real machines: no result
 
