@@ -79,7 +79,7 @@ func (a *asked) note(now core.Now, effect core.Effect) bool {
 	case core.ToldFates:
 		a.Lock()
 		defer a.Unlock()
-		fate, took := e.Fates[0], now.Steady-a.sent[e.Request]
+		fate, took := e.Fates[0].Fate, now.Steady-a.sent[e.Request]
 		if before, ended := a.endings[a.about[e.Request]]; fate.Ends() && ended && before != fate {
 			a.changed++
 		} else if fate.Ends() {

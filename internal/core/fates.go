@@ -21,6 +21,6 @@ type (
 	// ToldFates is an effect. It has chain.Untold for each question that too few builders answered in time.
 	ToldFates struct {
 		Request uint64
-		Fates   []chain.Fate
+		Fates   []chain.Reply
 	}
 )

@@ -21,7 +21,7 @@ func (b *builderRole) endings() uint64 {
 }
 
 // Fates implements api.Relay.
-func (r *relayRole) Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Fate, error) {
+func (r *relayRole) Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Reply, error) {
 	ids := make([]item.ID, len(questions))
 	for i, q := range questions {
 		ids[i] = q.ID
@@ -44,20 +44,21 @@ func (r *relayRole) Evidence(ctx context.Context, id item.ID) (file []byte, err 
 }
 
 // Fates implements api.Builder.
-func (b *builderRole) Fates(ctx context.Context, _ fair.Source, questions []chain.Question) ([]chain.Fate, error) {
+func (b *builderRole) Fates(ctx context.Context, _ fair.Source, questions []chain.Question) ([]chain.Reply, error) {
 	var survey chain.Survey
 	var unready error
 	if err := b.call(ctx, func() { survey, unready = b.builder.Follower().Survey(questions), b.unready() }); err != nil {
 		return nil, err
 	}
 	fates, _ := survey.Fates(records{b})
+	replies := make([]chain.Reply, len(fates))
 	for i, f := range fates {
-		if fates[i] = f.Below(survey.Witnessed); f.Outcome == chain.Unseen && unready != nil { // its pool may lack the item
-			fates[i] = chain.Fate{}
+		if f.Outcome != chain.Unseen || unready == nil { // or else its pool may lack the item
+			replies[i] = f.Below(survey.Witnessed)
 		}
 	}
-	if !slices.ContainsFunc(fates, chain.Fate.Told) {
-		return fates, unready
+	if !slices.ContainsFunc(replies, chain.Reply.Told) {
+		return replies, unready
 	}
-	return fates, nil
+	return replies, nil
 }

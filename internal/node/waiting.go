@@ -135,7 +135,7 @@ func (w waiting) Submit(context.Context, core.Submitted, func()) (core.Answer, e
 	return core.Answer{}, w.why
 }
 
-func (w waiting) Fates(context.Context, fair.Source, []chain.Question) ([]chain.Fate, error) {
+func (w waiting) Fates(context.Context, fair.Source, []chain.Question) ([]chain.Reply, error) {
 	return nil, w.why
 }
 func (w waiting) Evidence(context.Context, item.ID) ([]byte, error) { return nil, w.why }

@@ -108,7 +108,7 @@ func TestARelaySaysMissedOnlyIfAQuorumHaveSearchedUpToALaterDate(t *testing.T) {
 			return wire.Denial{Builder: builder, Scope: chain.Scope{Through: through, Current: true, Whole: true}, Fates: []chain.Fate{f}}
 		}
 		q := &inquiry{asked: &wire.Inquiry{Questions: []chain.Question{{Expiry: c.expiry}}}, by: new(peer), tip: firm.Height, firm: firm}
-		got := h.asker.told(q, []wire.Denial{denial(3, 9, unseen), denial(4, c.through, unseen), denial(5, 9, c.third)}).Answers[0].Fate
+		got := h.asker.told(q, []wire.Denial{denial(3, 9, unseen), denial(4, c.through, unseen), denial(5, 9, c.third)}).Answers[0].Reply
 		if got.Outcome != chain.Unseen || got.Missed != c.missed {
 			t.Errorf("%s: the relay says %+v", name, got)
 		}

@@ -38,7 +38,7 @@ type Told struct {
 // An Answer's fate is chain.Untold where too few builders agree.
 type Answer struct {
 	chain.Question
-	Fate chain.Fate
+	chain.Reply
 	Finding
 }
 
@@ -110,12 +110,12 @@ func (a *Asker) told(q *inquiry, denials []wire.Denial) *Told {
 	failed := h.ticks-q.askedAt > HedgeTicks || !told.Linked || !told.Current && len(q.asked.Questions) == 0
 	owedFrom := h.firm().Cleared().Add(-core.StoryRetention)
 	for i, question := range q.asked.Questions {
-		answer := Answer{question, h.agreed(denials, i), h.finding(current, i, question)}
+		answer := Answer{question, chain.Reply{Fate: h.agreed(denials, i)}, h.finding(current, i, question)}
 		switch {
 		case answer.Fate.Outcome == chain.Unseen:
 			// Unseen alone may be the word of builders that lag.
 			if answer.Fate.Expiry = question.Expiry; answer.Finding >= Absent && q.firm.Height <= told.Tip {
-				answer.Fate = answer.Fate.Below(q.firm)
+				answer.Reply = answer.Fate.Below(q.firm)
 			}
 		case !answer.Fate.Told() && h.splitByPruning(denials, i, question.Expiry, owedFrom):
 			answer.Fate = chain.Fate{Outcome: chain.Pruned, Expiry: question.Expiry}

@@ -50,7 +50,7 @@ type call struct {
 	core.AskFates
 	came  time.Duration
 	tick  uint64 // the same, in ticks
-	fates []chain.Fate
+	fates []chain.Reply
 
 	place    *fair.Entry[*call] // among those that wait, or nil
 	next     int                // the first question that is not in the last inquiry
@@ -59,14 +59,14 @@ type call struct {
 }
 
 func (t *Tracker) newCall(e core.AskFates) *call {
-	return &call{AskFates: e, came: t.mempool.Steady(), tick: t.follower.Ticks(), fates: make([]chain.Fate, len(e.Questions))}
+	return &call{AskFates: e, came: t.mempool.Steady(), tick: t.follower.Ticks(), fates: make([]chain.Reply, len(e.Questions))}
 }
 
 // AskFates takes a client's call.
 func (t *Tracker) AskFates(e core.AskFates) {
 	c := t.newCall(e)
 	for i, q := range e.Questions {
-		c.fates[i] = t.knownFate(q.ID)
+		c.fates[i].Fate = t.knownFate(q.ID)
 	}
 	if t.settled(c) {
 		return
@@ -201,12 +201,15 @@ func (t *Tracker) heedFates(told *follower.Told) {
 	if told.Current {
 		t.notePeak(told.Peak)
 	}
-	said, own := make(map[chain.Question]chain.Fate, len(told.Answers)), make(map[chain.Question]bool)
+	said, own := make(map[chain.Question]chain.Reply, len(told.Answers)), make(map[chain.Question]bool)
 	for _, a := range told.Answers {
 		if !told.Linked {
-			a.Fate = chain.Fate{}
+			a.Reply = chain.Reply{}
 		}
-		said[a.Question] = t.withOwn(a.Question, a.Fate)
+		if fate := t.withOwn(a.Question, a.Fate); fate != a.Fate {
+			a.Reply = chain.Reply{Fate: fate}
+		}
+		said[a.Question] = a.Reply
 	}
 	for _, c := range t.fates.calls {
 		if c.own {

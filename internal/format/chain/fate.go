@@ -37,8 +37,6 @@ type Fate struct {
 	// Expiry is the item's own if the item was found, and otherwise the question's.
 	Expiry item.Time
 	Height uint64 // of the item's batch, if it is in one. A client hears only a Final one's
-	// Missed is for clients, and on no link: see Below.
-	Missed bool
 }
 
 // Told is false of a fate that says nothing.
@@ -47,11 +45,17 @@ func (f Fate) Told() bool { return f.Outcome != Untold }
 // Ends reports whether the fate will never change.
 func (f Fate) Ends() bool { return f.Outcome == Final || f.Outcome == Never }
 
-// Below is for a fate from a search of every batch up to a witnessed one. An Unseen item has Missed its batches if that one is dated after its expiry.
-// Only dates that fall back could still include it. It is Never instead, unless the builders' machines have been off.
-func (f Fate) Below(witnessed Head) Fate {
-	f.Missed = f.Outcome == Unseen && f.Expiry != 0 && f.Expiry < witnessed.Date()
-	return f
+// A Reply is a fate as a node tells it to a client. No link carries one, so what it adds is always that node's own conclusion.
+type Reply struct {
+	Fate
+	// Missed says of an Unseen item that it is in no batch up to a witnessed one which is dated after its expiry. Only dates that fall back
+	// could still include it. It is Never instead, unless the builders' machines have been off.
+	Missed bool
+}
+
+// Below is the reply for a fate from a search of every batch up to a witnessed one.
+func (f Fate) Below(witnessed Head) Reply {
+	return Reply{f, f.Outcome == Unseen && f.Expiry != 0 && f.Expiry < witnessed.Date()}
 }
 
 // A Place is the batch that includes an item, and the item.

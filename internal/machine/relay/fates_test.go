@@ -27,7 +27,7 @@ func (s *saga) fate(relay int, q chain.Question) chain.Fate {
 	for ticks := 0; ticks <= 3; ticks++ {
 		for _, told := range stage.Effects[core.ToldFates](s.Nodes[relay]) {
 			if told.Request == request {
-				return told.Fates[0]
+				return told.Fates[0].Fate
 			}
 		}
 		s.Ticks(1)
@@ -346,7 +346,7 @@ func TestARelayTellsTheFatesThatItCanWithinItsTime(t *testing.T) {
 	s.blocks(8)
 	s.lose(true)
 	s.blocks(20)
-	began, took, fates := s.Time(), time.Hour, []chain.Fate(nil)
+	began, took, fates := s.Time(), time.Hour, []chain.Reply(nil)
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
 		if told, ok := e.(core.ToldFates); ok {
 			took, fates = s.Time().Sub(began), told.Fates

@@ -38,7 +38,7 @@ type Relay interface {
 	// ScreenUnseen fails if Screen would for any new items, so many.
 	ScreenUnseen(ctx context.Context, from fair.Source, items int) error
 	// Fates answers each question, in a network with a chain. It gives chain.Untold where it can't tell for now.
-	Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Fate, error)
+	Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Reply, error)
 	// Evidence fetches from builders the file that shows an item to be included. The item's fate is final.
 	Evidence(ctx context.Context, id item.ID) ([]byte, error)
 	// Submit fails only if the relay gave no answer. It may keep the submission's slices, and fills in its Request and Objection.
@@ -71,7 +71,7 @@ type Builder interface {
 	// It is given those that match in Pool's segments and were not pending.
 	Settled(ctx context.Context, matches func(item.Body) bool, passed []item.Body) error
 	// Fates is as a relay's.
-	Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Fate, error)
+	Fates(ctx context.Context, from fair.Source, questions []chain.Question) ([]chain.Reply, error)
 	Seal(ctx context.Context, choice core.Choice) (*batch.Batch, error)
 	// Witnessed is the height above which a batch is not served yet, nor its items called final.
 	Witnessed() uint64

@@ -157,7 +157,7 @@ func (s *subscriber) expired(e *event) (whole bool, _ error) {
 }
 
 // endingsOf returns nil if the node can't tell some of the fates in time.
-func (s *subscriber) endingsOf(bodies []item.Body) []chain.Fate {
+func (s *subscriber) endingsOf(bodies []item.Body) []chain.Reply {
 	questions := make([]chain.Question, len(bodies))
 	for i, body := range bodies {
 		questions[i] = chain.Question{ID: body.ID(), Expiry: body.Expiry()}
@@ -166,7 +166,7 @@ func (s *subscriber) endingsOf(bodies []item.Body) []chain.Fate {
 	defer cancel()
 	for {
 		fates, err := s.server.fates(s.request.WithContext(ctx), questions)
-		if err == nil && !slices.ContainsFunc(fates, func(f chain.Fate) bool { return !f.Told() }) {
+		if err == nil && !slices.ContainsFunc(fates, func(f chain.Reply) bool { return !f.Told() }) {
 			return fates
 		}
 		if !wait.For(ctx, lookInterval) {

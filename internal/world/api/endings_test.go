@@ -20,9 +20,9 @@ type fated struct {
 	outcomes map[item.ID]chain.Outcome
 }
 
-func (f fated) Fates(_ context.Context, _ fair.Source, questions []chain.Question) (fates []chain.Fate, _ error) {
+func (f fated) Fates(_ context.Context, _ fair.Source, questions []chain.Question) (fates []chain.Reply, _ error) {
 	for _, q := range questions {
-		fates = append(fates, chain.Fate{Outcome: f.outcomes[q.ID]})
+		fates = append(fates, chain.Reply{Fate: chain.Fate{Outcome: f.outcomes[q.ID]}})
 	}
 	return fates, nil
 }

@@ -140,14 +140,14 @@ func (s *Server) postFates(w http.ResponseWriter, r *http.Request) error {
 }
 
 // heldFates waits for as long as every item is pending, if the client prefers that.
-func (s *Server) heldFates(w http.ResponseWriter, r *http.Request, questions []chain.Question) ([]chain.Fate, error) {
+func (s *Server) heldFates(w http.ResponseWriter, r *http.Request, questions []chain.Question) ([]chain.Reply, error) {
 	hold, endings := holdOf(r), s.Endings.Next()
 	if hold == 0 {
 		return s.fates(r, questions)
 	}
 	ctx, cancel := holdFor(w, r, hold)
 	defer cancel()
-	news := func(f chain.Fate) bool { return f.Outcome != chain.Pending }
+	news := func(f chain.Reply) bool { return f.Outcome != chain.Pending }
 	fates, err := s.fates(r, questions)
 	if err != nil || slices.ContainsFunc(fates, news) {
 		return fates, err
@@ -165,7 +165,7 @@ func (s *Server) heldFates(w http.ResponseWriter, r *http.Request, questions []c
 }
 
 // fates fails if it can answer no question.
-func (s *Server) fates(r *http.Request, questions []chain.Question) (fates []chain.Fate, err error) {
+func (s *Server) fates(r *http.Request, questions []chain.Question) (fates []chain.Reply, err error) {
 	ctx, cancel := context.WithTimeout(r.Context(), core.FatesWithin+handOver)
 	defer cancel()
 	switch {
@@ -181,7 +181,7 @@ func (s *Server) fates(r *http.Request, questions []chain.Question) (fates []cha
 			return err
 		})
 	}
-	if errors.Is(err, context.DeadlineExceeded) || err == nil && !slices.ContainsFunc(fates, chain.Fate.Told) {
+	if errors.Is(err, context.DeadlineExceeded) || err == nil && !slices.ContainsFunc(fates, chain.Reply.Told) {
 		return nil, errNoFates
 	}
 	return fates, err

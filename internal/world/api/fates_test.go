@@ -18,7 +18,7 @@ import (
 
 // Fates takes the outcome from the ID's first byte. Every batch has height 12.
 // A final story makes that Final.
-func (r *fake) Fates(ctx context.Context, _ fair.Source, questions []chain.Question) (fates []chain.Fate, _ error) {
+func (r *fake) Fates(ctx context.Context, _ fair.Source, questions []chain.Question) (fates []chain.Reply, _ error) {
 	for _, q := range questions {
 		f := chain.Fate{Outcome: min(chain.Outcome(q.ID[0]), chain.Final), Expiry: q.Expiry, Height: 12}
 		if q.ID == (item.ID{}) {
@@ -28,7 +28,7 @@ func (r *fake) Fates(ctx context.Context, _ fair.Source, questions []chain.Quest
 		} else {
 			f.Outcome = max(f.Outcome, chain.Unseen)
 		}
-		fates = append(fates, f)
+		fates = append(fates, chain.Reply{Fate: f})
 	}
 	return fates, nil
 }

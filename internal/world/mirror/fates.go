@@ -13,7 +13,7 @@ import (
 )
 
 // Fates implements api.Builder, by a builder's own rules.
-func (m *Mirror) Fates(ctx context.Context, _ fair.Source, questions []chain.Question) ([]chain.Fate, error) {
+func (m *Mirror) Fates(ctx context.Context, _ fair.Source, questions []chain.Question) ([]chain.Reply, error) {
 	if err := m.archive.forked(); err != nil {
 		return nil, err
 	}
@@ -26,16 +26,17 @@ func (m *Mirror) Fates(ctx context.Context, _ fair.Source, questions []chain.Que
 	}
 	r := &records{m: m, ctx: ctx}
 	fates, _ := survey.Fates(r)
+	replies := make([]chain.Reply, len(fates))
 	for i, q := range questions {
-		fates[i] = fates[i].Below(survey.Witnessed)
 		if place, found := r.places[q.ID]; found && place.Height <= survey.Witnessed.Height { // unlike a builder's, a batch below a hole is final too
 			fates[i] = chain.Fate{Outcome: chain.Final, Expiry: place.Body.Expiry(), Height: place.Height}
 		}
+		replies[i] = fates[i].Below(survey.Witnessed)
 	}
-	if !slices.ContainsFunc(fates, chain.Fate.Told) {
-		return fates, m.unready()
+	if !slices.ContainsFunc(replies, chain.Reply.Told) {
+		return replies, m.unready()
 	}
-	return fates, nil
+	return replies, nil
 }
 
 // records is a follower's disk as a chain.Records, for one survey. It has no notices, so an item that a lost batch may have is `pruned`.
