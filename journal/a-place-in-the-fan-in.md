@@ -13,10 +13,11 @@ The *heat* is simulated: 500 relays in two shards, on 23 shared machines at a sl
 | --- | --- | --- | --- | --- |
 | before | 55 | 120 | 2.09 | 2.93 |
 | a peer with late segments has its place back from the standby | 41 | 105 | 1.89 | 2.97 |
-| **and every other spare input is on the ration** | 22 | 104 | 1.81 | 2.82 |
+| and every other spare input is on the ration | 22 | 104 | 1.81 | 2.82 |
+| **as it is:** that, with only two such peers off the ration | not counted | | 1.87 | 2.79 |
 
 Before, those 55 relays' extra inputs were 48% on the ration, 29% for `hurry` or vouchers, and 21% for late answers or beats. A resting relay's two offers add none, since they go only to peers that take its proofs anyway.
-The last row is of a first form of the code. We did not trace what is left beyond the ration. A change of inputs costs a proof or two, and a paused relay reads its proofs in a bunch.
+So the heat keeps the bound, with little to spare. Its late pairs at short machines were 63 before, and are 75. We did not trace what is left beyond the ration. A change of inputs costs a proof or two, and a paused relay reads its proofs in a bunch.
 
 **The invariant that was missing:** a relay takes its fan-in and a ration, whatever its peers say. A fold has room for no more. Two places stay with the best peers, so a liar keeps only a place that it could have kept by censoring unnoticed.
 
