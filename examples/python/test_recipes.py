@@ -331,7 +331,7 @@ def test_orders_are_paid_once_by_the_command_and_by_a_service_with_a_prover_at_a
         until(Path("prover.sock").exists)
         serve = "tidewater", "prove", "--serve=127.0.0.1:0", "--prover-socket=prover.sock", f"--relay={net.nodes[1].name}"
         with running(*serve, stdout=subprocess.PIPE, text=True) as service:
-            holder = ServiceProver(service.stdout.readline().split()[-1], orders[0].last.network, b"", bytes)
+            holder = ServiceProver(service.stdout.readline().split()[-1])
             first = wallet.pay("records", orders[0], prover=CommandProver("genesis.json", socket="prover.sock"), timeout=PATIENCE_S)
             served = wallet.pay_orders("unused", orders, prover=holder, timeout=PATIENCE_S)
         assert {outcome.state for outcome in served} == {"paid"} and served[0].fate() == first
