@@ -76,7 +76,7 @@ type Fate struct {
 	Expiry   item.Time `json:"expiry_ms"` // the item's own if it was found, and otherwise the question's
 	Height   uint64    `json:"height,omitempty"`
 	Evidence string    `json:"evidence,omitempty"` // the path that [Node.Inclusion] fetches
-	// Missed says of an unseen item that it is in no batch up to a final one which is dated after its expiry.
+	// Missed says of an unseen item that it is in no batch up to a final one which is dated over 30 s after its expiry.
 	Missed bool `json:"missed,omitempty"`
 }
 

@@ -568,3 +568,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1921](bugs/bug-1921-submit-is-silent-about-a-halt.md) | `submit` did not tell of a halt once its item was accepted | closed |
 | [1941](bugs/bug-1941-bearers-aimed-at-a-few-builders.md) | bearers could be aimed at a few builders | closed |
 | [1942](bugs/bug-1942-an-export-rebuilt-many-times.md) | a liar could have an honest export rebuilt many times at once | closed |
+| [2010](bugs/bug-2010-a-backdated-block-includes-a-missed-item.md) | a backdated block could include an item that had `missed` | closed |

@@ -88,7 +88,7 @@ func (deafJury) Witnessed() *chain.Notice { return nil }
 
 // The relay knows batch 9 to be witnessed. A liar and a builder that lags are enough for `unseen`, and must not be for more.
 func TestARelaySaysMissedOnlyIfAQuorumHaveSearchedUpToALaterDate(t *testing.T) {
-	firm := chain.Head{Height: 9, Time: 2000}
+	firm := chain.Head{Height: 9, Time: 32000}
 	unseen, decided := chain.Fate{Outcome: chain.Unseen}, chain.Fate{Outcome: chain.Pending, Height: 8}
 	for name, c := range map[string]struct {
 		expiry  item.Time
@@ -97,7 +97,8 @@ func TestARelaySaysMissedOnlyIfAQuorumHaveSearchedUpToALaterDate(t *testing.T) {
 		missed  bool
 	}{
 		"all have searched":         {1000, 9, unseen, true},
-		"the item lives":            {3000, 9, unseen, false},
+		"the item lives":            {33000, 9, unseen, false},
+		"it has only just expired":  {3000, 9, unseen, false},
 		"no expiry is stated":       {0, 9, unseen, false},
 		"one lags":                  {1000, 7, unseen, false},
 		"one has it in a new batch": {1000, 9, decided, false},

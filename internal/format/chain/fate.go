@@ -48,14 +48,15 @@ func (f Fate) Ends() bool { return f.Outcome == Final || f.Outcome == Never }
 // A Reply is a fate as a node tells it to a client. No link carries one, so what it adds is always that node's own conclusion.
 type Reply struct {
 	Fate
-	// Missed says of an Unseen item that it is in no batch up to a witnessed one which is dated after its expiry. Only dates that fall back
+	// Missed says of an Unseen item that it is in no batch up to a witnessed one which is dated well after its expiry. Only clocks that are set back
 	// could still include it. It is Never instead, unless the builders' machines have been off.
 	Missed bool
 }
 
-// Below is the reply for a fate from a search of every batch up to a witnessed one.
+// Below is the reply for a fate from a search of every batch up to a witnessed one. While the cleared time is behind, a later
+// batch may have an earlier date, but by less than leastFall.
 func (f Fate) Below(witnessed Head) Reply {
-	return Reply{f, f.Outcome == Unseen && f.Expiry != 0 && f.Expiry < witnessed.Date()}
+	return Reply{f, f.Outcome == Unseen && f.Expiry != 0 && f.Expiry < witnessed.Date().Add(-leastFall)}
 }
 
 // A Place is the batch that includes an item, and the item.

@@ -247,6 +247,35 @@ func TestADateThatIsOnlyAMomentEarlierEndsNoRun(t *testing.T) {
 	}
 }
 
+// While the cleared time is behind, dates need not rise. Every clock is right here, and a hostile proposer dates its block as early as voters allow.
+func TestNoTimelyBlockIncludesAnItemThatHasMissedItsBatches(t *testing.T) {
+	tick := network.Genesis.Tick()
+	for _, outage := range []time.Duration{3 * time.Minute, time.Hour} {
+		c := newDated()
+		c.leap(outage)
+		c.block(time.Second)
+		tip := c.block(5 * time.Second)
+		withheld := expiring(c.now.Add(-tick.Length()))
+		missed := func() bool {
+			survey := chain.Survey{Questions: []chain.Question{{ID: withheld.ID(), Expiry: withheld.Expiry()}}, Pooled: []item.Time{0}, Witnessed: tip, Now: c.now}
+			fates, _ := survey.Fates(&c.records)
+			return fates[0].Below(tip).Missed
+		}
+		said, arrived := missed(), c.now
+		c.now = c.now.Add(-tick.Of(chain.MaxAge))
+		d := fixture.Must(c.draft(&c.ledger, c.watch.Cleared(tip, c.now), []item.Body{withheld}))
+		if !(chain.Proposal{Block: d.Block, Arrived: arrived}).Timely(tick) || !c.watch.Allows(tip, d.Head) || d.Head.Items != 1 {
+			t.Fatalf("after %v, voters refuse the block, or it has %d items", outage, d.Head.Items)
+		}
+		if said {
+			t.Errorf("after %v, the next block includes an item that had missed its batches", outage)
+		}
+		if tip = c.block(40 * time.Second); !missed() {
+			t.Errorf("after %v, an item that no block can include has not missed its batches", outage)
+		}
+	}
+}
+
 // Whether a run that ends is closed can be up to the proposer, so until the batch is made no relay may say either.
 func TestAnExpiryThatTheNextBatchMayLeaveOpenIsNotRuledOut(t *testing.T) {
 	c := newDated()

@@ -1,0 +1,1 @@
+# An independent test of `missed`
