@@ -566,6 +566,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1881](bugs/bug-1881-a-wallet-makes-its-word-false.md) | a wallet could make its caller's word false | closed |
 | [1920](bugs/bug-1920-resets-as-a-wait-ends.md) | a submission could be reset as a relay's wait for its turn ended | closed |
 | [1921](bugs/bug-1921-submit-is-silent-about-a-halt.md) | `submit` did not tell of a halt once its item was accepted | closed |
+| [1940](bugs/bug-1940-late-beside-withholding-builders-under-the-large-load.md) | late beside withholding builders, under the large load | no longer seen |
 | [1941](bugs/bug-1941-bearers-aimed-at-a-few-builders.md) | bearers could be aimed at a few builders | closed |
 | [1942](bugs/bug-1942-an-export-rebuilt-many-times.md) | a liar could have an honest export rebuilt many times at once | closed |
 | [2010](bugs/bug-2010-a-backdated-block-includes-a-missed-item.md) | a backdated block could include an item that had `missed` | closed |

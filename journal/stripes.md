@@ -36,7 +36,7 @@ And with under about 2,000 relays each feeds two builders, which both exported i
 
 ## What is left
 
-- **Withholding builders.** Pulls began at once, before any dealer lacked credit. Patches split the builders into groups, and we guess that the hostile ones are then over a third of a group's bearers. Bearers need not be recipients; that is not built.
+- **Withholding builders** are [bug 1940](bugs/bug-1940-late-beside-withholding-builders-under-the-large-load.md). Pulls began at once, before any dealer lacked credit. Patches split the builders into groups, and we guess that the hostile ones are then over a third of a group's bearers. Bearers need not be recipients; that is not built.
 - **Shared machines.** `large-on-8-cores.toml` has 4,000 relays. Simulated for 14 s with `--slowness 1.2` and the same lines, 50,000 a second on 160 machines kept the five promises in a void run, with a p99 of 4.4 and 2.5% refused.
   100,000 on 200 machines collapsed, with a p99 of 14 and 48% refused. We did not trace that.
 - The simulator's pieces take no time on a line. They are 26 MB/s more for each builder.
