@@ -570,3 +570,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1941](bugs/bug-1941-bearers-aimed-at-a-few-builders.md) | bearers could be aimed at a few builders | closed |
 | [1942](bugs/bug-1942-an-export-rebuilt-many-times.md) | a liar could have an honest export rebuilt many times at once | closed |
 | [2010](bugs/bug-2010-a-backdated-block-includes-a-missed-item.md) | a backdated block could include an item that had `missed` | closed |
+| [1943](bugs/bug-1943-a-simulated-call-overtakes-a-proof.md) | in the simulator, a call's proof could bunch with a link's | closed |

@@ -4,7 +4,7 @@ It found no loss, wrong answer or crash. It found bugs [1941](../bugs/bug-1941-b
 
 ## Are stripes used at the rated load?
 
-Rarely. On real machines at full size, the runs that were healthy or had faults had none, and the one with hostile builders had a few. Simulated with 1,000 relays, a tenth that flood brought on none.
+Rarely. On real machines at full size, the runs that were healthy or had faults had none, and the one with hostile builders had a few. Simulated with 1,000 relays, a tenth that flood brought on none, though that run showed [bug 1943](../bugs/bug-1943-a-simulated-call-overtakes-a-proof.md).
 But one relay with 4,000 items a second does, in every tick, so a hostile relay can too. And a hostile builder can have stripes borne at any rating.
 
 ## What was played

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/internal/mempool/resubmit"
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -116,6 +117,10 @@ func (p *process) bequeath(offer bequest.Offer) {
 // prove sends a call's proof in the next turn that the proofs to a node have, as package p2p does.
 func (p *process) prove(to genesis.Node, carried proof.Proof, sent func()) {
 	p.timer(max(0, p.soonestProof[to]-(p.now-p.started)), func() {
+		if p.linking[to] > 0 {
+			p.timer(p2p.SpacingMargin, func() { p.prove(to, carried, sent) })
+			return
+		}
 		if !p.admitsProof(to) {
 			p.prove(to, carried, sent)
 			return

@@ -66,6 +66,7 @@ type process struct {
 	links        map[genesis.Node]*socket       // as the loop has them, which hears later
 	alarms       int                            // that the machine has set; all but the last are void
 	soonestProof map[genesis.Node]time.Duration // by the steady clock
+	linking      map[genesis.Node]int           // writes of a proof that have been admitted, and have yet to begin
 	readQuotas   map[genesis.Node]*p2p.ReadQuota
 	requests     map[uint64]*request     // that the machine has not answered
 	parked       map[genesis.Node]parked // by heir
@@ -80,7 +81,8 @@ func (h *host) start() {
 	p := &process{
 		host: h, started: h.now, member: h.identity, seats: core.Reseated{Roster: h.rosterAtStart()},
 		dials: map[genesis.Node]*socket{}, conns: map[genesis.Node]*socket{}, links: map[genesis.Node]*socket{},
-		soonestProof: map[genesis.Node]time.Duration{}, readQuotas: map[genesis.Node]*p2p.ReadQuota{}, requests: map[uint64]*request{},
+		soonestProof: map[genesis.Node]time.Duration{}, linking: map[genesis.Node]int{},
+		readQuotas: map[genesis.Node]*p2p.ReadQuota{}, requests: map[uint64]*request{},
 	}
 	p.prover = h.standIn.Simulated(h.standIn.Profile()).WithTitles(p.seats.Roster.Title).WithCeilings(func(t set.Tick) int { return p.seats.Roster.Ceiling(t) })
 	threads := func(n int) pool { return pool{tenant: &p.tenant, free: n} }

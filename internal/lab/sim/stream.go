@@ -139,6 +139,11 @@ func (s *socket) write() {
 		s.awaitWindow()
 	}
 	s.process.network.start(h.charge(cost.Message, len(b.frames))+h.charge(cost.Byte, b.bytes), func() {
+		for _, f := range b.frames {
+			if _, proven := f.message.(*wire.Proof); proven {
+				s.process.linking[s.peer()]--
+			}
+		}
 		if s.closed {
 			return
 		}
@@ -201,6 +206,7 @@ func (s *socket) passes(f frame) bool {
 			s.holdBack(f)
 			return false
 		}
+		s.process.linking[s.peer()]++
 	}
 	return true
 }
