@@ -110,9 +110,9 @@ const (
 	streamTheft
 	streamResend
 	streamBundles
-	streamLoss
 	streamBundleAcks
 	streamFollowed
+	streamLoss
 )
 
 func (p *Plan) stream(kind, index int) *rand.Rand {
