@@ -20,6 +20,9 @@ The second now accepts 125.5% in one window, as [bug 84](bug-84-over-the-rating.
 
 Seed 1 of the fourth row came to pass by chance when the outbox changed, and is now among the regressions. Of seeds 1 to 6, five failed before that change and four after it, with 82 to 90%.
 
+It failed once more, with 84.5%, though no node had changed. The model of lost packets (6bc531cf) had numbered its random stream before two others, so each seed drew other acknowledgements for its bundles, and other items to follow.
+The streams have their numbers back, and `TestEachKindOfDrawKeepsItsNumber` holds them. That mends nothing here: before that model, at eaeae2d6, seeds 2 to 6 all failed, with 85 to just under 90%.
+
 **Test.** `scenarios/open/an-overload-of-bundles-seed-2.toml` is expected to fail.
 
 **Tried, and failed.** In an overload a gate took a bundle once it had credit for half, and owed the rest. Simulated, seed 2 went from 82.4% to 89.0%. Seed 3 went from 87.7% to 88.6%, with 126% in another window. It is not kept.

@@ -91,3 +91,12 @@ Meanwhile the builder that we watched had 20 to 30 new links a second, from rela
 | Also, one that is far behind takes its turn. | 399, 560, 589, 519 |
 | Relays make no tries and no appeals, which would leave them no way round a censor. | 0, 234, 779, 44 |
 | That, with the three proofs. | 48, 94, 448, 277 |
+
+**The second scenario's mark again allows pairs that are never covered,** with the caps that it had before [relays refused by delivery](../refusing-by-delivery.md). That work took them out of the mark on the strength of seed 1 alone, which was luck:
+
+| pairs never covered, or not before their inclusion; simulated | seed 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| where the mark was narrowed (a8c5255e) | 0 | 8 | 202 | 37 |
+| at 51bffcf4 | 33 | 44 | 199 | 42 |
+
+Seed 1 still had none at f35c75b2. It had 5 at 67944e39, which asks two builders for a fresh cell, and 33 by 610a3ace. Four seeds can't tell whether those changes cost a few pairs here.

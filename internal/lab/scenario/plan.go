@@ -97,7 +97,7 @@ type Turn struct {
 }
 
 // Each kind of draw has its own random stream, so that adding a fault to a file
-// does not change its traffic.
+// does not change its traffic. A new kind goes last, or every seed would draw another workload.
 const (
 	streamLoadRelays = iota + 1
 	streamTraffic
