@@ -24,37 +24,48 @@ import (
 
 const relays = 4
 
-// A network is a devnet and a follower, each on cores of its own.
+// A network is a devnet and its followers, each on cores of its own.
 type network struct {
 	dir        string
 	genesis    *genesis.Genesis
 	relays     []*client.Node
 	builder    *client.Node
-	read       *client.Node // the follower, or the builder
+	subjects   []subject
 	otherCores int
 	ports      *launch.Ports
 	processes  []*launch.Process
 }
 
+// A subject is a node that is read from: a follower, or the builder.
+type subject struct {
+	*client.Node
+	name, binary string
+}
+
 func startNetwork(ctx context.Context) (n *network, err error) {
+	subjects := []subject{{name: "follower", binary: *binary}}
+	if *against != "" && !*atBuilder {
+		subjects = append(subjects, subject{name: "against", binary: *against})
+	}
+	own := *cores * len(subjects)
 	all, err := launch.Cores()
-	if err == nil && len(all) <= *cores {
-		err = fmt.Errorf("-cores: the follower wants %d, and that leaves none of these %d for the network and the clients", *cores, len(all))
+	if err == nil && len(all) <= own {
+		err = fmt.Errorf("-cores: following takes %d, and that leaves none of these %d for the network and the clients", own, len(all))
 	}
 	if err != nil {
 		return nil, err
 	}
-	n = &network{otherCores: len(all) - *cores}
+	n = &network{subjects: subjects, otherCores: len(all) - own}
 	if n.dir, err = os.MkdirTemp("", "readers-"); err != nil {
 		return nil, err
 	}
-	if n.ports, err = launch.ReservePorts(1); err != nil {
+	if n.ports, err = launch.ReservePorts(len(subjects)); err != nil {
 		return n, err
 	}
-	if err := exec.Command("taskset", "-acp", list(all[*cores:]), strconv.Itoa(os.Getpid())).Run(); err != nil {
+	if err := exec.Command("taskset", "-acp", list(all[own:]), strconv.Itoa(os.Getpid())).Run(); err != nil {
 		return n, fmt.Errorf("taskset: %w", err)
 	}
-	devnet, err := n.start(all[*cores:], "devnet", "--dir", n.dir, "--traffic=0", "--prover=free",
+	devnet, err := n.start(all[own:], "devnet", *binary, "devnet", "--dir", n.dir, "--traffic=0", "--prover=free",
 		fmt.Sprint("--relays=", relays), fmt.Sprint("--builders=", *builders), fmt.Sprint("--rating=", *rate), fmt.Sprint("--block-interval=", *interval))
 	if err != nil {
 		return n, err
@@ -73,13 +84,22 @@ func startNetwork(ctx context.Context) (n *network, err error) {
 	for _, url := range endpoints.Relays {
 		n.relays = append(n.relays, client.NewNode(url, nil))
 	}
-	api, file := fmt.Sprint("127.0.0.1:", n.ports.First), filepath.Join(n.dir, "genesis.json")
-	if n.builder, n.read = client.NewNode(endpoints.Builders[0], nil), client.NewNode(api, nil); *atBuilder {
-		n.read = n.builder
-	} else if follower, err := n.start(all[:*cores], "follow", "--genesis", file, "--dir", filepath.Join(n.dir, "follower"), "--api", api, "--from", endpoints.Builders[0], "--pprof"); err != nil {
-		return n, err
-	} else if !follower.AwaitReady(ctx, n.read) {
-		return n, errors.New(launch.LastWords(follower, filepath.Join(n.dir, "follow.log")))
+	file := filepath.Join(n.dir, "genesis.json")
+	n.builder = client.NewNode(endpoints.Builders[0], nil)
+	for i, s := range subjects {
+		if subjects[i].Node = n.builder; *atBuilder {
+			break
+		}
+		api := fmt.Sprint("127.0.0.1:", n.ports.First+i)
+		subjects[i].Node = client.NewNode(api, nil)
+		follower, err := n.start(all[i**cores:][:*cores], s.name, s.binary,
+			"follow", "--genesis", file, "--dir", filepath.Join(n.dir, s.name), "--api", api, "--from", endpoints.Builders[0], "--pprof")
+		if err != nil {
+			return n, err
+		}
+		if !follower.AwaitReady(ctx, subjects[i].Node) {
+			return n, errors.New(launch.LastWords(follower, filepath.Join(n.dir, s.name+".log")))
+		}
 	}
 	n.genesis, err = genesis.Load(file)
 	return n, err
@@ -89,13 +109,13 @@ func list(cores []int) string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
 }
 
-func (n *network) start(cores []int, command string, flags ...string) (*launch.Process, error) {
-	out, err := os.Create(filepath.Join(n.dir, command+".log"))
+func (n *network) start(cores []int, name string, command ...string) (*launch.Process, error) {
+	out, err := os.Create(filepath.Join(n.dir, name+".log"))
 	if err != nil {
 		return nil, err
 	}
 	defer out.Close()
-	cmd := exec.Command("taskset", append([]string{"-c", list(cores), *binary, command}, flags...)...)
+	cmd := exec.Command("taskset", append([]string{"-c", list(cores)}, command...)...)
 	cmd.Stdout, cmd.Stderr = out, out
 	p, err := launch.Start(cmd)
 	if err == nil {
@@ -105,8 +125,10 @@ func (n *network) start(cores []int, command string, flags ...string) (*launch.P
 }
 
 func (n *network) stop() {
-	said, _ := os.ReadFile(filepath.Join(n.dir, "follow.log")) // there is none with -at-builder
-	os.Stderr.Write(said)
+	for _, s := range n.subjects {
+		said, _ := os.ReadFile(filepath.Join(n.dir, s.name+".log")) // there is none with -at-builder
+		os.Stderr.Write(said)
+	}
 	for _, p := range n.processes {
 		p.Stop(10 * time.Second)
 	}
@@ -130,8 +152,8 @@ func usageOf(ctx context.Context, node *client.Node) usage {
 	return usage{value("process_cpu_seconds_total"), value("process_resident_memory_bytes")}
 }
 
-func (n *network) profile(ctx context.Context, file string) {
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", n.read.URL(), min(20, length.Seconds()-1)), nil) // the URL is sound
+func (s subject) profile(ctx context.Context, kind, file string) {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/debug/pprof/%s?seconds=%.0f", s.URL(), kind, min(20, length.Seconds()-1)), nil) // the URL is sound
 	response, err := http.DefaultClient.Do(request)
 	var data []byte
 	if err == nil {

@@ -95,8 +95,8 @@ func (a asker) account(ctx context.Context, sender item.Hash, r read) (right boo
 }
 
 // askAll draws each read's item evenly from those of the history, and so its account as often as that sends.
-func askAll(ctx context.Context, n *network, l *load, r *result) {
-	a, total := asker{n.read, newVerifier(ctx, n)}, int(length.Seconds()*float64(*reads))
+func askAll(ctx context.Context, node *client.Node, l *load, r *result) {
+	a, total := asker{node, newVerifier(ctx, l.network)}, int(length.Seconds()*float64(*reads))
 	times, due := map[string][]time.Duration{}, make(chan read, total)
 	r.FailedReads, r.Reads = map[string]int{}, map[string]*spread{"all": {}}
 	var mu sync.Mutex
