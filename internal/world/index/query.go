@@ -120,15 +120,10 @@ func (r *reader) find(q Query, limit int) (hits []Hit, err error) {
 	if err != nil {
 		return nil, err
 	}
-	entries = slices.DeleteFunc(entries, func(e entry) bool {
-		height, stored := r.heights[e.serial]
-		return !stored || q.Before.Height != 0 && height > q.Before.Height
-	})
-	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(r.heights[b.serial], r.heights[a.serial]) })
-	for _, e := range entries {
-		height, listed := r.heights[e.serial], []listing{{offset: e.offset}}
+	for _, e := range r.newestFirst(entries, q.Before.Height) {
+		height, listed := e.height, []listing{{offset: e.offset}}
 		if q.Field != ID {
-			if listed, err = r.db.listings(e, print); err != nil {
+			if listed, err = r.db.listings(e.entry, print); err != nil {
 				return nil, err
 			}
 		}
@@ -158,6 +153,23 @@ func (r *reader) find(q Query, limit int) (hits []Hit, err error) {
 		}
 	}
 	return hits, nil
+}
+
+type placedEntry struct {
+	entry
+	height uint64
+}
+
+// newestFirst returns the entries of the stored batches, up to a height unless that is 0. A busy account has one for every batch.
+func (r *reader) newestFirst(entries []entry, upTo uint64) []placedEntry {
+	placed := make([]placedEntry, 0, len(entries))
+	for _, e := range slices.Backward(entries) { // which is nearly always their order already
+		if height, stored := r.heights[e.serial]; stored && (upTo == 0 || height <= upTo) {
+			placed = append(placed, placedEntry{e, height})
+		}
+	}
+	slices.SortFunc(placed, func(a, b placedEntry) int { return cmp.Compare(b.height, a.height) })
+	return placed
 }
 
 // body reads an item from its batch's file, or returns nil.
