@@ -100,7 +100,7 @@ func (a Attestation) Bytes() []byte {
 	w := codec.AppendTo(make([]byte, 0, 8+HeadBytes*len(a.Heads)+(AttestingBytes+2)*len(a.Signatures)))
 	w.Count(len(a.Heads))
 	for _, head := range a.Heads {
-		w.Bytes(head.Append(nil))
+		w = codec.AppendTo(head.Append(w.Buffer()))
 	}
 	w.Count(len(a.Signatures))
 	for _, builder := range slices.Sorted(maps.Keys(a.Signatures)) {

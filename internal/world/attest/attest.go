@@ -109,14 +109,21 @@ func (c *Cache) fill(ctx context.Context, height uint64) (chain.Attestation, err
 	wait.For(ctx, c.pace.Reserve().Delay())
 	t := c.trust()
 	a, err := c.fetch(ctx, t, height)
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if errors.Is(err, ErrUnreached) {
+		c.mu.Lock()
 		c.haltedUntil = time.Now().Add(haltedFor)
+		c.mu.Unlock()
 	}
 	if err != nil {
 		return a, fmt.Errorf("attesting batch %d: %w", height, err)
 	}
-	c.kept = slices.Insert(c.kept[:min(len(c.kept), maxKept-1)], 0, kept{a, t.Height})
+	c.Keep(a, t.Height)
 	return a, nil
+}
+
+// Keep takes an attestation that has been checked against the builders after a trusted height.
+func (c *Cache) Keep(a chain.Attestation, asOf uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.kept = slices.Insert(c.kept[:min(len(c.kept), maxKept-1)], 0, kept{a, asOf})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -25,6 +26,7 @@ type anchor struct {
 	raising sync.Mutex
 	newest  atomic.Pointer[chain.Attestation] // of that head, unless a checkpoint or the disk gave it
 	older   *attest.Cache
+	keptTo  uint64 // the height up to which older has been given those that were the newest; under raising
 }
 
 func newAnchor(m *Mirror, trusted *store.Roster) *anchor {
@@ -105,9 +107,21 @@ func (a *anchor) climb(ctx context.Context, node *client.Node) (gained uint64, _
 	for _, head := range attestation.Heads {
 		a.m.archive.learn(head)
 	}
+	a.retire(next.Height)
 	a.roster.Believe(next)
 	a.newest.Store(&attestation)
 	return next.Height - before.Height, nil
+}
+
+// retire keeps the newest attestation if the next, of a height, can't reach all that it can and no kept one does.
+// So the batches that this follower has seen become final need no fetch, for which their first readers would all wait in one line.
+func (a *anchor) retire(next uint64) {
+	if newest := a.newest.Load(); newest == nil {
+		a.keptTo = next - 1
+	} else if top := newest.Heads[0].Height; next-a.keptTo > chain.MaxAttested {
+		a.older.Keep(a.extend(*newest, a.keptTo+1), top)
+		a.keptTo = top
+	}
 }
 
 // judge returns the trust at an attested head, given the trust at the last amendment up to that head.
@@ -162,7 +176,10 @@ func (a *anchor) Get(ctx context.Context, from fair.Source, height uint64) (chai
 
 // extend adds heads to an attestation down to a height, as far as they are at hand and it has room.
 func (a *anchor) extend(attestation chain.Attestation, height uint64) chain.Attestation {
-	heads := append(make([]chain.Head, 0, chain.MaxAttested), attestation.Heads...)
+	heads := slices.Clip(attestation.Heads)
+	if last := heads[len(heads)-1].Height; last > height {
+		heads = slices.Grow(heads, int(min(last-height, chain.MaxAttested)))
+	}
 	for last := heads[len(heads)-1].Height; last > height && len(heads) < chain.MaxAttested; last-- {
 		head, ok := a.m.archive.heads.Get(last - 1)
 		if !ok {
