@@ -72,6 +72,9 @@ func (s *Server) matches(ctx context.Context, q *index.Query) ([]match, error) {
 	for _, p := range parts {
 		matches = p.appendMatches(matches, q.Field, key)
 	}
+	if s.Holds != nil { // a busy account has thousands of items in the segments that have left, and each would be looked up
+		matches = slices.DeleteFunc(matches, func(m match) bool { return !s.Holds(m.segment) })
+	}
 	slices.SortFunc(matches, func(a, b match) int { return core.CompareSegments(a.segment, b.segment) })
 	return slices.CompactFunc(matches, func(a, b match) bool { return core.CompareSegments(a.segment, b.segment) == 0 }), err
 }

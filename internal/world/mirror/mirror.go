@@ -86,7 +86,7 @@ func Open(cfg Config) (*Mirror, error) {
 // Expose makes the mirror the node behind an API. It comes before Run.
 func (m *Mirror) Expose(cfg *api.Config) {
 	cfg.Node, cfg.Builder, cfg.Final, cfg.Feed, cfg.Index = m, m, true, m.herald.feed, m.archive.index
-	cfg.Outlines = api.NewOutlines()
+	cfg.Outlines, cfg.Holds = api.NewOutlines(), m.pool.holds
 	m.archive.index.Indexed = cfg.Outlines.Note
 	cfg.Roster, cfg.Attester, cfg.Endings = rosterAPI{m}, m.anchor, &m.endings
 	if len(m.Relays) > 0 {

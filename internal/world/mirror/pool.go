@@ -127,6 +127,14 @@ func (p *pool) find(id item.ID) pooled {
 	return p.items[id]
 }
 
+// holds reports whether a segment is here. Every item of the pool is in one that is.
+func (p *pool) holds(s *set.Segment) bool {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	_, found := slices.BinarySearchFunc(p.segments, s, func(h *held, s *set.Segment) int { return core.CompareSegments(h.Segment, s) })
+	return found
+}
+
 // page returns the segments after a name, in order, until they hold limit items. It never parts two of one name.
 func (p *pool) page(after set.Name, limit int) (page []*set.Segment) {
 	p.mu.RLock()
