@@ -3,11 +3,14 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/core/fair"
@@ -33,6 +36,10 @@ func NamesNoSite(host string) bool {
 type Pool struct {
 	mu    sync.Mutex
 	slots *fair.Queue[*Slot]
+
+	// Thousands of streams progress at once, and every request needs the lock. So a touch only joins this list, which the next push applies.
+	touched atomic.Pointer[Slot]
+	touches atomic.Uint64
 }
 
 // A Slot is one client's place in a Pool.
@@ -41,6 +48,9 @@ type Slot struct {
 	size  int
 	evict func()
 	entry *fair.Entry[*Slot]
+
+	touch atomic.Uint64 // the number of its latest, while it is among the touched; or else 0
+	next  *Slot         // among those
 }
 
 // NewPool returns a pool whose slots' sizes add up to limit at most.
@@ -64,6 +74,7 @@ func (p *Pool) Enter(from fair.Source, size int, evict func()) *Slot {
 }
 
 func (s *Slot) push(from fair.Source) {
+	s.pool.applyTouches()
 	var evicted []*Slot
 	s.entry, evicted = s.pool.slots.Push(from, s.size, s)
 	for _, loser := range evicted {
@@ -82,9 +93,30 @@ func (s *Slot) Move(to fair.Source) {
 
 // Touch records progress, which puts the slot last in its host's line for eviction.
 func (s *Slot) Touch() {
-	s.pool.mu.Lock()
-	defer s.pool.mu.Unlock()
-	s.entry.Touch()
+	if s.touch.Swap(s.pool.touches.Add(1)) != 0 {
+		return
+	}
+	for s.next = s.pool.touched.Load(); !s.pool.touched.CompareAndSwap(s.next, s); {
+		s.next = s.pool.touched.Load()
+	}
+}
+
+// applyTouches leaves the slots in the order of their latest touches. The caller holds the lock.
+func (p *Pool) applyTouches() {
+	type touch struct {
+		number uint64
+		slot   *Slot
+	}
+	var touches []touch
+	for s := p.touched.Swap(nil); s != nil; {
+		next := s.next
+		s.next = nil // before the next touch may set it
+		touches, s = append(touches, touch{s.touch.Swap(0), s}), next
+	}
+	slices.SortFunc(touches, func(a, b touch) int { return cmp.Compare(a.number, b.number) })
+	for _, t := range touches {
+		t.slot.entry.Touch()
+	}
 }
 
 // Leave gives the slot up, and reports whether the client still had it.

@@ -81,3 +81,23 @@ func TestTurnsGoRoundTheSources(t *testing.T) {
 		turns.Release()
 	})
 }
+
+func TestATouchWaitsForNoLockAndTheLatestCounts(t *testing.T) {
+	pool, from := NewPool(3), at("192.0.2.1:1")
+	var slots []*Slot
+	var lost []int
+	for i := range 3 {
+		slots = append(slots, pool.Enter(from, 1, func() { lost = append(lost, i) }))
+	}
+	pool.mu.Lock()
+	for _, i := range []int{0, 2, 1, 0} {
+		slots[i].Touch()
+	}
+	pool.mu.Unlock()
+	for range 3 {
+		pool.Enter(from, 1, func() {})
+	}
+	if !slices.Equal(lost, []int{2, 1, 0}) {
+		t.Errorf("they were evicted in the order %v", lost)
+	}
+}
