@@ -29,10 +29,13 @@ const keyPage, keyBucket, keyMark, keyNext = 'a', 'b', 'm', 'n'
 const (
 	// maxUnwritten batches are indexed in memory while the disk refuses writes. A full disk takes no more batches either, so there are few.
 	maxUnwritten = 4
-	// cacheBytes is for Pebble's own tables of contents, beside its memtables. Buckets are asked for evenly, so no cache would hold those.
-	cacheBytes    = 32 << 20
-	memtableBytes = 8 << 20
-	maxOpenFiles  = 128
+	// cacheBytes is for Pebble's own tables of contents, beside its memtables.
+	cacheBytes = 32 << 20
+	// A lookup reads a block of each recent table, and each block that is not in the cache takes one of its locks alone.
+	// With less than cacheBytesPerCore Pebble has 4 such locks in all, and with as much it has 4 for each core.
+	cacheBytesPerCore = 16 << 20
+	memtableBytes     = 8 << 20
+	maxOpenFiles      = 128
 )
 
 var be = binary.BigEndian
@@ -68,7 +71,7 @@ type database struct {
 }
 
 // openDatabase begins again with an empty folder if it is told to, or can't read what is there.
-func openDatabase(disk vfs.FS, dir string, afresh bool, log *slog.Logger) (*database, error) {
+func openDatabase(disk vfs.FS, dir string, cache int64, afresh bool, log *slog.Logger) (*database, error) {
 	if afresh {
 		if err := disk.RemoveAll(dir); err != nil {
 			return nil, err
@@ -76,7 +79,7 @@ func openDatabase(disk vfs.FS, dir string, afresh bool, log *slog.Logger) (*data
 	}
 	db := &database{disk: &patientFS{FS: disk}, marks: make(map[uint64]*mark)}
 	var err error
-	if !db.disk.unlessStuck(func() { db.DB, err = pebble.Open(dir, db.options(log)) }) {
+	if !db.disk.unlessStuck(func() { db.DB, err = pebble.Open(dir, db.options(cache, log)) }) {
 		if err == nil { // the writes that were abandoned seemed to succeed, so it has its lock
 			_ = db.Close()
 		}
@@ -89,12 +92,12 @@ func openDatabase(disk vfs.FS, dir string, afresh bool, log *slog.Logger) (*data
 	}
 	if err != nil && !afresh {
 		log.Warn("cannot read the index, and makes it again", "err", err)
-		return openDatabase(disk, dir, true, log)
+		return openDatabase(disk, dir, cache, true, log)
 	}
 	return db, err
 }
 
-func (db *database) options(log *slog.Logger) *pebble.Options {
+func (db *database) options(cache int64, log *slog.Logger) *pebble.Options {
 	spoil := func(err error) {
 		if !db.damaged.Swap(true) {
 			log.Warn("the index is damaged, and will be made again", "err", err)
@@ -105,7 +108,7 @@ func (db *database) options(log *slog.Logger) *pebble.Options {
 		Merger:        &pebble.Merger{Name: "tidewater.entries", Merge: db.merge},
 		EventListener: &pebble.EventListener{BackgroundError: spoil, DataCorruption: func(c pebble.DataCorruptionInfo) { spoil(c.Details) }},
 		DisableWAL:    true, // the batches are the log
-		CacheSize:     cacheBytes, MemTableSize: memtableBytes, MaxOpenFiles: maxOpenFiles,
+		CacheSize:     cache, MemTableSize: memtableBytes, MaxOpenFiles: maxOpenFiles,
 		// A query may be the one that writes, so no write waits. maxUnwritten bounds the memory.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: math.MaxInt32,
 		L0CompactionThreshold: 12, LBaseMaxBytes: 64 << 20, FlushSplitBytes: 1 << 30, DisableTableStats: true,

@@ -52,6 +52,8 @@ type Index struct {
 	Served func() uint64
 	// Indexed, if set, is shown each batch as that is indexed. It must not keep the batch.
 	Indexed func(*batch.Batch)
+	// Cores is how many the process has, if queries may keep them all busy. The cache grows with them.
+	Cores int
 
 	batches *store.Batches
 	disk    vfs.FS
@@ -169,7 +171,7 @@ func (x *Index) write(ctx context.Context, change func(*view) error) error {
 	}
 	if damaged := x.db != nil && x.db.damaged.Load(); damaged || x.db == nil {
 		x.replace(nil)
-		db, err := openDatabase(x.disk, x.dir, damaged, x.log)
+		db, err := openDatabase(x.disk, x.dir, max(cacheBytes, cacheBytesPerCore*int64(x.Cores)), damaged, x.log)
 		if err != nil {
 			x.noteTrouble(err)
 			return fmt.Errorf("%w: %w", errBehind, err)

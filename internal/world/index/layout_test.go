@@ -30,7 +30,7 @@ func drawn(items int) *batch.Batch {
 }
 
 func emptyDatabase(tb testing.TB) *database {
-	db := fixture.Must(openDatabase(vfs.NewMem(), "index", true, slog.New(slog.DiscardHandler)))
+	db := fixture.Must(openDatabase(vfs.NewMem(), "index", cacheBytes, true, slog.New(slog.DiscardHandler)))
 	tb.Cleanup(db.close)
 	return db
 }

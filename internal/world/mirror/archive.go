@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -53,6 +54,7 @@ func openArchive(cfg Config) (a *archive, err error) {
 		return nil, errors.Join(err, a.batches.Close(), a.certificates.Close())
 	}
 	a.index = index.New(a.batches, cfg.FS, filepath.Join(cfg.Dir, "lookups"), a.file, cfg.Log)
+	a.index.Cores = runtime.GOMAXPROCS(0)
 	a.index.Served = func() uint64 { return a.tip.Load().Height() }
 	a.index.Recent = func(height uint64) *batch.Batch {
 		if b := a.recent.Load(); b != nil && b.Height == height {
