@@ -173,6 +173,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [faults-at-full-size](faults-at-full-size.md) | Do faults and hostile nodes cost a promise at full size on real machines? |
 | [closed-ports](closed-ports.md) | How does a relay behind NAT keep pieces, and how are dead connections found? |
 | [spare-seats](spare-seats.md) | What do vacant seats cost? |
+| [what-bounds-a-followers-reads](what-bounds-a-followers-reads.md) | Why did a follower fall behind its readers with cores to spare? |
 | [long-runs-on-quiet-machines](long-runs-on-quiet-machines.md) | Do a gateway and a follower keep their bounds on machines of their own, and through real power cuts? |
 | [what-a-wake-costs](what-a-wake-costs.md) | Why did a relay sleep 435 times a second, and can a fold give way without holding up its process? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |

@@ -29,6 +29,6 @@ Our guess is that once over 32 bundles wait, the 16,384 remembered lookups of en
 All 98,109 items that an answer had called accepted were included, 628 `unconfirmed` ones among them.
 
 **The follower** had 5 cores, and its clients and the network 3. Its streams kept their bound, and its reads did not. The clients themselves sent 2.7 s late at p99, so we guessed that they were short of cores.
-**That was wrong, or not all.** With 8 cores for the follower and 16 for the rest, at b8759b43, it answered only about 2,200 reads a second, and used 3.4 cores. That host stole 15%. Something other than cores bounds the reads, at the follower or in the clients, and we took no profile.
+**That was wrong, or not all.** With 8 cores for the follower and 16 for the rest, at b8759b43, it answered only about 2,200 reads a second, and used 3.4 cores. That host stole 15%. Something other than cores bounds the reads, at the follower or in the clients, and we took no profile. [A later run](what-bounds-a-followers-reads.md) did.
 
 Two plays of `conformance/followers.py` also failed at 16f08909, once each: see bugs [1692](bugs/bug-1692-a-follower-omits-a-gap.md) and [1693](bugs/bug-1693-a-follower-keeps-a-damaged-amendment.md).
