@@ -40,12 +40,12 @@ func crowding() float64 {
 	return float64(queued) / float64(max(1, ran))
 }
 
-// drawTurn is for a process that has just started.
+// drawTurn is for a process that has just started. It takes half of the time to spare, since the relay may then have to wait for an input's turn.
 func drawTurn(g *genesis.Genesis, crowding float64) time.Duration {
 	if crowding < crowdedAt {
 		return 0
 	}
-	return time.Duration(rand.Float64() * float64(mesh.Leisure(g, 0)))
+	return time.Duration(rand.Float64() * float64(mesh.Leisure(g, 0)/2))
 }
 
 // awaitTurn returns how long it has waited. The chain waits for a builder, so that takes no turn.

@@ -14,8 +14,9 @@ import (
 // of which each link has an equal part. So bearers can fill neither one builder's line, nor their own links to it.
 const (
 	// Bearing may take lineShare of each tick, and save that up for burstTicks. At 1 Gbit/s that is enough for all of 100,000 items a second.
-	lineShare  set.Ticks = 0.4
-	burstTicks           = 1.5
+	lineShare set.Ticks = 0.4
+
+	burstTicks = 1.5
 	// A dealer may owe owedShare of the line. At 1 Gbit/s that is an export of 8 MB.
 	owedShare set.Ticks = 0.2
 	// The code takes 1.5 times an export's bytes, and half of those may have been in other exports.
