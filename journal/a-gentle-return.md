@@ -54,6 +54,9 @@ It does show that a block on top of an unspread return can still break six ticks
 
 **5. A robbed machine has less to spare.** [At full size](faults-at-full-size.md), on machines that lost up to two thirds of their time, eight relays took 10 to 12.3 s to return. So the time that a return needs is now stretched by what the host takes during the wait, and over 35% ends the wait.
 
+**That was not the cause, or not all.** In the next run five relays took 10.0 to 10.9 s, on five machines that were not the most robbed. With no turns the longest return had been 5.4 s.
+Our guess is that turns add up, since a relay catches up from inputs that are waiting for theirs. So a turn is now at most half as long: 1.75 s. **That has not run on real machines.**
+
 ## Not done
 
 - **Relays that each have a machine take no turns,** so builders meet them all at once. Only change 1 helps there.
