@@ -121,6 +121,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [light-client](light-client.md) | What can nodes and wallets believe, when builders who have left can sign anything? |
 | [former-builders](former-builders.md) | When may a relay rely on a third of the builders, if some may have left? |
 | [raising-the-rating](raising-the-rating.md) | Which limits can a live network raise, and how do nodes agree on when? |
+| [the-fault-model](the-fault-model.md) | Why can no design move the fault model's edges, and what do other systems do there? |
 | [operators](operators.md) | What if an operator swaps two folders, a disk fills, or whoever drafts a request cheats? |
 
 ## Decisions: testing
@@ -129,6 +130,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | --- | --- |
 | [audit](audit.md), [lab](lab.md), [simulator](simulator.md), [soak](soak.md) | How do we know that the promises hold? |
 | [gate](gate.md), [failing-by-chance](failing-by-chance.md), [narrow-marks](narrow-marks.md), [cheaper-tests](cheaper-tests.md), [simulator-prices](simulator-prices.md) | Which tests can't fail by chance, and what should a simulated machine cost? |
+| [untraced](untraced.md) | Which failures has nobody traced to a bug? |
 | [outside-check](outside-check.md) | How are power cuts, hostile peers and wrong clocks played from outside, and what did they find? |
 | [measured-steps](measured-steps.md) | Can the simulator see a builder's loop fill, as real machines did? |
 | [invariant-tests](invariant-tests.md) | Does each part keep its invariant against a peer that tries to break it? |
