@@ -41,6 +41,30 @@ func layers(t *testing.T) map[string]int {
 	return rows
 }
 
+// The page names a place as `folder/file.go`, and may go on with a colon and that file's functions.
+func TestTheArchitectureNamesFilesAndFunctionsThatExist(t *testing.T) {
+	page, err := os.ReadFile("../ARCHITECTURE.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	places := regexp.MustCompile("`([\\w/]+\\.go)`(?:: ((?:`\\w+`(?:, )?)+))?").FindAllStringSubmatch(string(page), -1)
+	if len(places) == 0 {
+		t.Fatal("ARCHITECTURE.md names no file")
+	}
+	for _, place := range places {
+		source, err := os.ReadFile(filepath.Join("../internal", place[1]))
+		if err != nil {
+			t.Errorf("ARCHITECTURE.md names a file that does not exist: %v", err)
+			continue
+		}
+		for _, function := range regexp.MustCompile(`\w+`).FindAllString(place[2], -1) {
+			if !regexp.MustCompile(`(?m)^func (\(.*?\) )?` + function + `\(`).Match(source) {
+				t.Errorf("ARCHITECTURE.md names %s in %s, which has no such function", function, place[1])
+			}
+		}
+	}
+}
+
 // imports returns what each package imports, apart from its tests.
 func imports(t *testing.T) map[string][]string {
 	t.Helper()
