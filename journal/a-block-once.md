@@ -3,7 +3,38 @@
 **The problem.** On 160 real machines, each of 40 builders sent and took in 43 to 52 copies of every decided proposal and its votes, at up to 34 MB/s. Exports share those lines.
 CometBFT sends each part and each vote to every peer that is not known to have it, and word that a peer has it always comes too late. The aim is 4 copies and 4 MB/s at the worst builder, with no later decision.
 
-**This is in the product.** [The protocol](../docs/protocol/chain.md#sending-a-block-once) has the design.
+**This is in the product.**
+
+## The design
+
+Every two builders share a stream. A block goes over the streams in **parts** of 64 KiB. Nothing here bears on safety.
+
+**Unasked,** a builder sends its own votes to all, and a proposer sends its signed proposal to all. Each waits until the receiver has said that it is in that round.
+
+- A proposer sends every part to everybody if that makes at most 64 parts in all.
+- Otherwise it deals the parts in **stripes** to the nearer half of the builders, who take turns from height to height. Each part goes to one **bearer**, which checks the part against the proposal, and sends both to everybody else.
+- A proposer does both if the round has less time left than a pause and two round trips, so that a voter could not ask for a missing stripe in time. It does not if that makes over 384 parts in all.
+
+**Asking.** At most every 40 ms, and as soon as it has a whole block, a builder tells everybody its **holding**: its step, and which proposal, parts and votes it has of its round.
+A builder that lacks something for a **pause** after a peer has shown it asks that peer. The peer then runs CometBFT's gossip towards the asker, until that has no more to send.
+The pause is the round trip to two thirds of the peers, plus 100 ms, plus 2.5 ms for each part, and at most half of the first round's timeout. Time in which the builder is checking or storing a block doesn't count.
+The builder asks one peer first, which is the proposer if parts are missing. After each further pause it asks four times as many.
+
+- A builder may be shown the vote or the proposal of a builder with which it has had no working stream for half a second. It then asks its nearest f + 1 peers without a pause, until the stream works, or a height passes with no sign of that builder.
+- A builder that has voted, and has then stood still for two first timeouts, gossips to everybody.
+
+The streams carry these **notes** beside CometBFT's messages. A malformed note ends the stream.
+
+```
+note      u8 0, then one of:
+holding   u8 0, int height, uint round, uint step, uint the proposal's POL round + 1, uint parts in the block,
+          and five of (uint n, [n]): the proposed block's hash, the parts' root, and as big-endian bitmaps the parts, prevotes and precommits held
+          the step is 0 before the prevote, 1 after it, 2 after the precommit, and 3 after a quorum's precommits for a block
+ask       u8 1, and the same
+stripe    u8 2, int height, uint round, uint k - 1, uint first      pass on the parts first, first + k, and so on
+ping      u8 3, int stamp                                           once a second
+echo      u8 4, int that stamp
+```
 
 ## The floor
 

@@ -16,7 +16,7 @@ One such round in a minute delays over 1% of the items.
 
 ## The cure
 
-A builder that is short of time passes its first turn with an empty block, as one that is not ready always did. Voters now take a prompt pass for what it is: they wait for no more precommits, and their timeouts don't grow. [The protocol](../docs/protocol/chain.md#turns) has the conditions.
+A builder that is short of time passes its first turn with an empty block, as one that is not ready always did. Voters now take a prompt pass for what it is: they wait for no more precommits, and their timeouts don't grow. It passes only if a quorum of the others say that they have time enough, the last block took one round, and it holds no orphan and no segment that the last two blocks both owed and lack.
 
 - **Only the builder itself decides,** so no other can pass for it. To load it gains a censor little: it doesn't pass while it holds something that two blocks owed and lack, and a pass gives no time to later rounds.
 - **In virtual time,** with round trips of 100 ms, a pass delays the block by under 250 ms.

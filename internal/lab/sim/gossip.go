@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/tap"
 )
 
-// These are the engine's: see "Sending a block once" in docs/protocol/chain.md.
+// These are the engine's: see journal/a-block-once.md.
 const (
 	partBytes, directParts = 64 << 10, 64
 	// notesBytes is about what one builder sends another for a block in steps, holdings, pings and framing.

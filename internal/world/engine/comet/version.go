@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 )
 
-// This package relies on CometBFT's private names, on a message in its log, and on when it calls out: docs/protocol/chain.md
+// This package relies on CometBFT's private names, on a message in its log, and on when it calls out: its README
 // lists them all. A program that embeds a node chooses the version itself, and another might compile and then vote wrongly.
 const cometModule, cometVersion = "github.com/cometbft/cometbft", "v0.40.1"
 

@@ -11,7 +11,7 @@ import (
 
 func TestAnotherVersionOfCometBFTIsRefused(t *testing.T) {
 	if mod := fixture.Must(os.ReadFile("../../../../go.mod")); !strings.Contains(string(mod), cometModule+" "+cometVersion+"\n") {
-		t.Error("go.mod has another version: check each departure in docs/protocol/chain.md against it, and then change cometVersion")
+		t.Error("go.mod has another version: check each departure in this package's README against it, and then change cometVersion")
 	}
 	pinned := debug.Module{Path: cometModule, Version: cometVersion}
 	for module, want := range map[*debug.Module]bool{
