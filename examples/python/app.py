@@ -45,7 +45,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         status, answer = check(next(asked)) if self.path == "/check" else order(asked)
         self.send_response_only(status)
         self.end_headers()
-        self.wfile.write(answer.encode())
+        if answer:  # after a 204 the node may have hung up already
+            self.wfile.write(answer.encode())
 
 
 class Server(socketserver.ThreadingUnixStreamServer):
