@@ -22,7 +22,7 @@ func TestEveryTestThatTheGuaranteesNameExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, path := range []string{"guarantees.md", "testing.md", "concessions.md"} {
+	for _, path := range []string{"guarantees.md", "testing.md", "concessions.md", "../journal/the-fault-model.md"} {
 		document, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
