@@ -6,5 +6,5 @@ Every failure that has been traced is among [the known issues](../docs/known-iss
 
 ## Random scenarios and the soak
 
-`tidewater search` draws scenarios at random, and apart from bug 240, [61 of 10,200 on new seeds failed](@S8), mostly by lateness or by accepting too much in an overload.
+`tidewater search` draws scenarios at random, and apart from bug 240, 61 of 10,200 on new seeds failed (`search-8.txt`), mostly by lateness or by accepting too much in an overload.
 [`soak.toml`](../scenarios/soak.toml) is half an hour of faults on real processes, which shows leaks. **[Its last run with the `rated` prover failed](checks-at-8a60a6c.md#the-soak),** on a machine that was starved for its last six minutes. [A later run](soak.md#the-whole-soak-again) with the `free` prover failed only by late answers and stories, and did not look for leaks. [The journal](past-runs.md) has the commands of both.
