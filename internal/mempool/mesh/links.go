@@ -56,6 +56,7 @@ func (m *Mesh) resubscribe() (changed []*peers.Peer) {
 
 func (m *Mesh) tickLinks() {
 	m.peers.Tick()
+	m.peers.Settle(m.Rated().RatedPerTick(), m.behind)
 	for _, p := range m.peers.Linked() {
 		if p.IsRelay() && p.Subscribed && m.now.Steady-p.SubscribedAt >= m.cadence.Of(judgedAfter) {
 			p.Judge(m.fetcher.Judge(p.Node, m.Row()))

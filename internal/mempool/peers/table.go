@@ -70,6 +70,7 @@ type Table struct {
 
 	laggards      int // inputs beyond the fan-in, as of the last Subscribe
 	laggardProofs Bucket
+	traffic       traffic
 
 	pairUntil time.Duration // until then a relay wants two builders
 }
@@ -326,7 +327,7 @@ func (t *Table) keepsSpare(p *Peer) bool {
 		return p.Subscribed
 	case p.Beat.Stranded:
 		return p.behind || p.Subscribed
-	case p.Subscribed && t.affordsLaggards(0):
+	case p.Subscribed && !t.traffic.in.due && t.affordsLaggards(0):
 		t.laggards++
 		return true
 	}
@@ -347,6 +348,11 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 	// A relay that takes fewer inputs keeps those whose segments it brings to another builder.
 	dispensable := func(p *Peer) bool { return inputs < t.g.Inputs() && p.OnFeedsRing() }
 	t.laggards = 0
+	fanIn := t.g.Inputs()
+	if t.traffic.in.due {
+		fanIn--
+		inputs = min(inputs, fanIn)
+	}
 	byShard := make([][]*Peer, t.g.ShardCount())
 	for _, p := range t.linked {
 		if p.IsRelay() {
@@ -366,7 +372,7 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		for _, p := range order[min(inputs, len(order)):] {
 			if len(needy) < spare && t.needsPlace(p) {
 				needy = append(needy, p)
-				places = min(inputs, max(t.g.Inputs()-len(needy), leastPlaces))
+				places = min(inputs, max(fanIn-len(needy), leastPlaces))
 			}
 		}
 		for i, p := range order {

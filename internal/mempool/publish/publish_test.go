@@ -279,3 +279,21 @@ func TestABulkySegmentGoesToBuildersAtOnceAndToRelaysWithItsProof(t *testing.T) 
 		}
 	}
 }
+
+func TestAStandbyOfARelayThatIsOverItsBudgetGetsEveryOtherProof(t *testing.T) {
+	const ticks = 10
+	l, proofs := newLink(overlay.NewLayout(g).Lanes(self)[0].Candidate(3), t.Fatalf), 0
+	for tick := range ticks {
+		l.beat(true, l.offers)
+		l.tick(youngest(1+tick, rows))
+		l.fold()
+		proofs += l.proofs
+		l.peer.Send(&wire.Segments{Segments: slices.Repeat(grid[0][1].Segments(), 1000)})
+		if l.table.Settle(g.RatedPerTick(), false); !l.peer.Rationed() {
+			t.Fatal("it is within its budget")
+		}
+	}
+	if proofs != ticks/2 {
+		t.Errorf("it got %d proofs in %d ticks", proofs, ticks)
+	}
+}
