@@ -26,7 +26,7 @@ A relay in shards counts the proofs and bodies that cross its links. Its *share*
 - **Out:** once it is two proofs beyond twice its share, the peers that have it as a standby get every other proof.
 
 A stranded peer is exempt from both, and so is a relay that is catching up. Ailing inputs with late segments keep their places, and two sound inputs stay beside them. So a relay with two such inputs can't make anything up.
-A relay with four sound inputs at the rated load is within its share, and does what it did.
+A relay with four sound inputs at the rated load is within its share, and does what it did. One whose shard lastingly carries over 1.7 times its part of the rating, and over 1,250 items a second, has three inputs throughout.
 
 ## What it gains
 
@@ -37,6 +37,7 @@ Simulated, with 400 or 500 relays in two shards on shared machines. Their pieces
 | `sharded-10s.toml` for 24 s | 1.63; 1.52 | 2.83; 2.71 | 1.70; 1.70 | 3.53; 3.54 |
 | [three censoring builders of ten](results/a-place-in-the-fan-in/censors.toml) | 1.63; 1.52 | 2.92; 2.67 | 2.71; 2.73 | 3.93; 4.19 |
 | [and a tenth of the relays prove nothing](results/a-place-in-the-fan-in/liars.toml) | 1.52; 1.52 | 2.30; 2.30 | 2.84; 2.83 | 3.68; 3.66 |
+| `sharded-hostile.toml` for 22 s, with hostile peers' bytes | 7.43; 7.23 | 6.80; 6.91 | 2.86; 2.91 | 3.85; 3.86 |
 | [robbed and paused relays](results/a-place-in-the-fan-in/robbed.toml), which fails both ways | 1.87; 1.65 | 2.79; 2.77 | 14.9; 15.9 | 30; 32 |
 
 By that sum the worst relay at full size comes to about 1.86 MB/s. **That is little slack,** and the last row would still pass the bound: a relay that was paused reads a second's bytes at once. No real run at full size has had this change.
