@@ -17,7 +17,7 @@ them that it couldn't by flooding: any demand counts only up to the level.
 
 What is left of "step by step" is that a relay may not run ahead of 1.5 times the demand that others have had time to hear, plus a share.
 That has a price. From a cold start at rated load, the busy relays refuse about 10,200 items in the first 4 s, of 80,000, and none afterwards
-(the same on [real processes](../docs/results/rated-2.json) and [simulated](../docs/results/simulated-rated-1.json)). A hot spot that moves pays it again.
+(the same on [real processes](results/rated-2.json) and [simulated](results/simulated-rated-1.json)). A hot spot that moves pays it again.
 
 Most of the rest of the package is there because a run found a case in which old news misleads: late rows look like a lull, a restart like an idle
 network, a tenfold jump like nothing at all for two ticks. Each is in [bugs.md](bugs.md), with its numbers.
@@ -44,8 +44,8 @@ there is room for about 3.5.
 
 | | how a flooder is known | what is carried | result |
 | --- | --- | --- | --- |
-| first | over twice the fair level for five ticks | whatever comes first, up to a budget a row | real processes, 4,000 relays: collapse ([report](../docs/results/rated-hostile-1.json)) |
-| **now** | that, or one segment far above its own past demand | an equal ration each, drawn by name | simulated, 4,000 relays: p99 3.41 ticks, 11.9 MB/s in at worst, 0.5% refused; one pair of 47.3 million 19 ms late ([report](../docs/results/simulated-rated-hostile-1.json)). Not run again on real machines |
+| first | over twice the fair level for five ticks | whatever comes first, up to a budget a row | real processes, 4,000 relays: collapse ([report](results/rated-hostile-1.json)) |
+| **now** | that, or one segment far above its own past demand | an equal ration each, drawn by name | simulated, 4,000 relays: p99 3.41 ticks, 11.9 MB/s in at worst, 0.5% refused; one pair of 47.3 million 19 ms late ([report](results/simulated-rated-hostile-1.json)). Not run again on real machines |
 
 The first design needed the level, which needs complete rows, and then five ticks more: for about 5 s the flood passed whole, and the mean
 relay took 13.9 MB/s. The machines, 70% busy before, went to 93%. Folds ran over their ticks, pulls were late, late peers were replaced, and every

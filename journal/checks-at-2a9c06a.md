@@ -2,7 +2,7 @@
 
 ## The long tier
 
-It ran once, to its end, in 3,781 s on 32 cores with nothing else computing ([summary](../docs/results/long-2a9c06ad8aa4.txt)). Of its 42 steps, 29 passed, 2 failed and 11 had no verdict.
+It ran once, to its end, in 3,781 s on 32 cores with nothing else computing ([summary](results/long-2a9c06ad8aa4.txt)). Of its 42 steps, 29 passed, 2 failed and 11 had no verdict.
 
 In those 11 the host took 11 to 37% of the machine's time. Each kept its own expectations all the same: the scenarios passed, `restored` stood still once as it must, and the 12 scenarios of the outside check stayed within their marks.
 

@@ -95,7 +95,7 @@ Over half of the replicas' cost is the kernel's copy into its page cache. Direct
 
 They ran in this order on that set, and the second is ca3703d. Clocks differed by up to 71 ms. 54d6f77 dealt pieces [in turns](pieces-in-turns.md), which has since been undone. Misses are in bold.
 
-| | [sharded](../docs/results/sharded-17.json) | [the control](../docs/results/sharded-18.json) | [sharded again](../docs/results/sharded-19.json) | [faults](../docs/results/sharded-faults-3.json) | [hostile builders](../docs/results/sharded-hostile-builders-2.json) | [hostile relays](../docs/results/sharded-hostile-5.json) |
+| | [sharded](results/sharded-17.json) | [the control](results/sharded-18.json) | [sharded again](results/sharded-19.json) | [faults](results/sharded-faults-3.json) | [hostile builders](results/sharded-hostile-builders-2.json) | [hostile relays](results/sharded-hostile-5.json) |
 | --- | --- | --- | --- | --- | --- | --- |
 | verdict | void | fail | void | fail | void | fail |
 | machines short at some time | 60 | not judged | 60 | 77 | 34 | 37 |

@@ -4,9 +4,9 @@ At dc2b026 `sharded.toml` failed on real machines with no fault and no attacker,
 
 | report | commit | wait, p99, ticks | pairs late or never covered | refused | links that builders hung up |
 | --- | --- | --- | --- | --- | --- |
-| [sharded-11](../docs/results/sharded-11.json) | dc2b026 | infinite | 2,424,016 | 3.8% | 138,550 |
-| [sharded-12](../docs/results/sharded-12.json) | ca3703d | 3.35 | 3,961 | 0.4% | 598 |
-| [sharded-13](../docs/results/sharded-13.json) | dc2b026 | 7.75 | 716,650 | 3.1% | 69,382 |
+| [sharded-11](results/sharded-11.json) | dc2b026 | infinite | 2,424,016 | 3.8% | 138,550 |
+| [sharded-12](results/sharded-12.json) | ca3703d | 3.35 | 3,961 | 0.4% | 598 |
+| [sharded-13](results/sharded-13.json) | dc2b026 | 7.75 | 716,650 | 3.1% | 69,382 |
 
 Hosts stole 7% of the machines' time on average, and up to 38% of one machine's. ca3703d's earlier passes had been on the best 128 of 160.
 

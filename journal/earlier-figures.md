@@ -5,7 +5,7 @@ They are as they were written, so "today" and "final" mean then. [docs/performan
 
 ## The second design, with no report
 
-![A relay's bytes against the size of the network](../docs/results/size.svg)
+![A relay's bytes against the size of the network](results/size.svg)
 
 `scale-out.toml`, simulated at about 43cd7fce in 35 GB, passed with 16,000 relays: p99 3.19 ticks, worst 4.08.
 
@@ -38,7 +38,7 @@ Time and bytes are the same. Memory is 1 to 6% more, and catching up takes half 
 Everything under this heading is of commit e85e5e5 or earlier: one mesh, before [the second design](second-design.md), and
 judged by the audit and the simulator of that time. Its commands are as they were then.
 
-The best full-size run on real processes, [run 2](../docs/results/rated-2.json), checked 47.5 million (item, builder) pairs. All 1,188,821 accepted items were included
+The best full-size run on real processes, [run 2](results/rated-2.json), checked 47.5 million (item, builder) pairs. All 1,188,821 accepted items were included
 exactly once, and 10,196 were refused in the first 10 s, from a cold start. The median wait was 1.91 ticks, and the mean relay took 8.31 MB/s and sent 8.67.
 
 ### Target against measured
@@ -66,7 +66,7 @@ Every verdict on this page is that earlier audit's, which was [looser in other w
 
 The worst CPU is the busiest relay's. It takes 22 MB/s of uploads and writes them to disk, 33 times the average.
 
-![Run 2, second by second](../docs/results/rated-2.png)
+![Run 2, second by second](results/rated-2.png)
 
 The "busiest" line is each second's largest; the bound is on 10 s.
 
@@ -76,20 +76,20 @@ Real processes, in order. Each run differs from the one before in its code, so n
 
 | report | size | verdict | p99, worst wait | what happened |
 | --- | --- | --- | --- | --- |
-| [few-machines-1](../docs/results/few-machines-1.json) | 60 relays, 6 machines | fail | 3.18, 10.01 | A real power loss and a real partition. Promises 1 to 4 held. The lab had put some clients on the far side of the partition from their relays, and miscounted links. |
-| [few-machines-2](../docs/results/few-machines-2.json) | the same | **pass** | 2.41, 4.07 | All 87,124 accepted items were included once. |
-| [rehearsal-1](../docs/results/rehearsal-1.json) | 400 relays, 56 machines | **pass** | 2.23, 3.30 | The full 20,000 items/s. |
-| [rated-1](../docs/results/rated-1.json) | 4,000 relays, 256 machines | fail | 3.55, 5.36 | Five promises kept. Over the bounds on set encoding (40.5 KB), bytes out (23), bytes in (8.92) and links; a few nodes were not ready at the start. |
-| [rated-faults-1](../docs/results/rated-faults-1.json) | the same; a third killed | fail | 3.19, 5.25 | Five promises kept, and the wait's target of 5. Bytes out (22.4) and links were over, as in run 1. |
-| [rated-2](../docs/results/rated-2.json) | the same; healthy | fail | 2.94, 5.24 | Five promises kept. One relay sent 20.04 MB/s, and links stalled long enough to set off repairs, with up to 146 KB of set encoding in a tick. |
-| [rated-hostile-1](../docs/results/rated-hostile-1.json) | the same; a tenth hostile | fail | infinite | **Collapse**: a flood saturated the machines, and link churn kept them so. Promise 3 was broken for good from 30 s on. 74 machines had not finished when the records were gathered. |
-| [rated-3](../docs/results/rated-3.json) | the same; healthy | fail | 3.26, 6.23 | Every bound on bytes and links held, by rationing all pulls. That lengthened the tail, and 3 pairs were late. |
+| [few-machines-1](results/few-machines-1.json) | 60 relays, 6 machines | fail | 3.18, 10.01 | A real power loss and a real partition. Promises 1 to 4 held. The lab had put some clients on the far side of the partition from their relays, and miscounted links. |
+| [few-machines-2](results/few-machines-2.json) | the same | **pass** | 2.41, 4.07 | All 87,124 accepted items were included once. |
+| [rehearsal-1](results/rehearsal-1.json) | 400 relays, 56 machines | **pass** | 2.23, 3.30 | The full 20,000 items/s. |
+| [rated-1](results/rated-1.json) | 4,000 relays, 256 machines | fail | 3.55, 5.36 | Five promises kept. Over the bounds on set encoding (40.5 KB), bytes out (23), bytes in (8.92) and links; a few nodes were not ready at the start. |
+| [rated-faults-1](results/rated-faults-1.json) | the same; a third killed | fail | 3.19, 5.25 | Five promises kept, and the wait's target of 5. Bytes out (22.4) and links were over, as in run 1. |
+| [rated-2](results/rated-2.json) | the same; healthy | fail | 2.94, 5.24 | Five promises kept. One relay sent 20.04 MB/s, and links stalled long enough to set off repairs, with up to 146 KB of set encoding in a tick. |
+| [rated-hostile-1](results/rated-hostile-1.json) | the same; a tenth hostile | fail | infinite | **Collapse**: a flood saturated the machines, and link churn kept them so. Promise 3 was broken for good from 30 s on. 74 machines had not finished when the records were gathered. |
+| [rated-3](results/rated-3.json) | the same; healthy | fail | 3.26, 6.23 | Every bound on bytes and links held, by rationing all pulls. That lengthened the tail, and 3 pairs were late. |
 
 After the last run, rationing was confined to the few relays that say they are busy ([journal/tick.md](tick.md)), builders began to choose their feeds, and floods and link
 replacement were redesigned ([journal/admission.md](admission.md)). **There were no machines left to run that code at full size.** The largest size at which real
 processes have passed every check is 400 relays at the full item rate.
 
-![A third of the relays die at 20 s](../docs/results/rated-faults-1.png)
+![A third of the relays die at 20 s](results/rated-faults-1.png)
 
 The wait *falls* when a third of the relays die. The bottleneck at full size was the machines, not the protocol: 18 relays shared 8 cores, so a fold that
 needs 65 ms took over 100, and some hops missed their half tick. With cores to spare the p99 is 2.7, close to the simulator's.
@@ -110,10 +110,10 @@ The same relay and builder code in virtual time. Each node has cores of its own 
 
 | report | verdict | wait p50, p99, worst | CPU, peak memory | |
 | --- | --- | --- | --- | --- |
-| [rated-1](../docs/results/simulated-rated-1.json), earlier code | fail | 1.76, 2.64, 3.18 | 122 core-minutes | Three relays sent over 20 MB/s. |
-| [rated-2](../docs/results/simulated-rated-2.json) | **pass** | 1.71, 2.52, 3.19 | 176 core-minutes, 46 GB | 13 minutes of running time, on about half of 32 cores. |
-| [rated-faults-1](../docs/results/simulated-rated-faults-1.json) | **pass** | 1.72, 2.62, 3.40 | 114 core-minutes, 48 GB | 1,615 items died with their relays. |
-| [rated-hostile-1](../docs/results/simulated-rated-hostile-1.json) | fail | 2.00, 3.41, **6.05** | 326 core-minutes, 63 GB | No collapse, the wait's target of 5 met, and 11.9 MB/s in at worst. But **one pair of 47.3 million was 19 ms late**, and one offer took 32,169 bytes against 32,000. The cause of neither was traced. |
+| [rated-1](results/simulated-rated-1.json), earlier code | fail | 1.76, 2.64, 3.18 | 122 core-minutes | Three relays sent over 20 MB/s. |
+| [rated-2](results/simulated-rated-2.json) | **pass** | 1.71, 2.52, 3.19 | 176 core-minutes, 46 GB | 13 minutes of running time, on about half of 32 cores. |
+| [rated-faults-1](results/simulated-rated-faults-1.json) | **pass** | 1.72, 2.62, 3.40 | 114 core-minutes, 48 GB | 1,615 items died with their relays. |
+| [rated-hostile-1](results/simulated-rated-hostile-1.json) | fail | 2.00, 3.41, **6.05** | 326 core-minutes, 63 GB | No collapse, the wait's target of 5 met, and 11.9 MB/s in at worst. But **one pair of 47.3 million was 19 ms late**, and one offer took 32,169 bytes against 32,000. The cause of neither was traced. |
 
 The last three are of commit 04bc4ed. The simulator holds itself to 48 GiB unless `GOMEMLIMIT` says otherwise; `rated-hostile.toml` was given `60GiB`.
 
@@ -127,13 +127,13 @@ Real processes on 32 cores, at commit 04bc4ed. CI repeats the first four with `.
 
 | scenario | verdict | wait p50, p99, worst |
 | --- | --- | --- |
-| [overload](../docs/results/one-machine-overload.json) | pass | 1.01, 1.72, 2.64 |
-| [crashes](../docs/results/one-machine-crashes.json) | pass | 0.96, 1.66, 2.15 |
-| [hostile](../docs/results/one-machine-hostile.json) | pass | 0.98, 1.74, 2.49 |
-| [inclusion](../docs/results/one-machine-inclusion.json) | pass | 0.95, 1.65, 2.16 |
-| [one-machine](../docs/results/one-machine.json) | pass | 1.06, 1.77, 2.21 |
-| [surrounded](../docs/results/one-machine-surrounded.json) | pass | 0.99, 2.00, 3.19 |
-| [crashes-chain](../docs/results/one-machine-crashes-chain.json) | pass | 0.95, 1.65, 2.14 |
+| [overload](results/one-machine-overload.json) | pass | 1.01, 1.72, 2.64 |
+| [crashes](results/one-machine-crashes.json) | pass | 0.96, 1.66, 2.15 |
+| [hostile](results/one-machine-hostile.json) | pass | 0.98, 1.74, 2.49 |
+| [inclusion](results/one-machine-inclusion.json) | pass | 0.95, 1.65, 2.16 |
+| [one-machine](results/one-machine.json) | pass | 1.06, 1.77, 2.21 |
+| [surrounded](results/one-machine-surrounded.json) | pass | 0.99, 2.00, 3.19 |
+| [crashes-chain](results/one-machine-crashes-chain.json) | pass | 0.95, 1.65, 2.14 |
 
 ### One relay
 
@@ -151,10 +151,10 @@ Three runs of 30 s for each commit, alternately, on an otherwise idle 32-core AM
 The last fixes cost about 0.008 core: c7feaec took 0.064 to 0.069. An earlier commit gave 115, 114 and **128** ms in the same way. [journal/relay-cost.md](relay-cost.md) times each gain, and has the builder's figures.
 
 From 50,000 to a million pending, and from 5,000 to 80,000 items/s, proof traffic is flat and the set encoding levels off
-(real processes, on a shared machine; [figures](../docs/results/sweep.json)):
+(real processes, on a shared machine; [figures](results/sweep.json)):
 
-![Cost against pending items](../docs/results/sweep-pending.svg)
-![Cost against the item rate](../docs/results/sweep-rate.svg)
+![Cost against pending items](results/sweep-pending.svg)
+![Cost against the item rate](results/sweep-rate.svg)
 
 ```sh
 tidewater bench --for 30s

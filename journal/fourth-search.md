@@ -1,6 +1,6 @@
 # The failures that the second search left
 
-**Problem.** Of 90,000 random scenarios, [186 failed](../docs/results/search-2.txt), and 136 of those still did. We traced them class by class.
+**Problem.** Of 90,000 random scenarios, [186 failed](results/search-2.txt), and 136 of those still did. We traced them class by class.
 At 9714be6, 65 of the 186 fail. All of this is simulated. [docs/testing.md](past-runs.md#random-scenarios) has the counts, and those on fresh seeds.
 
 ## Causes

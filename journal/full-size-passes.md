@@ -29,7 +29,7 @@ Neither has 40 builders, blocks of 200,000 items, or enough machines for some to
 **On the one set that had a control, the cures had the worse tail.** Their median was better (1.25 ticks for 1.35), and so was their share of pairs over two ticks (6.5% for 12%).
 Their run had two builders that lost over half of their time, and the control had one. But it also refused over twice as many items, and each refusal became an upload out of a robbed machine. One run each can't separate those causes.
 The cures were not measured one at a time at this size. Their own pages have what each gained on eleven machines, or in the simulator.
-The reports of sets A and before are [10 s](../docs/results/sharded-10s-2.json) and [1 s](../docs/results/sharded-1s-2.json), and [10 s](../docs/results/sharded-10s-1.json) and [1 s](../docs/results/sharded-1s-1.json).
+The reports of sets A and before are [10 s](results/sharded-10s-2.json) and [1 s](results/sharded-1s-2.json), and [10 s](results/sharded-10s-1.json) and [1 s](results/sharded-1s-1.json).
 
 ## Where the time goes now
 

@@ -19,7 +19,7 @@ On the first 128, with the default target: `sharded`, ca3703d, `sharded`.
 
 No machine was picked or tuned, and no run was repeated. All but the control are 545bcbc. The eight runs cost 462 core-hours. Misses are in bold.
 
-| | [sharded](../docs/results/sharded-fast-3.json) | [the control](../docs/results/sharded-fast-control-2.json) | [hostile relays](../docs/results/sharded-hostile-fast-2.json) | [faults](../docs/results/sharded-faults-fast-2.json) | [hostile builders](../docs/results/sharded-hostile-builders-fast-2.json) |
+| | [sharded](results/sharded-fast-3.json) | [the control](results/sharded-fast-control-2.json) | [hostile relays](results/sharded-hostile-fast-2.json) | [faults](results/sharded-faults-fast-2.json) | [hostile builders](results/sharded-hostile-builders-fast-2.json) |
 | --- | --- | --- | --- | --- | --- |
 | verdict | void | void | void | void | void |
 | machines short at some time | 57 | 58 | 62 | 52 | 56 |

@@ -79,7 +79,7 @@ A planted bug used to count as caught if any test ran out of time. At a low prio
 | tier | commit | machine | time | result |
 | --- | --- | --- | --- | --- |
 | gate | 9a5689d | 32 cores under a load of 100 to 200, and 16% stolen | 663 s | Only the race detector on whole nodes failed, by its own crashes and one fault of the network in memory. That step has left the gate. |
-| long | 6ef1988 | 32 cores, 5% stolen | 3,062 s | [30 steps passed and 4 failed](../docs/results/long-6ef19886a748.txt), which are bugs 290 to 294. |
+| long | 6ef1988 | 32 cores, 5% stolen | 3,062 s | [30 steps passed and 4 failed](results/long-6ef19886a748.txt), which are bugs 290 to 294. |
 | gate | 5aab0b6 | the same, beside the end of that run | 370 s | passed |
 
 The fault in the network in memory was a deadline's timer that fired after the deadline had been replaced, so that net/http cancelled the next request. It could have failed any test in virtual time.

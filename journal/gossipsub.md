@@ -24,7 +24,7 @@ Each node has two threads: with bodies at 500 items/s, one, two and four threads
 
 32 relays and 2 builders, commit 73b6e64, one run of each heat. Bytes and CPU are those of the mean relay, without clients' uploads in the bytes.
 **The 32-core VM was shared** with low-priority simulations, and the relays never got more than 23 cores. Every ceiling here is that machine's CPU, so read
-the ceilings as ratios. Raw results: [gossipsub.json](../docs/results/gossipsub.json).
+the ceilings as ratios. Raw results: [gossipsub.json](results/gossipsub.json).
 
 | items/s | carrier | held | not accepted | accepted, then late or lost | wait p50, ms | p99, ms | MB/s in | cores | of which prover | RSS, MB |
 | --: | --- | --- | --: | --: | --: | --: | --: | --: | --: | --: |

@@ -5,7 +5,7 @@ This copy keeps the cases and figures that those lines leave out. It is not kept
 
 | bug | lost data and wrong answers |
 | --- | --- |
-| [13](bugs/bug-13-all-clocks-ahead.md) | While nearly all clocks are wrong alike, nodes go by them: batches can have false dates, and items are late, or rejected for their expiry (`conformance/run all-wake-ahead`). With no chain they can be given up early, and in [one simulation](../docs/results/search-6.txt) a builder dropped some that it had announced. The chain comes back when they are mended; an item that is then in no batch, and expires over 240 s later, is `lost`. If the error was over 130 s and batches took it, nearly all that were accepted under it and are in no batch end as `expired` or `lost`, before their true expiries. No builder can tell this from an outage in which over two thirds of the builders' machines restart, sleep or lose their disks. So after such a one `expired` is late, by up to its length and that of any halt in the next two minutes in which a builder restarts (`TestAnExpiryThatPassedInAnOutageIsClosedSoonAfterIt`, `TestBuildersThatRestartOnMachinesThatStayedUpCloseExpiriesOnTime`). If it lasted over 130 s and took most relays too, no block is made until a client sends an item, or for 11 minutes; meanwhile the pool and the stories of expired items are 503 (`TestAnIdleChainGoesOnAfterALongOutageOfAllNodes`). And an error that has lasted two minutes, and longer than it is large if that is over 130 s, is taken for the truth and waited out (`TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial`). |
+| [13](bugs/bug-13-all-clocks-ahead.md) | While nearly all clocks are wrong alike, nodes go by them: batches can have false dates, and items are late, or rejected for their expiry (`conformance/run all-wake-ahead`). With no chain they can be given up early, and in [one simulation](results/search-6.txt) a builder dropped some that it had announced. The chain comes back when they are mended; an item that is then in no batch, and expires over 240 s later, is `lost`. If the error was over 130 s and batches took it, nearly all that were accepted under it and are in no batch end as `expired` or `lost`, before their true expiries. No builder can tell this from an outage in which over two thirds of the builders' machines restart, sleep or lose their disks. So after such a one `expired` is late, by up to its length and that of any halt in the next two minutes in which a builder restarts (`TestAnExpiryThatPassedInAnOutageIsClosedSoonAfterIt`, `TestBuildersThatRestartOnMachinesThatStayedUpCloseExpiriesOnTime`). If it lasted over 130 s and took most relays too, no block is made until a client sends an item, or for 11 minutes; meanwhile the pool and the stories of expired items are 503 (`TestAnIdleChainGoesOnAfterALongOutageOfAllNodes`). And an error that has lasted two minutes, and longer than it is large if that is over 130 s, is taken for the truth and waited out (`TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial`). |
 | [15](bugs/bug-15-a-backlog-is-no-flood.md) | After a long cut heals, a large backlog is covered late: `scenarios/open/a-backlog-on-few-long-links.toml` and `the-oldest-of-a-late-backlog`. At full size in the simulator, with half of the relays cut off for 35 s and a tenth hostile, new items were late too, and 3 of 949,000 expired at honest relays in the last run: `scenarios/slow/sharded-long-cut.toml`, which is too large for CI. |
 | [17](bugs/bug-17-batches-given-up-while-served.md) | If a quorum of the builders lose batches, and those that have them take over 45 s to send them, the chain gives the rest up as lost. That bars no item, and builders fetch them however long each takes, and say 503 meanwhile. `TestNothingIsGivenUpThatAnHonestBuilderTakesAMinuteToSend` shows it. |
 | [18](bugs/bug-18-a-lost-batch-bars-other-items.md) | If a batch is lost, and so is every copy of some shard's part of its notice, at builders, at relays and in their pieces, items that expire as early as that batch's could are held back, and new ones get 503. Unless it turns up they expire, within 130 s, and stay `undecided`. Nothing can tell them from the batch's own, so no fix is possible: `TestAnItemIsIncludedThoughEveryCopyOfABatchAndOfItsTagsIsGone`. |

@@ -16,7 +16,7 @@ No, at the full rate. The highest rate that kept all five promises was 25,000 it
 
 ## A quarter, and what the lab cost
 
-The first quarter ran on 39 machines, and [failed](../docs/results/large-quarter-1.json) with a p99 of 15.6 ticks and 15% refused. The lab's clients signed and folded every bundle, took 1.2 cores of each machine, and fell 18 s behind. They now forge the same bytes.
+The first quarter ran on 39 machines, and [failed](results/large-quarter-1.json) with a p99 of 15.6 ticks and 15% refused. The lab's clients signed and folded every bundle, took 1.2 cores of each machine, and fell 18 s behind. They now forge the same bytes.
 
 Two runs for question 2 had 10 builders and about 90% of the items in bundles. Both lost their clients' records, because clients hung on asking stopped relays for stories, so **neither has a verdict.**
 The builders' records show blocks of 1.0 to 1.07 million items, or about 96,000 a second, on 2 to 3 cores. Late pairs coincided with the lab's opening each batch on every machine. Now only the proposer's machine opens a large one.
@@ -50,7 +50,7 @@ More machines were short at the lower rates, so the load is not what made most o
 
 ## In the simulator
 
-`large.toml` at full size first missed only the bound on refusals, with [0.20%](../docs/results/simulated-large-1.json). After [further changes](gateways.md#at-100000-items-a-second), its first 30 s [passed](../docs/results/simulated-large-heat-1.json). Both reports name commits that were rebased afterwards.
+`large.toml` at full size first missed only the bound on refusals, with [0.20%](results/simulated-large-1.json). After [further changes](gateways.md#at-100000-items-a-second), its first 30 s [passed](results/simulated-large-heat-1.json). Both reports name commits that were rebased afterwards.
 **The whole run at 4a24e9b then failed, with 1.8% refused,** though it kept the promises and every other bound. That is [bug 431](bugs/bug-431-the-busiest-shard-is-full.md).
 
 `large-faults.toml` failed at one gateway, which restarted and sent seconds of its log at once. Builders took that for a flood, and some never caught up with it.

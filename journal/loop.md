@@ -20,13 +20,13 @@ Squatters spread a few cells over every row that may exist. A builder then has 3
 | --- | --- | --- | --- |
 | 5bbbc11: a heat of 30 s, attacked from 4 s | 0.115 / 0.149 | 26 / 36 | 2.31 / 2.83 |
 | whole, with all but the hashing | 0.089 / 0.123 | 22 / 36 | 2.14 / 2.71 |
-| **whole, at 8ca9cc1** ([report](../docs/results/simulated-sharded-hostile-3.json)) | 0.086 / **0.117** | 21 / **30** | 2.13 / 2.74 |
+| **whole, at 8ca9cc1** ([report](results/simulated-sharded-hostile-3.json)) | 0.086 / **0.117** | 21 / **30** | 2.13 / 2.74 |
 | whole, with patience, which is not kept | 0.078 / 0.112 | 17 / 23 | 2.07 / 2.61 |
 
 **The loop is within its aim, and the longest step is not.** That step starts the aggregate's fold: it chooses 60 inputs among 900 covers, and opens feeds' rows.
 We did not run the whole scenario at 5bbbc11 on this host, so much of the fall from 0.21 may be the host's. Beside the relays' time in the same profile, builders' steps fell by a sixth in a heat of 1,000 relays.
 
-In [30 s of `sharded-hostile-builders`](../docs/results/simulated-sharded-hostile-builders-heat-1.json), at 8ca9cc1, the busiest loop takes 0.099 core and the longest step 13 ms.
+In [30 s of `sharded-hostile-builders`](results/simulated-sharded-hostile-builders-heat-1.json), at 8ca9cc1, the busiest loop takes 0.099 core and the longest step 13 ms.
 
 The heat of 1,000 also passes with steps at sixteen times their price. Its loops are then 71% busy at worst, and the worst wait is 3.69 ticks. It has only ten builders.
 
@@ -42,7 +42,7 @@ We had not tried it with hostile builders when the code was fixed for the runs o
 ## Left open
 
 - An export that took its builder's last one as an input would make all earlier ones needless, at one input for its maker where each of 39 others now pays one. It would have to name the old cells again.
-- `slow/private-cells-and-greedy-builders` now [passes](../docs/results/simulated-private-cells-1.json), with `--measured 1` and a worst wait of 5.47 ticks. A builder takes up to 3.4 cores in it.
+- `slow/private-cells-and-greedy-builders` now [passes](results/simulated-private-cells-1.json), with `--measured 1` and a worst wait of 5.47 ticks. A builder takes up to 3.4 cores in it.
   One step took 60 ms, as the attack began, where the median builder's longest was 8. We have not traced it.
 
 ## What keeps each finding mended

@@ -15,7 +15,7 @@ The runs were played in the order below, 140 s apart, with `--target fast` on on
 The control is 049a39c, the commit before aligning. The others are 4cefad0, which has later changes too, so the difference is not aligning's alone. Both dealt pieces [in turns](pieces-in-turns.md), 21 builders of the 40; all 40 deal again now.
 Misses are in bold.
 
-| | [sharded](../docs/results/sharded-fast-1.json) | [the control](../docs/results/sharded-fast-control-1.json) | [sharded again](../docs/results/sharded-fast-2.json) | [faults](../docs/results/sharded-faults-fast-1.json) | [hostile builders](../docs/results/sharded-hostile-builders-fast-1.json) | [hostile relays](../docs/results/sharded-hostile-fast-1.json) |
+| | [sharded](results/sharded-fast-1.json) | [the control](results/sharded-fast-control-1.json) | [sharded again](results/sharded-fast-2.json) | [faults](results/sharded-faults-fast-1.json) | [hostile builders](results/sharded-hostile-builders-fast-1.json) | [hostile relays](results/sharded-hostile-fast-1.json) |
 | --- | --- | --- | --- | --- | --- | --- |
 | machines short at some time | 54 | 43 | 50 | 48 | 57 | 61 |
 | pairs apart for that | 20.9% | 20.9% | 22.3% | 22.3% | 15.5% | 21.0% |

@@ -39,8 +39,8 @@ With three builders of four on old disks and the fourth away for 6 s, the chain 
 
 ## The saved verdicts
 
-The scripts' verdicts at 2efa78f are in [outside-1.txt](../docs/results/outside-1.txt), and those at f6e32bd, after most of the corrections, in [outside-2.txt](../docs/results/outside-2.txt).
-Those at 24b9e9e are in [outside-3.txt](../docs/results/outside-3.txt), and with a fresh seed in [outside-4.txt](../docs/results/outside-4.txt). Those at 78d4fcf are in [outside-5.txt](../docs/results/outside-5.txt) and [outside-6.txt](../docs/results/outside-6.txt). Two scripts were called `power` and `floods` then. Those at 4400c9d7 are in [outside-7.txt](../docs/results/outside-7.txt). Those at 79e6110b and two later commits, with fresh seeds and a second checker, are in [outside-8.txt](../docs/results/outside-8.txt). Those after the fixes of bugs 121 to 150 are in [outside-9.txt](../docs/results/outside-9.txt). Those at 569f1ecd with two seeds, and at a later commit with a third, are in [outside-10.txt](../docs/results/outside-10.txt). Those at f5820f50, which found bugs 197 and 217, are in [outside-11.txt](../docs/results/outside-11.txt). Those of every scenario at 9e12d21a, and of 36 scripts at a40f361e, are in [outside-12.txt](../docs/results/outside-12.txt). Those of every script, and of the timetables that CI does not play, at 8628e78f are in [outside-13.txt](../docs/results/outside-13.txt).
+The scripts' verdicts at 2efa78f are in [outside-1.txt](results/outside-1.txt), and those at f6e32bd, after most of the corrections, in [outside-2.txt](results/outside-2.txt).
+Those at 24b9e9e are in [outside-3.txt](results/outside-3.txt), and with a fresh seed in [outside-4.txt](results/outside-4.txt). Those at 78d4fcf are in [outside-5.txt](results/outside-5.txt) and [outside-6.txt](results/outside-6.txt). Two scripts were called `power` and `floods` then. Those at 4400c9d7 are in [outside-7.txt](results/outside-7.txt). Those at 79e6110b and two later commits, with fresh seeds and a second checker, are in [outside-8.txt](results/outside-8.txt). Those after the fixes of bugs 121 to 150 are in [outside-9.txt](results/outside-9.txt). Those at 569f1ecd with two seeds, and at a later commit with a third, are in [outside-10.txt](results/outside-10.txt). Those at f5820f50, which found bugs 197 and 217, are in [outside-11.txt](results/outside-11.txt). Those of every scenario at 9e12d21a, and of 36 scripts at a40f361e, are in [outside-12.txt](results/outside-12.txt). Those of every script, and of the timetables that CI does not play, at 8628e78f are in [outside-13.txt](results/outside-13.txt).
 
 ## Reviews of corrected checks
 

@@ -16,9 +16,9 @@ One run each, in this order, on one set. These machines were about 1.4 times slo
 
 | | commit | p99 wait, ticks | late pairs, nothing apart | `prover_busy` | `unconfirmed` | a relay's cores without its prover |
 | --- | --- | --- | --- | --- | --- | --- |
-| [sharded-quarter](../docs/results/sharded-quarter-1.json), void | 60dd530 | 5.74 | 16,286 | 6,010 | 17,460 | 0.047 |
-| [the control](../docs/results/sharded-quarter-control-1.json), failed | dc2b026 | 9.43 | 183,219 | 7,312 | 3,223 | 0.054 |
-| [stolen](../docs/results/stolen-1.json), failed | 60dd530 | infinite | 643,823, some never covered | 134,186 | 78,180 | 0.050 |
+| [sharded-quarter](results/sharded-quarter-1.json), void | 60dd530 | 5.74 | 16,286 | 6,010 | 17,460 | 0.047 |
+| [the control](results/sharded-quarter-control-1.json), failed | dc2b026 | 9.43 | 183,219 | 7,312 | 3,223 | 0.054 |
+| [stolen](results/stolen-1.json), failed | 60dd530 | infinite | 643,823, some never covered | 134,186 | 78,180 | 0.050 |
 
 The launch ended, and builders stayed under two cores. Late pairs were a tenth of the control's, and nearly all at two builders whose machines were 90% busy, so that their loops waited for a core.
 Four machines lost 20 to 43% of their time to their hosts, and had nearly all of the `prover_busy`.
@@ -36,7 +36,7 @@ Does `sharded` leave no pair uncovered on 128 machines as they come, and how do 
 Both runs of b30d4cf fail, and the control passes. In all three, every accepted item reached every builder and was included once. Misses are in bold.
 The control acknowledges on one disk, and has none of the later safeguards for final batches. The machines' clocks differed by up to 130 ms.
 
-| | bound | b30d4cf, [first](../docs/results/sharded-14.json) | ca3703d, [control](../docs/results/sharded-15.json) | b30d4cf, [second](../docs/results/sharded-16.json) |
+| | bound | b30d4cf, [first](results/sharded-14.json) | ca3703d, [control](results/sharded-15.json) | b30d4cf, [second](results/sharded-16.json) |
 | --- | --- | --- | --- | --- |
 | cores stolen from the mean machine | | 0.27 | 0.11 | 0.40 |
 | machines that were [short](../docs/concessions.md) at some time | | 11 | not judged | 34 |

@@ -25,7 +25,7 @@ The [baseline](baseline.md) missed two bounds: a tick's work was 132 to 147 ms a
 
 The machine was shared, with a load average of 62 to 86, and one binary's own cost moved by half from minute to minute.
 So these fifteen runs of 60 s were made *at the same time*, which makes them agree to about 3%
-([all figures](../docs/results/bench-gains.json)).
+([all figures](results/bench-gains.json)).
 
 | commit | change | tick p99, ms | tick p50 | cores without prover | MB |
 | --- | --- | --- | --- | --- | --- |
@@ -93,15 +93,15 @@ Nothing stands out any more. The links copy each byte four times in each directi
 
 ## Against the pool and the rate
 
-`tidewater bench --for 20s --sweep DIR`, one run a point, on the shared machine ([figures](../docs/results/sweep.json)).
+`tidewater bench --for 20s --sweep DIR`, one run a point, on the shared machine ([figures](results/sweep.json)).
 With 40 ticks, p99 is the worst tick.
 
-![Cost against pending items](../docs/results/sweep-pending.svg)
+![Cost against pending items](results/sweep-pending.svg)
 
 Twenty times the pool changes no byte on a link. Only memory grows, by 380 B an item, and with it the collector's tick.
 A relay with an empty disk caught up with a million items in 3.1 s.
 
-![Cost against the rate](../docs/results/sweep-rate.svg)
+![Cost against the rate](results/sweep-rate.svg)
 
 Proof traffic is flat. (The 134 is 41 proofs in a window of 40 ticks.) The set encoding levels off below 19 KB, because a row cannot have more than 4,000 segments
 however many items are in them. Bodies grow with the rate, as they must.
@@ -181,4 +181,4 @@ New is 20a364d, after [the work on the loop](loop.md). They took turns on an idl
 | in shards, new | 0.082, 0.084, 0.085 | 0.022, 0.023, 0.024 | 79 | 47, 47, 53 | |
 
 A relay is level. A builder again spends a quarter less apart from its prover, and **more in all**, since only the new bench makes it deal with other builders.
-On real machines, where both do, the mean builder went from 1.8 cores to [1.5](../docs/results/sharded-9.json); those were different machines.
+On real machines, where both do, the mean builder went from 1.8 cores to [1.5](results/sharded-9.json); those were different machines.

@@ -19,8 +19,8 @@ rule on a fifth ring. What it costs is a dial every tick to each dead neighbour,
 
 Real processes, `rated` prover, 4,000 relays, a third of them and four builders killed for good: the p99 wait in the
 second of the kill was 2.84 ticks and in the next 2.72, and no pair needed the four ticks' grace for dialling
-([report](../docs/results/rated-faults-1.json)). On six machines, a real partition of 12 s healed with a worst pair of 4.02 ticks
-([report](../docs/results/few-machines-2.json)).
+([report](results/rated-faults-1.json)). On six machines, a real partition of 12 s healed with a worst pair of 4.02 ticks
+([report](results/few-machines-2.json)).
 
 ## What counts as a bad peer
 

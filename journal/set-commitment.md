@@ -33,7 +33,7 @@ The trees skip nodes with one child, and their circuit takes any subtree whole f
 about removals. The collector is off while a design is timed. No design pays for bodies or for the pulls that ask for them.
 
 Figures are means over 20 ticks at one relay. Bytes and hashes are exact. CPU is one thread's time on a shared 32-core VM, and moved by up to
-a half between runs. Raw results: [commitment.json](../docs/results/commitment.json).
+a half between runs. Raw results: [commitment.json](results/commitment.json).
 
 ### Healthy
 
@@ -126,6 +126,6 @@ Sweeping has been raced here and is not in the relay. While the chain runs, rows
 - We took 6-byte short IDs not to collide, and gave the trie no fallback. One run at a million pending then died on two edits to one key, which is what a
   collision does; the odds were about one in seventy for each such trial. It now asks for the whole ID. The grid's 4-byte prints have no such
   problem, since a print is compared only within its own cell.
-- One relay may not be typical, so four trials were repeated at three others ([results](../docs/results/commitment-other-relays.json)). Bytes agreed to 2%.
+- One relay may not be typical, so four trials were repeated at three others ([results](results/commitment-other-relays.json)). Bytes agreed to 2%.
   With blocks, flat rows took 10,000 to 15,000 hashes and Merkle rows 5,000 to 6,000. The grids' order never changed.
   An earlier run, when the overlay's phases were still random, gave 11,000 to 18,000 against 6,000 to 7,000.

@@ -115,7 +115,7 @@ The mesh stays the default, and is the fastest at `rated`. Two rivals keep the p
 
 With lockstep at `rated`, `overload`, `crashes`, `hostile`, `inclusion`, `jump` and `surrounded` all pass in the simulator. On **real processes**, with 24 relays,
 the chain, a third killed and two hostile, on a shared machine that was 97% busy, `scenarios/lockstep.toml` (`rated*5`) kept every promise with p99 3.32 and worst 4.51 ticks
-([report](../docs/results/lockstep.json)). So did `scenarios/few-inputs.toml` (`rated*4`), with 2.72 and 3.72 ([report](../docs/results/few-inputs.json)).
+([report](results/lockstep.json)). So did `scenarios/few-inputs.toml` (`rated*4`), with 2.72 and 3.72 ([report](results/few-inputs.json)).
 A network that small shows that the settings work, not that they win.
 
 ## Why not `laptop`

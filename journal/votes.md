@@ -65,23 +65,23 @@ a batch that `verify` refused, or an item included twice.
 | fad91e4 | from 3001 | 14 | 23 | 9 | the doubling patience |
 | hedged fetches | from 3001 | 14 | 16 | 1 | Seed 3011: hostile witnesses that answered one question in six held a restart up for 25 s. |
 | and overlapping questions | from 4001 | 20 | 59 | 44 | Too many for the machine, whose load was over 500. Several were stuck before any fault, with a block every 5 s. |
-| [the same](../docs/results/forks-hostile-1.txt) | from 4001 | 11 | 100 | 5 | 49 went on without a lost batch, and 1 replaced one that nobody had heard of. Operators' procedures were needed 39 times. |
+| [the same](results/forks-hostile-1.txt) | from 4001 | 11 | 100 | 5 | 49 went on without a lost batch, and 1 replaced one that nobody had heard of. Operators' procedures were needed 39 times. |
 
 That was not yet 100 seeds without a failure. We read the logs of the last run's five. Each chain had resumed and was moving, but took up to 5 s to agree on a block, with honest proposals
 refused as too old. That looks like want of CPU, and needs a quiet machine to settle. Seed 3011 was run again only on the overloaded machine, where it was stuck before its first episode.
 
 Two more hundreds each had one real failure.
 
-- [Seed 770072](../docs/results/forks-hostile-2.txt): **one hostile builder of four halted the chain for nine minutes.** Builders had crashed together, so vouchers failed, and every relay left builders 0 and 1.
+- [Seed 770072](results/forks-hostile-2.txt): **one hostile builder of four halted the chain for nine minutes.** Builders had crashed together, so vouchers failed, and every relay left builders 0 and 1.
   When those restarted they had no relay to hear out, and needed the word of both others. Two sound rules made it: a relay stays away from a builder that it left, and a builder doesn't vote unheard.
   A hostile third can't stop the chain by themselves, so a halt is a sign that they can't fake, and relays now go back in one. Letting a builder question a relay without a place would be cleaner, and needs a new service.
-- [Seed 5061](../docs/results/forks-hostile-3.txt), on quiet machines: all three honest disks were lost, and the hostile builder answered some requests for old batches and sat on others.
+- [Seed 5061](results/forks-hostile-3.txt), on quiet machines: all three honest disks were lost, and the hostile builder answered some requests for old batches and sat on others.
   Each batch that turns up makes a builder rebuild its ledger, so that all come to name the same loss, and it doesn't vote meanwhile. In 45 s they had gone from height 29 down to 17.
   They now [agree on the first loss that a quorum found](lost-batches.md#a-builder-that-doles-out-the-history), whatever turns up later.
 
-[The next hundred](../docs/results/forks-hostile-4.txt) had no failure, with one more check: that no batch which a builder had served was replaced. One seed could not begin. Its twin had no relay, and the other attacker would not
+[The next hundred](results/forks-hostile-4.txt) had no failure, with one more check: that no batch which a builder had served was replaced. One seed could not begin. Its twin had no relay, and the other attacker would not
 vouch for it, so it never voted. The same happened on the earlier code. Such a twin is now given a relay, and the seed passes.
 
 `hostile-builders.toml` kept promises 1, 2 and 4 in each of four runs on processes. All four failed the audit: their cores were 98% busy or more, partly with other work, and most items were refused as `prover_busy` from the start.
-In the two runs in which the hostile votes got through, the chain made [14](../docs/results/hostile-builders-1.json) and 20 batches in about 70 s. In one of the earlier two it stood still for the first 20 s.
-On quiet machines it [passes](../docs/results/hostile-builders-2.json), and CI runs it.
+In the two runs in which the hostile votes got through, the chain made [14](results/hostile-builders-1.json) and 20 batches in about 70 s. In one of the earlier two it stood still for the first 20 s.
+On quiet machines it [passes](results/hostile-builders-2.json), and CI runs it.

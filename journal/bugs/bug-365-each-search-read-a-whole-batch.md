@@ -1,6 +1,6 @@
 # Bug 365: each search that found an item read a whole batch
 
-**Found by** [`sharded-faults` on 128 machines](../../docs/results/sharded-faults-3.json), as "a relay gave an item up early (583)". In that run 9% of the requests for `replicated` ended `unconfirmed`.
+**Found by** [`sharded-faults` on 128 machines](../results/sharded-faults-3.json), as "a relay gave an item up early (583)". In that run 9% of the requests for `replicated` ended `unconfirmed`.
 
 **What clients heard.** That verdict is given only for the answer `undecided`, which says that the item may be included. The report's five examples are new items at restarted relays, taken 14 to 17 s after the restart
 and still undecided 8 to 11 s later. A relay in a shard lacks the other shards' tags, so after a start it calls such items undecided until builders have searched for them. The records of the other 578 were not kept.

@@ -1,6 +1,6 @@
 # Bug 420: returning relays swamp the slow builders
 
-**Found** by [all of `sharded-faults`](../../docs/results/simulated-sharded-faults-fast-1.json), with `--simulate --target fast --machines 160 --cores 8`.
+**Found** by [all of `sharded-faults`](../results/simulated-sharded-faults-fast-1.json), with `--simulate --target fast --machines 160 --cores 8`.
 Four builders and 1,333 relays start at 37 s. Then 6,941 pairs were late and 71 never covered, nearly all at builder 23. The p99 was 3.01 ticks.
 [One run on real machines](../full-size-third-time.md) had 1 late pair, and its p99 rose to 3.9 ticks at the return.
 

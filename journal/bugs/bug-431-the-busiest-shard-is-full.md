@@ -1,6 +1,6 @@
 # Bug 431: the busiest gateway says `pool_full` within the rating (fixed)
 
-**Found** by [one simulated run](../../docs/results/simulated-large-2.json) of all of `large.toml`, at 4a24e9b. It kept the five promises, but refused 1.85% of valid items, where the bound is 0.1%.
+**Found** by [one simulated run](../results/simulated-large-2.json) of all of `large.toml`, at 4a24e9b. It kept the five promises, but refused 1.85% of valid items, where the bound is 0.1%.
 
 **How it shows.** From 24 to 28 s and from 48 to 49 s, the busiest relay refused 63,000 items as `pool_full`. A shard could hold only twice its equal part of the pool (`Genesis.ShardPoolLimit`), and that relay alone brings 11% of the load.
 

@@ -1,6 +1,6 @@
 # Bug 433: a huge first batch was listed 40 s late (no bug)
 
-**Found** by [one run](../../docs/results/large-100k-1.json) at 100,000 items a second [on real machines](../large-on-real-machines.md), at 2cf83c1.
+**Found** by [one run](../results/large-100k-1.json) at 100,000 items a second [on real machines](../large-on-real-machines.md), at 2cf83c1.
 
 **How it shows.** One builder started about 22 s late, and a launch waits for every builder. So the first batch had about 2 million items.
 It was listed only 40 s after it was decided. Meanwhile pools filled, and 751 items expired.

@@ -5,7 +5,7 @@
 **Cause.** A builder whose line is full is sent every third proof, and only the last export that it had missed was joined to that. The other waited for a patch.
 
 **Fix.** Both are joined to the next. That is 2e986d1 again, which had been taken back only because it came too late for the checks of a release.
-With that commit, [the scenario](../../docs/results/simulated-large-faults-3.json) kept the five promises, with a worst pair of 5.3 ticks. It still failed: 0.14% of requests outside repair ended `unconfirmed`, where 0.1% may.
+With that commit, [the scenario](../results/simulated-large-faults-3.json) kept the five promises, with a worst pair of 5.3 ticks. It still failed: 0.14% of requests outside repair ended `unconfirmed`, where 0.1% may.
 `large-faults.toml` was not played again when the fix came back.
 
 **Test.** `TestTheExportsThatABuilderHasMissedComeWithTheNext`, in `builder`.

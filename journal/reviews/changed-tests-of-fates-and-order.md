@@ -27,7 +27,7 @@ A star marks what the change's author had not pointed out.
 
 | what | the gap |
 | --- | --- |
-| The audit of order | Its exception was added after three scenarios failed. \*It is wider than [the promise's](../../docs/guarantees.md#order): it also excuses overtaking an item that had been told as `replicated`, and counts the earlier item's own expiry. \*With blocks of 10 s its margin is 23 to 25 s, and the full-size loads live from 25 s, so at a busy relay it can hardly fail. [A run with no fault](../../docs/results/simulated-large-2.json) has 1,892 overtakes as a warning. No test has the exception. |
+| The audit of order | Its exception was added after three scenarios failed. \*It is wider than [the promise's](../../docs/guarantees.md#order): it also excuses overtaking an item that had been told as `replicated`, and counts the earlier item's own expiry. \*With blocks of 10 s its margin is 23 to 25 s, and the full-size loads live from 25 s, so at a busy relay it can hardly fail. [A run with no fault](../results/simulated-large-2.json) has 1,892 overtakes as a warning. No test has the exception. |
 | Row 66 | \*The 2 s are judged only before a run's first fault. After it, a node may say 503 for ever. An expired item may stay `pending` for ever. |
 | Rows 65, 70 and 71 | They check what they say. No subscriber stalls, and the timetables fetch no evidence. The scripts let a node repeat its `never` of a wrong expiry, which the timetables don't. |
 | Row 72 | \*It compares only included items, and nearly half of the accepted may be missing. |

@@ -298,7 +298,7 @@ No existing scenario's seed, load, fault or limit changed, and no rule of the au
 
 Bug 100 had no expected failure that CI runs. It now has one, as does each other open bug.
 
-At c813be9f, two broken promises in [outside-8.txt](../../docs/results/outside-8.txt) had no number, row or mark: 19, for a relay's disk in `power-and-proofs`, and 2, for items that were announced long after their expiry. Those are now bugs 153 and 152.
+At c813be9f, two broken promises in [outside-8.txt](../results/outside-8.txt) had no number, row or mark: 19, for a relay's disk in `power-and-proofs`, and 2, for items that were announced long after their expiry. Those are now bugs 153 and 152.
 These bugs were called closed, though their files name a case that is left: 9, 10, 17, 23, 29, 57, 134, 138, 140, 142 and 143. Those of 10, 17, 134, 140 and 142 can lose data or give a wrong answer.
 
 ## After that review
@@ -328,7 +328,7 @@ No existing scenario's seed, load, fault, limit or mark changed, and no rule of 
 | `TestSubmitWaitsForNoBuilderThatIsShutOut` | Not listed above. Stricter: its two cases stay, beside two more. |
 | `replacedUnawares`, `lockTheLast`, and the fixtures' `astray` and `long` | Not listed above. Their old callers get what they did. |
 
-Two new scripts, `builder-before-its-prover` and `pieces-missed-and-needed`, [failed](../../docs/results/outside-9.txt), and have no mark. CI plays neither.
+Two new scripts, `builder-before-its-prover` and `pieces-missed-and-needed`, [failed](../results/outside-9.txt), and have no mark. CI plays neither.
 
 Six new tests run in real time. All wait for a state, and none sleeps and then asserts. The likeliest to fail on starved cores is `TestALockThatComesLateFailsNoHonestTurn`, which must get its trick to work before its limit.
 
@@ -371,7 +371,7 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 
 ## With the tenth outside check
 
-[outside-10.txt](../../docs/results/outside-10.txt) traces each of these misses to its bug. CI plays none of these scripts.
+[outside-10.txt](../results/outside-10.txt) traces each of these misses to its bug. CI plays none of these scripts.
 
 | change | why |
 | --- | --- |
@@ -415,7 +415,7 @@ Each bug that is called open has a row in the README, and an expected failure th
 - [Bug 142](../bugs/bug-142-forgotten-before-it-ended.md), closed: a shelved story may never end, and a relay with a full shelf says 503 of every unknown item.
 - [Bug 23](../bugs/bug-23-one-turn-fails-the-rest.md), open: its row leaves out the builder that has an older lock.
 
-`long-cut-with-a-backlog` and `two-builders-rolled-back` [failed](../../docs/results/outside-10.txt) with one seed, and have no mark for that. The second is bug 192. CI plays neither.
+`long-cut-with-a-backlog` and `two-builders-rolled-back` [failed](../results/outside-10.txt) with one seed, and have no mark for that. The second is bug 192. CI plays neither.
 
 The new tests that are likeliest to fail now and then all run in real time:
 

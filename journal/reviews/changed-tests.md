@@ -8,7 +8,7 @@ that existed at `5569dfb` and had changed by `e6ddfbd`. It was done by reading t
 | what | verdict |
 | --- | --- |
 | The audit counts a builder that lost its disk as down | **Not granted.** The targets say that the chain goes on while under a third are hostile, down or starved, and `restored-builders` stands still for 12 s with one of four down. The check is new, so nothing that once failed now passes, and to vote sooner would be unsafe. But the reading came after the scenario failed, and by the targets' words it is a miss. It has since been removed, and the scenario fails. |
-| `forks --hostile` passes a halt that operators end | **Not granted,** though it is new too. In [100 seeds](../../docs/results/forks-hostile-1.txt) they gave up on the hostile builders 36 times, and released locks 3 times. Each is counted in its output. |
+| `forks --hostile` passes a halt that operators end | **Not granted,** though it is new too. In [100 seeds](../results/forks-hostile-1.txt) they gave up on the hostile builders 36 times, and released locks 3 times. Each is counted in its output. |
 | `TestARelayThatGoesUnheardInAnOverloadIsAdrift…` | **Deleted with its rule,** both of this version. No bound of the audit moved, but [the two seeds that the rule had mended](../waiting.md) have lost their mend. |
 | The audit takes `lost` for an answer after a rollback | **Looser, and within promise 2,** which owes an item only until it expires. It passes only from 2 ticks before the expiry, and not if the ending had been told before the copy was taken. The item's pairs are judged as before. An ending that nobody had asked about is presumed to be missing from the copy. A relay that has said `lost` may no longer change `included` to `expired`, which is stricter. |
 | Conformance lets a builder prove to a relay | **Looser, by design:** only an export of that relay's own column, and promise 4 is counted as before. |

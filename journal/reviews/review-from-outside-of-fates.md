@@ -67,5 +67,5 @@ At 457b469, with seed 810855, on cores that were about half busy, 24 of the 26 p
 | the same | Row 22: 32% of the rating was accepted in the worst 10 s (bug 511). | Three of the four relays restarted in or just before those seconds. Not traced. |
 | `two-builders-rolled-back` | Rows 20 and 23: 14 refusals, and 3 requests with no answer (bug 512). | A relay had followed a replaced branch, and took 3.5 s to stop and start itself again. |
 
-[The long tier at fdba9dd](../../docs/results/long-fdba9ddecb93.txt) failed two of its 38 steps: `conformance` by [bug 510](../bugs/bug-510-an-old-never-was-repeated.md), and `restored` by [bug 406](../bugs/bug-406-vouchers-wait-for-a-late-backlog.md).
+[The long tier at fdba9dd](../results/long-fdba9ddecb93.txt) failed two of its 38 steps: `conformance` by [bug 510](../bugs/bug-510-an-old-never-was-repeated.md), and `restored` by [bug 406](../bugs/bug-406-vouchers-wait-for-a-late-backlog.md).
 With the first fixed, `hostile-shards` passed in one run.

@@ -39,7 +39,7 @@ const (
 // These are at even steps through the machines, from the best to the worst.
 var (
 	// A contention is the share of the time in which a core wants to run, and its host runs another tenant. These are of the
-	// machines in docs/results/sharded-fast-4.json. A builder that has a machine to itself wants less of it, and loses less.
+	// machines in journal/results/sharded-fast-4.json. A builder that has a machine to itself wants less of it, and loses less.
 	contentions = quantiles{
 		0, .003, .010, .014, .020, .027, .032, .039, .045, .056, .063, .066, .070, .081, .084, .088, .095, .104, .107, .117, .123,
 		.130, .137, .154, .162, .170, .189, .196, .224, .244, .256, .270, .290, .304, .310, .378, .390, .492, .513, .607, .719,
