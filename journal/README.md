@@ -202,6 +202,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-the-call-that-pays](reviews/review-of-the-call-that-pays.md) | Could others make the call that pays, the new defaults or the follower answer wrongly? |
 | [review-of-orders-and-outside-provers](reviews/review-of-orders-and-outside-provers.md) | Can a custodian use orders and its own prover from the documents alone, and be made to pay twice? |
 | [review-of-the-manual](reviews/review-of-the-manual.md) | Did a promise drop out, or change its meaning, when the manual was cut to half its size? |
+| [a-readers-test](reviews/a-readers-test.md) | Can a newcomer follow an item, and place a change, from the README and the architecture alone? |
 | [review-of-missed](reviews/review-of-missed.md) | Can a node be made to say `missed` falsely, or an order still be paid twice? |
 | [review-of-the-deal-before-the-notice](reviews/review-of-the-deal-before-the-notice.md) | Could others get `included` for a lost batch, lose an item or stall `final`, now that the deal comes first? |
 | [review-of-second-ways](reviews/review-of-second-ways.md) | Do `hurry`, resting and a builder's quick shedding stand up to liars, censors and heals? |
