@@ -38,3 +38,15 @@ A relay that comes back to a crowded machine [waits for a turn](a-gentle-return.
 - **910 a second at `rated`** refused nothing in 400 s on one machine, nor in the first 13 minutes on another. The 1% of the earlier run did not come again, and its cause is unknown.
 - **4,000 a second at `free` collapsed twice, in the client.** The machine spent 90% of its time in the kernel, with 400,000 interrupts a second. The forger read each fresh page before it wrote there, so the kernel mapped the page twice and interrupted every core.
   In runs of 24 s that forger collapsed three times of three. One that only writes did once, while its host was short of cores, and otherwise refused nothing. There has been no long run since, and the 54 lost connections remain untraced.
+
+## The whole 15 minutes
+
+Real processes at 77616a83, once each. The three ran side by side, each on its own 8 cores of one machine whose other cores were compiling. [The guide](../docs/operations.md#sizing) has their memory, disk and restarts. **Each kept those bounds,** and every item that was checked after the kill was included.
+
+| load | refused before the kill | `replicated`: p50, p99 |
+| --- | --- | --- |
+| [25,000 a second in bundles, `rated`](results/endure-bundles.txt) | none | 491, 752 ms |
+| [4,000 single items, `free`](results/endure-singles.txt), with `-bare` | none | 326, 563 ms |
+| [910 single items, `rated`](results/endure-rated.txt) | 0.3%, as `prover_busy` in two of the minutes | 436, 954 ms |
+
+The last row misses the 0.1% for refusals. It is all that seven cores can prove, and its clients shared them.
