@@ -1,7 +1,7 @@
 # A reader's test of the first two pages
 
 Can a Go programmer who is new to the project find the way from [the README](../../README.md) and [the architecture](../../ARCHITECTURE.md) alone?
-One reader tried, in a clean clone, with those two pages and the source. The architecture was then mended, and **nobody has tried the mended page.**
+One reader tried, in a clean clone, with those two pages and the source. The architecture was then mended, and [a second reader](#a-second-reader-on-the-mended-page) tried it.
 
 Every function that the page named exists, and no rule or quorum that was checked was wrong. But five of the 13 steps needed a search, and none of three planned changes was wholly right.
 
@@ -50,3 +50,24 @@ All of the README's commands but `go test ./...` worked as written, on real proc
 - `submit --wait` and the devnet say "finalized", which the architecture gives as the code's word for *not yet* final. The devnet also says "sealed and finalized" of 34 old batches when it resumes.
 - The simulated `crashes-chain` passes, and prints "final … p99 infinite, worst infinite … 52 never heard" with no reason. It also gives the worst wait as 2.09 ticks on one line and 3.11 on another.
 - The API's examples leave `submission`, `story.json` and `bundle` in a clone, and git does not ignore them.
+
+## A second reader, on the mended page
+
+Another newcomer had the same two pages at c197e596. This time the three answers were written down before any code was opened. No change was made, and the trail was read, not traced.
+Every function on the trail exists, and the builders' quorums of steps 12 and 13 are as the page says. One answer was half right, one was wrong, and one was right only as far as the package. The page was mended again, and **nobody has tried that version.**
+
+| change | first answer | where it goes | verdict |
+| --- | --- | --- | --- |
+| A relay's status counts its items that wait for `replicated`. | `routes` and `openapi.json`; the count from `ingress/confirm.go`; a guess at `core/status.go` and `node/relay.go`. No change of protocol or format. | A field of `core.Status`, filled in `Relay.Status` of `machine/relay`, from `confirming` in `ingress`; then `openapi.json` and `client/answers.go`. No route changes, nor the protocol or a format. | Half right. No row spoke of a node's status, and `finality/status` is an item's. |
+| An export waits 20 ms longer for late feeds. | `feeds.go` or `others.go` in `machine/builder`, and its tests. No change of protocol or format. | `usualCut` and `LastCut` in `mempool/export/cut.go`, which count in ticks, and `cut_test.go`. `backfill/ask.go` reads `LastCut`. Only a builder whose feeds align waits at all. The protocol and formats stay. | Wrong. The page never named the package `export`. |
+| A header has the sum of its items' fees, which voters check. | `Head`, in `format/chain` or `batch`; `measure`; `Vet`. A new protocol and format. | `Head` in `format/chain/notice.go`, filled in `Ledger.DraftWith`. Voters need no new check, since they derive the header again and compare. `HeadBytes`, `conformance/spec/heads.py` and the protocol's page follow. The protocol and the format change. | The right package and the wrong function: `measure` sees segments before any item is left out. `set.Head` is another thing. |
+
+| step | miss on the trail |
+| --- | --- |
+| 1 | The relay screens an item before its proof is read. The page had all the rules after the upload. |
+| 6 | The trail jumped from `route` to `Exported`, over the package that makes the export. |
+| 7 | The page named only `Gather`. Segments that come in an export are written by `Log.Exported`, and `Gather` takes the rest. |
+| 9 | "Each voter derives the same batch" named no function. It is `derive`, and then `DraftWith`. |
+| 10 | `announce` read as the announcement to relays, but tells only the builder's own machine. Nothing led on from `Finalize`, which wakes the keeper's `Run`. |
+
+Left as they are, for want of room: the page doesn't say that `Follower.Shown` holds a notice back until its pieces are stored, or that `finality/finality.go` calls both `AnswerStanding` and `Spread`.
