@@ -7,7 +7,7 @@
 **Cause.** The relay sent each tick's proof on all its links at once, so none arrived for seconds, and no beat could pass them. Its peers hung up, and it replaced each builder that seemed to lag. Every new link began with another proof.
 With no live builder the relay took this for a cut, in which it must go on accepting.
 
-**Fix.** A relay finds out that [its own line is thin](../../docs/protocol/mempool.md#a-thin-uplink). It then sends one proof at a time, builders first, and counts no peer as lagging, so the builders' receipts shut its window as in any shortage.
+**Fix.** A relay finds out that [its own line is thin](../../internal/mempool/peers/uplink.go). It then sends one proof at a time, builders first, and counts no peer as lagging, so the builders' receipts shut its window as in any shortage.
 If even a single proof is lost with its link, the relay refuses everything until one arrives.
 
 **Tests.** `regressions/a-relay-on-a-thin-uplink`, in which 164 of 176 items expired, and the three tests in `peers/uplink_test.go`.

@@ -44,3 +44,28 @@ The guide's steps for an upgrade are only in the changelog. Sentences that two p
 The pages went from 298,211 to 297,803 bytes, which is still far above the aim of 225,000.
 
 Left out on purpose: this implementation's timeouts and policy, the lists of tests, and the fields of a run's report. The code and its comments have them.
+
+## A second edit
+
+A newcomer read every page in docs/ but `performance.md`, with `--help` and the OpenAPI document beside them. The aim was about 245,000 bytes.
+**That aim is missed.** Without `performance.md`, the pages here and at the repository's top went from 283,307 to 281,990 bytes. Nothing under [Restored](#restored) was touched.
+
+Little is said twice. A scan found the sentences that share two thirds of their words with a sentence elsewhere in those sources: 8 KB, with the glossary left out, and most are false matches or warnings that belong in both places. The scan misses paraphrases, but the reading found few of those.
+The guarantees say what a client may rely on, and the protocol's pages what a node must do. Where they meet, the shared sentence is usually a rule's reason.
+
+| kind | cut | where it stands |
+| --- | --- | --- |
+| said twice | mempool: when `logged` may be said, and that the item is then carried | promise 2, which the page now links to |
+| | mempool: 7 cores for 100 feeds | the guide's sizing |
+| | chain: that a block is sent only once | the list of departures from CometBFT, still linked |
+| policy | mempool: what a fold takes, and in which ticks there is none | `fold_ms` in the table of genesis. Peers need know only that a tick may have no fold |
+| | mempool: the section on a thin uplink | `peers/uplink.go`, and bugs 770 and 943. It has no message of its own, and its appeal is under Appeals |
+| | chain: that a minority's turns share one budget | `chain/budget.go`. Builders need not agree on it, and its bound is in the guarantees |
+| `--help` | operations: which setting overrides which; `max_streams`; the least that a builder keeps; when a raise begins; what `status` shows and exits with | `builder`, `roster raise` and `status`; `deploy/node.toml` has the whole order of settings |
+| | scenarios: exit statuses; `--print`; the commands for many machines | `run` and `search` |
+| | API: what `prove --stdin` and `--serve` do; who the owner is with no token | `prove` and `builder` |
+| OpenAPI | API: what a restarted or emptied relay tells; a story stream's 250 ms and its end; what the frames `included` and `expired` hold | `/v1/items/{id}`, its `/stream`, and `/v1/stream/bodies` |
+
+About 25 riddling sentences were made plain, which gave back some bytes. The one on a bequest's bitmaps was checked against the code, and the others only against their own pages. The second edit has had no review.
+
+The other 37 KB could go only with whole parts that hold formats, vectors, procedures or limits, such as the test vectors, the rehearsal, or the known issues' rows. The protocol's pages are still hard for a newcomer, above all on leaps, pledges and orphans. They need examples, and so more bytes.
