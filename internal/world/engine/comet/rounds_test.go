@@ -88,17 +88,19 @@ func TestBuildersThatComeAndGoKeepNoTimeoutsShort(t *testing.T) {
 // What its log has of a round means nothing to consensus in an earlier one.
 func TestABuilderThatHasJoinedARoundIsInItAfterACrash(t *testing.T) {
 	c := haltInRounds(t, func(c *council) { c.isolate(3) }, 6)
-	c.seats[0].stop() // so that no later round has a quorum's votes without the one that returns
-	joined := c.seats[1].round().Round
+	c.seats[0].stop()               // so that no later round has a quorum's votes without the one that returns
+	c.seats[3].unproven.Store(true) // and none decides a block, after which the rounds would begin again
+	others := c.seats[1].round().Round
 	c.isolate()
-	c.await("it to join", func() bool { return c.seats[3].round().Round >= joined })
+	c.await("it to join", func() bool { return c.seats[3].round().Round >= others })
 	c.isolate(3)
+	joined := c.seats[3].round()
 	time.Sleep(2 * syncPause)
 	c.seats[3].stop()
 	c.seats[3].start()
 	c.await("its log to be replayed", func() bool { return c.seats[3].engine.latest.Load() != nil })
-	if round := c.seats[3].round().Round; round < joined {
-		t.Errorf("it is in round %d, and had been in round %d", round, joined)
+	if at := c.seats[3].round(); at.Height != joined.Height || at.Round < joined.Round {
+		t.Errorf("it is in round %d of height %d, and had been in round %d of height %d", at.Round, at.Height, joined.Round, joined.Height)
 	}
 }
 
