@@ -26,6 +26,7 @@ var (
 		"refusals went on more than 6 ticks after an overload",
 		withheld,
 		goneWithheld,
+		owedWithheld,
 		unsavedWithheld,
 		slowToFindOut,
 		missedTwoBlocks,
