@@ -17,7 +17,6 @@ ONLY_A_TAG = "32: in doubt, of an item of a lost batch"
 KNOWN_BUGS = {
     "builders-disks": {26: {"28: no_batch_is_lost": Grave(500)}},
     "delay-as-a-cut-heals": {76: {"14: late, under a delay": 2000}},
-    "shortest-lives-8s": {41: {"13: tried directly": Grave(30)}},
     "every-copy-of-a-batch-is-lost": {26: {GONE: Grave(20)}},
     "only-tags-are-left": {26: {GONE: Grave(20)}},
     "rating-10": {84: {"21: over": 2}},
