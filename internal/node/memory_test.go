@@ -170,7 +170,7 @@ func TestASlowFirstStartMakesNoOldCheckpointAWordAtTheNext(t *testing.T) {
 	builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) {
 		o.KeyFile, o.Wall = keyFile, func() time.Time { return time.Now().Add(-10 * time.Minute) }
 	})
-	j.awaitStatus("its note", builder, func(client.Status) bool { return note() != restored })
+	j.awaitStatus("its note", builder, func(s client.Status) bool { return note() != restored && s.Ticks >= 8 })
 	stop()
 	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, old })
 	if s := j.awaitStatus("the survey", builder, votesOrAsksForAWord); s.Chain.NotVoting == "" {
