@@ -38,14 +38,14 @@ const slowOpening = 500 * time.Millisecond
 
 // serveOpening answers for a node that is slow to read its folder, until stop is called. The listener stays open.
 func (n *node) serveOpening(ctx context.Context, clients net.Listener) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
+	opening, cancel := context.WithCancel(ctx)
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if !wait.For(ctx, slowOpening) {
+		if !wait.For(opening, slowOpening) {
 			return
 		}
 		defer n.serveMeanwhile(ctx, clients, errOpening)()
-		<-ctx.Done()
+		<-opening.Done()
 	})
 	return func() {
 		cancel()
@@ -53,8 +53,9 @@ func (n *node) serveOpening(ctx context.Context, clients net.Listener) (stop fun
 	}
 }
 
-// lastRequests is time for a request to follow a connection that has just been accepted. A server that stops would leave it unanswered.
-const lastRequests = 200 * time.Millisecond
+// lastRequests is time for a request to follow a connection that has just been accepted, on a machine that may be crowded.
+// A server that stops would leave it unanswered.
+const lastRequests = 2 * time.Second
 
 // serveMeanwhile refuses clients on a listener that stays open. When stop returns, new connections are left to its next server.
 func (n *node) serveMeanwhile(ctx context.Context, clients net.Listener, why *core.Refusal) (stop func()) {
@@ -62,11 +63,15 @@ func (n *node) serveMeanwhile(ctx context.Context, clients net.Listener, why *co
 	if again == nil {
 		return func() {}
 	}
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	ended := n.serveRefusals(ctx, lent{again, ctx.Done()}, why)
+	serving, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	ended := n.serveRefusals(serving, lent{again, serving.Done()}, why)
 	return func() {
 		_ = again.Close()
-		time.AfterFunc(lastRequests, func() { cancel(); ended() })
+		go func() {
+			wait.For(ctx, lastRequests)
+			cancel()
+			ended()
+		}()
 	}
 }
 
