@@ -54,6 +54,14 @@ func (w *network) awaitHeight(node *client.Node, height uint64) uint64 {
 	return w.awaitStatus("the height", node, func(s client.Status) bool { return s.Height >= height }).Height
 }
 
+// awaitFarHeight gives each block a wait of its own, since the limit of a wait is for a chain that stands.
+func (w *network) awaitFarHeight(node *client.Node, height uint64) {
+	w.t.Helper()
+	for at := uint64(0); at < height; {
+		at = w.awaitHeight(node, at+1)
+	}
+}
+
 func (w *network) awaitFinal(builder *client.Node, id item.ID) {
 	w.t.Helper()
 	var height uint64

@@ -244,7 +244,7 @@ func TestAFollowerLeavesAnUpstreamThatHoldsTheChainBack(t *testing.T) {
 
 func TestAnArchiveKeepsTheBatchesThatAnUpstreamFirstDenied(t *testing.T) {
 	f := newFollowed(t)
-	f.awaitHeight(f.builder, f.height+150)
+	f.awaitFarHeight(f.builder, f.height+150)
 	l := newLiar(t, f.builder)
 	l.answer(fmt.Sprintf("^/v1/batches/%d$", f.height+5), problem(404, "not_found"))
 	follower, _ := f.startFollower(vfs.NewMem(), from(l.Node))

@@ -130,8 +130,14 @@ func (w *network) agree(follower, builder *client.Node, body item.Body) {
 		"the story": func(ctx context.Context, n *client.Node) (any, error) { return n.Story(ctx, id) },
 		"the batch": func(ctx context.Context, n *client.Node) (any, error) { return n.BatchFile(ctx, fate.Height) },
 		"its items": func(ctx context.Context, n *client.Node) (any, error) { return n.BatchContents(ctx, fate.Height, 0, 0) },
-		"its heads": func(ctx context.Context, n *client.Node) (any, error) { return n.Heads(ctx, fate.Height, 64) },
-		"the list":  func(ctx context.Context, n *client.Node) (any, error) { return n.Batches(ctx, 0, 1) },
+		"its heads": func(ctx context.Context, n *client.Node) (any, error) {
+			trail, err := n.Heads(ctx, fate.Height, 64)
+			if whole, _ := builder.Heads(ctx, fate.Height, 64); err == nil && len(trail) < len(whole) && bytes.HasPrefix(whole, trail) {
+				err = errors.New("it has yet to fetch the oldest")
+			}
+			return trail, err
+		},
+		"the list": func(ctx context.Context, n *client.Node) (any, error) { return n.Batches(ctx, 0, 1) },
 		"the account": func(ctx context.Context, n *client.Node) (any, error) {
 			page, err := n.Included(ctx, client.From(body.Sender()), "", 0)
 			return page.Items, err
@@ -234,7 +240,7 @@ func TestAFollowerOnAnOldDiskDeniesNothingUntilItHasCaughtUp(t *testing.T) {
 	old := disk.CrashClone(vfs.CrashCloneCfg{})
 	stop()
 	missed := f.sendLiving(f.relay, 1, 5*time.Second)
-	f.awaitHeight(f.builder, f.awaitFate(f.builder, missed, client.StateIncluded).Height+150)
+	f.awaitFarHeight(f.builder, f.awaitFate(f.builder, missed, client.StateIncluded).Height+150)
 
 	cut := newLiar(t, f.builder)
 	cut.refuse("/")

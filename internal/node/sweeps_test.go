@@ -135,9 +135,7 @@ func TestANewNodeThatHasHeardTwoHistoriesStopsUntilItHasACheckpoint(t *testing.T
 	j.up(1, 2)
 	j.giveUp(0)
 	j.awaitLaunch(j.apis[1])
-	for height := range truth.Height + 100 { // one at a time, since the limit of a wait is for a chain that stands
-		j.awaitHeight(j.apis[1], height+1)
-	}
+	j.awaitFarHeight(j.apis[1], truth.Height+100)
 	var checkpoint chain.Checkpoint
 	_ = checkpoint.UnmarshalText([]byte(j.awaitTicks(1, 0).Chain.Checkpoint))
 	j.apis[0], j.stops[0] = j.start(0, vfs.Default, func(o *Options) { // so that it blames whoever shows it the forgery

@@ -43,7 +43,7 @@ func TestAFollowerTakesAReplacedAmendmentForNoFork(t *testing.T) {
 
 func TestAFollowerAsksAgainForOldBatchesOnceAnUpstreamIsBack(t *testing.T) {
 	f := newFollowed(t)
-	f.awaitHeight(f.builder, f.height+140) // so far that a follower goes down from the newest
+	f.awaitFarHeight(f.builder, f.height+140) // so far that a follower goes down from the newest
 	lacking, away := newLiar(t, f.builder), newLiar(t, f.builder)
 	old := fmt.Sprintf("^/v1/batches/%d$", f.height)
 	lacking.answer(old, problem(404, "not_found"))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -33,9 +34,12 @@ func TestABuilderThatIsShortOfTimeCostsTheChainOnlyTwoVotes(t *testing.T) {
 	}
 	c.start()
 	c.advance(2, c.seats...)
-	heads := s.nextHeads(14)
+	heads, most := s.nextHeads(14), interval+5*c.lag
+	if virtual.Racing() { // seven builders' signatures then take longer than two votes' way, but not as long as a timeout
+		most = interval + chain.ProposeTimeout(c.Genesis, 0)
+	}
 	for i, h := range heads[1:] {
-		if gap := h.Date().Sub(heads[i].Date()); gap > interval+5*c.lag {
+		if gap := h.Date().Sub(heads[i].Date()); gap > most {
 			t.Errorf("block %d came after %v; the first turn was builder %d's", h.Height, gap, s.firstAt(h.Height))
 		}
 	}
