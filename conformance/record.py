@@ -248,6 +248,7 @@ class Flow(NamedTuple):
     backfills: bool  # it had a Have, or a Want that named a cell
     errors: list     # what could not be decoded
     notices: list    # [height, date, the root of the set, the tags of one shard] for each
+    striped: list    # as in samples, for the proof of every Export that went in stripes
 
 
 class Span(NamedTuple):

@@ -54,7 +54,7 @@ def only_aggregates(facts):
         yield from (f"{where}: {error}" for error in flow.errors)
         if any(start in item_proofs for _, start in flow.proofs):
             yield f"{where}: an item's proof"
-        for cutoff, heads, digest in flow.samples:
+        for cutoff, heads, digest in flow.samples + flow.striped:
             proof = facts.domain.aggregate_proof({(tick, shard): bytes.fromhex(root) for tick, shard, root in heads}, cutoff)
             if sha256(proof).hex() != digest:
                 yield f"{where}: a proof that does not verify"

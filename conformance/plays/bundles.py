@@ -5,6 +5,8 @@ import random
 from acks import SUCCESS
 from record import now
 from rig import bundles
+from rig.network import Network
+from rig.nodes import Node
 from spec.codec import Reader
 from spec.commitments import Item
 
@@ -35,6 +37,37 @@ async def bundles_over_the_rating(n):
     await n.bounce([n.relays[1], n.builders[0]], 2)
     await n.at(32)
     n.record.overloads.append((n.record.start, now()))
+
+
+async def on_thin_lines(n: Network) -> None:
+    for builder in n.builders:
+        builder.flags = ["--uplink-mbit", "80"]
+
+
+@play(**AMPLE | {"rating": 6000, "asking": 0.2}, **SHARDS, tap=True, hostile=[7, 8, 9], prepare=on_thin_lines, cores=4)
+async def exports_in_stripes(n: Network) -> None:
+    """Three gateways take the largest bundles together, so that builders deal their exports in stripes. A builder that bears them restarts."""
+    draw, accepted = random.Random(n.play.seed), list[str]()
+
+    async def send(gateway: Node, bodies: list[bytes], proof: bytes) -> None:
+        reply = await gateway.api.call(f"/v1/bundles?items={len(bodies)}&ack=logged", b"".join(bodies) + proof)
+        if reply.status in (0, 202, 503):
+            n.record.offered.update(Item.read(Reader(body)).id.hex() for body in bodies)
+        if reply.status == 202:
+            accepted.extend(story["id"] for story in reply.json()["items"][::100])
+
+    async def load() -> None:
+        for _ in range(8):
+            folded = await together(*(bundles.fold(n, [bundles.draft(draw, 60) | {"payload": "00" * 405} for _ in range(1000)]) for _ in n.hostile))
+            await together(*(send(gateway, *bundle) for gateway, bundle in zip(n.hostile, folded, strict=True)), sleep(1))
+
+    async def fail() -> None:
+        await sleep(6)
+        await n.bounce([n.builders[0]], 2)
+
+    n.record.stripes_are_due = True
+    await together(load(), fail())
+    await expect_included(n, accepted)
 
 
 async def offer(n, to, seconds, draw):

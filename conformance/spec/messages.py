@@ -3,6 +3,7 @@
 from .codec import PROOF_BYTES, Reader, require
 from .commitments import heads_of, read_label
 from .files import read_segment
+from .stripes import Striped
 
 BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN, VOUCHERS, SECRET_PULL, SECRET, NEWS = range(1, 21)
 STRIPED, STRIPE, STRIPE_PULL = range(21, 24)
@@ -44,7 +45,8 @@ class Speaker:
         self.cutoff = None   # of the latest Offer
         self.shards = set()  # of every row and segment that it has named
         self.export = None   # its cutoff, and the digest of each name, if an Export has come since that Offer
-        self.striped = False  # that Export is in stripes, so this link alone does not tell its statement
+        self.striped = None  # the Striped that stands for that Export, whose statement this link alone does not tell
+        self.dealt = b""     # the last stripe that it sent as a dealer
         self.backfills = False  # it has sent a Have, or a Want that names a cell
         self.latest = None   # the tick and the joined items of the last segment that it pushed or answered with
         self._origins, self._provable = {}, False
@@ -56,7 +58,7 @@ class Speaker:
         kind = reader.raw(1)[0]
         read = {BEAT: self._beat, OFFER: self._offer, PROOF: self._proof, PULL: self._pull, SEGMENTS: self._segments,
                 HAVE: self._have, WANT: self._want, EXPORT: self._export, VOUCHERS: self._vouchers,
-                SECRET_PULL: self._secret_pull, SECRET: self._secret, NEWS: self._news, STRIPED: self._striped}.get(kind)
+                SECRET_PULL: self._secret_pull, SECRET: self._secret, NEWS: self._news, STRIPED: self._striped, STRIPE: self._stripe}.get(kind)
         if not read:
             return 0, 0
         size, cells = read(reader)
@@ -120,7 +122,7 @@ class Speaker:
             self.heads, self._origins = {}, {}
         else:
             require(self.cutoff is not None, "a link's first Offer is no reset")
-        self.cutoff, self.export, self.striped, self._provable = reader.int(), None, False, True
+        self.cutoff, self.export, self.striped, self._provable = reader.int(), None, None, True
         added = sum(self._change(reader, row) for row in self._rows(reader))
         require(len(self.heads) <= MAX_ROWS, "an Offer leaves too many rows")
         return reader.at + self._segments(reader)[0], added
@@ -147,12 +149,19 @@ class Speaker:
         self._cells(reader)  # that are late
         self.shards.update(segment.name[1] for segment in segments)
         self.export, self._provable = (cutoff, {segment.name: segment.digest for segment in segments}), True
-        self.striped = False
+        self.striped = None
         return 0, 0  # as in any message, whole segments are not set encoding
 
     def _striped(self, reader: Reader) -> tuple[int, int]:
-        require(reader.uint() and reader.raw(DIGEST_BYTES * reader.uint()), "a Striped with no bytes or no stripes")
-        self.export, self.striped, self._provable = (0, {}), True, True
+        size, hashes = reader.uint(), tuple(reader.raw(DIGEST_BYTES) for _ in range(reader.uint()))
+        require(size and hashes, "a Striped with no bytes or no stripes")
+        self.export, self.striped, self._provable = (0, {}), Striped(size, hashes), True
+        return 0, 0
+
+    def _stripe(self, reader: Reader) -> tuple[int, int]:
+        to_pass_on, stripe = reader.bitmap(), reader.raw(reader.uint())
+        if to_pass_on:
+            self.dealt = stripe
         return 0, 0
 
     def _proof(self, reader):

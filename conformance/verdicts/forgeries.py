@@ -1,4 +1,4 @@
-"""Falsifies a copy of a script's facts, to show that the judges of fates, order and `undecided` would notice. A forgery returns False if the record has nothing for it to falsify."""
+"""Falsifies a copy of a script's facts, to show that the judges of fates, order, stripes and `undecided` would notice. A forgery returns False if the record has nothing for it to falsify."""
 
 import copy
 from collections import Counter, defaultdict
@@ -8,7 +8,7 @@ from typing import Any
 
 from record import NEVER, Fates
 
-from . import fates, items, order
+from . import fates, items, nodes, order
 from .facts import EVENT_LAG, HORIZON, SIX, TICK, Facts, Miss, group
 
 Check = Callable[[Facts], Iterator[Miss]]
@@ -108,6 +108,12 @@ def no_fates_with_no_fault(j: Facts) -> bool:
         life.ready, life.end = j.r.start, NEVER
     j.r.lives, j.r.faults, j.r.overloads, j.lost_height = [life for (life,) in j.lives.values()], [], [], 0
     return len(j.lives) == j.r.relays + j.r.builders and _tell(j, j.r.end + 100 * SIX, 503)
+
+
+@caught_by(nodes.stripes, 18)
+def stripes_of_another_export(j: Facts) -> bool:
+    j.r.striped = [(sender, receiver, [[cutoff, heads[1:], digest]]) for sender, receiver, ((cutoff, heads, digest), *_) in j.r.striped[:1]]
+    return bool(j.r.striped)
 
 
 @caught_by(order.of_a_relay, 75)

@@ -2,13 +2,16 @@
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from collections.abc import Iterator
+from functools import cache
 from math import ceil
 from typing import Any
 
 from checks.facts import REFUSALS
 from checks.traffic import BUILDER_IN, BUILDER_LINKS, ONE_MESH, RELAY_LINKS_TROUBLED
+from spec.commitments import sha256
 
-from .facts import SIX, TICK, Miss, group
+from .facts import SIX, TICK, Facts, Miss, group
 
 FAR_OVER, FAR_UNDER = 2.75, 0.6  # of the rating. No mark excuses a miss beyond these
 RELAY_MEMORY, BUILDER_MEMORY = 250e6, 2e9
@@ -109,6 +112,19 @@ def traffic(j):
                 yield Miss(18, "too many proofs, or an item's", f"{j.name(sender)} to {j.name(receiver)} at {j.t(time)}", j.starved(time - SIX, time))
                 soonest = 0
             soonest = max(soonest + TICK, time - j.stalled(time - SIX, time))
+
+
+def stripes(j: Facts) -> Iterator[Miss]:
+    """Promise 18: the stripes that a builder deals rebuild an Export, and its proof is of that Export."""
+    proof_of = cache(lambda cutoff, heads: sha256(j.domain.aggregate_proof({(tick, shard): bytes.fromhex(root) for tick, shard, root in heads}, cutoff)).hex())
+    for sender, receiver, samples in j.r.striped:
+        j.seen["proofs of striped exports were checked"] += len(samples)
+        if any(proof_of(cutoff, tuple(map(tuple, heads))) != digest for cutoff, heads, digest in samples):
+            yield Miss(18, "a striped export's proof does not verify", f"{j.name(sender)} to {j.name(receiver)}")
+    if j.r.stripes_are_due:
+        yield from (Miss(18, "a malformed message", f"{j.name(sender)} to {j.name(receiver)}: {error}") for sender, receiver, _, errors in j.r.flows for error in errors)
+        if not j.r.striped:
+            yield Miss(18, "nothing was tried", "no export went in stripes")
 
 
 def bounds(j):
