@@ -111,6 +111,15 @@ async def wiped_builders_catch_up(n: Any) -> None:
     await sleep(5)
 
 
+@play(**LIGHT, relays=5, interval="500ms", round_trip=(200, 200), settle=False)
+async def fates_at_a_builder_that_fills(n: Any) -> None:
+    """After four minutes a builder loses its disk. Every node is asked for fates while it fetches the old batches."""
+    askers.start(n)
+    await n.at(240)
+    await n.bounce(n.builders[:1], 0.5, n.wipe)
+    await sleep(50)
+
+
 @play(**LIGHT, relays=3, interval="1s", settle=False)
 async def old_stories_at_once(n: Any) -> None:
     """A relay loses its disk, and is later asked at once for an item of each of some 60 batches."""
