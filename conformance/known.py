@@ -35,7 +35,7 @@ ALL_EMPTY = {f"23: too many `unconfirmed` in all, {EMPTY}": 200, f"23: too many 
 BUSY = "at a busy relay with no quorum"
 HANDING_OVER = {"23: too many `unconfirmed` in all, while every builder's key changes": 25, "23: too many `unconfirmed` outside repair, while every builder's key changes": 12}
 
-# These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576 and 722 has a certain test elsewhere.
+# These may break or hold, as it happens which items are in flight. Each of these bugs but 19, 576, 722 and 2030 has a certain test elsewhere.
 BY_CHANCE = {
     "builders-disks": {19: {"32: doubts_end": 100}},
     "a-slow-survivor": {820: {"14: not told as replicated, after a fault": 60, "23: too many `unconfirmed` in all": 70}, 19: {UNTOLD: Grave(10)}},
@@ -62,6 +62,7 @@ BY_CHANCE = {
     "stories-after-a-halt": {700: {f"23: too many `unconfirmed` in all, {BUSY}": 2000, f"23: too many `unconfirmed` outside repair, {BUSY}": 2000,
                                    f"14: not told as replicated, after a fault, {BUSY}": 15, f"14: not told as replicated, with no fault, {BUSY}": 15}},
     "fates-in-churn": {55: {HALT: 2, EXPIRES: Grave(1000), "66: `unseen` 25 s after its expiry": Grave(40)}},
+    "fates-at-a-builder-that-fills": {2030: {"66: no fates in 2 s": 20}},
     "rating-40": {84: {"21: over": 2}},
     "overload-as-relays-return": {84: {"21: over": 1}, 85: {"22: under": 1}},
 }

@@ -571,5 +571,6 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [1942](bugs/bug-1942-an-export-rebuilt-many-times.md) | a liar could have an honest export rebuilt many times at once | closed |
 | [2010](bugs/bug-2010-a-backdated-block-includes-a-missed-item.md) | a backdated block could include an item that had `missed` | closed |
 | [1943](bugs/bug-1943-a-simulated-call-overtakes-a-proof.md) | in the simulator, a call's proof could bunch with a link's | closed |
+| [2030](bugs/bug-2030-unknown-while-old-batches-are-fetched.md) | a ready node says `unknown` while it fetches old batches | open |
 | [2050](bugs/bug-2050-a-slow-start-clears-a-copy.md) | one start with a slow clock made a lone builder forget that its folder is a copy | closed |
 | [2051](bugs/bug-2051-a-request-is-cut-off-as-a-wait-ends.md) | on a crowded machine, a request could be cut off as a relay's wait for its turn ended | closed |

@@ -7,7 +7,7 @@ In `stale-relay-first` the relays are back at 47 s, the builders have all 13 bat
 Builders clear no restarted relay's items until then, which is [bug 19](bug-19-expired-of-an-included-item.md). So in four runs, 27 to 110 answers said `undecided` for over 12 ticks. Every item was included.
 
 **That wait is 2 s longer than at 5d0383a8,** whose first new batch is final at 54.2 s. There the script has 1, 4 and 8 such answers, against 38, 47 and 55 now. Which change added the 2 s was not traced.
-The mark's cap of 20 is what the older wait explains, so **the script fails** until the 2 s are won back.
+The mark's cap of 20 is what the older wait explains, so the script failed. [At 77616a8](../checks-at-77616a8.md#the-two-plays-that-had-failed) three runs of three had no such answer. Which change did that was not traced.
 
 **The batches are lost, and a few pieces are left.** Nothing is dealt until [a whole pass](bug-225-pieces-wait-for-an-empty-seat.md) has tried them. While a builder is dead or its seat is vacant, the pass waits 6 s for that builder at each batch.
 With nine such batches, nothing was final for 67 to 75 s, on real processes. In virtual time the wait is 10 s for one batch and 52 s for eight: `TestTheWaitForLostBatchesBeforeANewDealDoesNotGrowWithTheirNumber` is expected to fail.
