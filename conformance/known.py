@@ -27,6 +27,7 @@ KNOWN_BUGS = {
     "one-witness-wiped": {100: {HALT: 1, EXPIRES: Grave(330)}},
     "wiped-builder-needed": {55: {HALT: 1}},
     "most-builders-forget": {55: {HALT: 2}},
+    "most-builders-forget-a-decision": {55: {HALT: 1}},
 }
 
 GOING_OVER = {"20: a late answer": 20, "23: `not_ready`": 40, "38: wait=included": 10}  # a node restarts to leave a replaced branch
@@ -50,7 +51,7 @@ BY_CHANCE = {
     "builder-before-its-prover": {86: {"23: `relay_busy`": 90}},
     "all-wake-ahead": {13: {"40: the chain stands still": 2, "23: `not_ready`": 200, "15: not ready, 10 s after every fault: it is catching up": 25, "14: not told as replicated, after a fault": 40}},
     "most-builders-forget": {13: {"33: ended late, still `undecided`": 315, "33: never ended, still `undecided`": 4}, 55: {EXPIRES: Grave(500), "14: not told as replicated, with no fault": 30, "14: not told as replicated, after a fault": 500, "23: too many `unconfirmed` in all": 200}},
-    "most-builders-forget-a-decision": {94: {"14: late, after a cut": 200}},
+    "most-builders-forget-a-decision": {55: {EXPIRES: Grave(90)}, 94: {"14: late, after a cut": 200}},
     "one-witness-wiped": {13: {"33: ended late, still `undecided`": 300}},
     "one-witness-rolled-back": {94: GOING_OVER},
     "bundles-over-the-rating": {360: {"22: under": 1}},

@@ -169,6 +169,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [quiet-mesh](quiet-mesh.md) | Can relays send each other fewer proofs while all is well, and still keep every bound under attack? |
 | [a-block-once](a-block-once.md) | How can a block and its votes reach each builder once, and not 40 times? |
 | [a-cheap-block](a-cheap-block.md) | How can a builder vet and apply a block without taking the cores that its folds need, or fetching what it nearly has? |
+| [the-long-tier-in-parts](the-long-tier-in-parts.md) | What had rotted in the long tier, and what did it find, after 700 commits without a run? |
 | [checks-at-3ba6743](checks-at-3ba6743.md) | Did the fixes of the losses cost the main job anything, and was an announced item really lost? |
 | [where-the-time-goes](where-the-time-goes.md) | Which hop loses a tick around each block, and how little time could each phase take? |
 | [a-relays-machine](a-relays-machine.md) | What takes the time of a rented machine with 33 relays, and why do threads wait beside idle cores? |

@@ -26,3 +26,5 @@ The streams have their numbers back, and `TestEachKindOfDrawKeepsItsNumber` hold
 **Test.** `scenarios/open/an-overload-of-bundles-seed-2.toml` is expected to fail.
 
 **Tried, and failed.** In an overload a gate took a bundle once it had credit for half, and owed the rest. Simulated, seed 2 went from 82.4% to 89.0%. Seed 3 went from 87.7% to 88.6%, with 126% in another window. It is not kept.
+
+**Not marked.** At 77616a83 the script had one window of 89%, in which under 125% of the rating was offered. The checker has another name for that miss, which the script's mark does not cover, so the script can fail by chance.

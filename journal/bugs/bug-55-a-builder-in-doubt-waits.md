@@ -36,3 +36,5 @@ The argument was checked again, and stands. The status now gives the remedy besi
 The logs of another show the waits above throughout: each builder in doubt waits for one that is away, or gives the chain its 5.8 s, and the next fault begins that again.
 The halt also outlasts the 10 s of repair that promise 66 allows. `never` takes a witnessed batch, so two runs had 2 and 19 fates that were still `unseen` 25 s after their expiry. Those that we read were asked for at 90 to 93 s. The script's mark now names and caps both kinds.
 One run also lost a batch, which is [bug 905](bug-905-final-though-never-dealt.md).
+
+**Builders on copies wait too,** since the fix of [bug 863](bug-863-a-copy-votes-twice.md). So in `most-builders-forget-a-decision` three builders no longer go on without the fourth. In one run the chain stood for 32.5 s, and 41 items expired. That script now has this bug's mark.
