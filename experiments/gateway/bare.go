@@ -30,7 +30,11 @@ type bareClient struct {
 type bareConn struct {
 	net.Conn
 	answers *bufio.Reader
+	freed   time.Time
 }
+
+// keptIdle is less than a relay keeps an idle connection, since nothing here notices one that it has closed.
+const keptIdle = 90 * time.Second
 
 func (b *bareClient) connect() (c bareConn, err error) {
 	b.mu.Lock()
@@ -38,6 +42,10 @@ func (b *bareClient) connect() (c bareConn, err error) {
 		c, b.idle = b.idle[last], b.idle[:last]
 	}
 	b.mu.Unlock()
+	if c.Conn != nil && time.Since(c.freed) > keptIdle {
+		_ = c.Close()
+		c.Conn = nil
+	}
 	if c.Conn == nil {
 		c.Conn, err = net.DialTimeout("tcp", strings.TrimPrefix(*url, "http://"), patience)
 		c.answers = bufio.NewReaderSize(c.Conn, 1<<10)
@@ -54,6 +62,7 @@ func (b *bareClient) submit(bodies []item.Body, ack client.Ack) error {
 	if err != nil || answer.Close {
 		_ = c.Close()
 	} else {
+		c.freed = time.Now()
 		b.mu.Lock()
 		b.idle = append(b.idle, c)
 		b.mu.Unlock()
