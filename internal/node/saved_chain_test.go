@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,7 @@ import (
 // A savedNetwork is one of those in testdata, run by today's nodes. Only virtual time can go back to its date.
 type savedNetwork struct {
 	*network
+	files   string
 	final   []client.Story // by relay
 	pending []client.Story // from relay 0 on
 	apis    []*client.Node
@@ -37,7 +39,7 @@ type savedNetwork struct {
 func openSaved(t *testing.T, name string, after time.Duration, disk vfs.FS) *savedNetwork {
 	saved := unpack(t, name)
 	g := fixture.Must(genesis.Load(filepath.Join(saved, "genesis.json")))
-	w := &savedNetwork{network: networkOf(t, &fixture.Network{
+	w := &savedNetwork{files: saved, network: networkOf(t, &fixture.Network{
 		Genesis: g, ID: g.Network(), Prover: fixture.Must(proof.NewStandIn(g)).Unmetered(), Sender: item.NewKey([32]byte{2}),
 	})}
 	w.final, w.pending = w.stories(filepath.Join(saved, "final.json")), w.stories(filepath.Join(saved, "pending.json"))
@@ -185,4 +187,27 @@ func TestANetworkOfFormatSevenKeepsItsHistoryAndItsPendingItems(t *testing.T) {
 
 func TestANetworkOfFormatSevenGoesOnFromBackupsAfterALongStop(t *testing.T) {
 	openSaved(t, "format-7", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
+}
+
+func TestANetworkOfFormatEightKeepsItsHistoryAndItsPendingItems(t *testing.T) {
+	openSaved(t, "format-8", 10*time.Second, vfs.NewMem()).wantHistoryAndPending()
+}
+
+func TestANetworkOfFormatEightGoesOnFromBackupsAfterALongStop(t *testing.T) {
+	openSaved(t, "format-8", 5*time.Minute, vfs.Default).wantToWaitForAWord().wantHistory()
+}
+
+func TestAFollowerOfFormatEightServesItsOwnBatchesAndGoesOn(t *testing.T) {
+	disk := vfs.NewMem()
+	w := openSaved(t, "format-8", 10*time.Second, disk)
+	fixture.Must(vfs.Clone(vfs.Default, disk, filepath.Join(w.files, "follower"), w.folder(followersFolder)))
+	alone, stop := w.startFollower(disk, from(w.apis[0])) // a relay has no batches to give it
+	for _, was := range w.final {
+		w.awaitFile(alone, was.Height)
+	}
+	stop()
+	follower, _ := w.startFollower(disk, from(w.apis[len(w.final):]...))
+	for _, story := range slices.Concat(w.final, w.pending) {
+		w.awaitFinal(follower, story.ID)
+	}
 }
