@@ -14,6 +14,8 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [shards](shards.md), [thin-lines](thin-lines.md) | How many shards and inputs, and will a home line do? |
 | [tick](tick.md) | With one proof a tick, how soon can an item reach every builder? *Superseded in part by [aligning](aligning.md), which sets the phases where builders have the cores.* |
 | [formats](formats.md) | Which folders does a node open? |
+| [upgrades](upgrades.md) | Does an upgrade under load keep every item, and do the last release's clients still work? |
+| [libraries](libraries.md) | Are the linked libraries as quick as our own buckets, cache and calls? |
 | [ordering](ordering.md) | How can an operator's software order a block and refuse an item, at no cost to those who have none? |
 | [embedding](embedding.md) | How little must be public for another chain to bring its own engine? |
 
