@@ -155,3 +155,14 @@ func TestARelayWithNoItemsSendsItsBuilderEveryOtherProof(t *testing.T) {
 		t.Errorf("it sent %d in %d ticks", proofs, ticks)
 	}
 }
+
+func TestAPressedRelaysPrefoldAddsNoInputToItsTick(t *testing.T) {
+	const ticks = 4
+	pressed, easy := newFolds(), newFolds()
+	easy.way = 0
+	pressed.load(6)
+	easy.load(6)
+	if with, without := pressed.load(ticks), easy.load(ticks); len(pressed.all) != 2*ticks || with != without {
+		t.Errorf("its folds had %v inputs, and those of a relay with time to spare %v", pressed.all, easy.all)
+	}
+}
