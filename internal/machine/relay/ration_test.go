@@ -156,3 +156,20 @@ func TestAStarvedRelayTakesWhatItsSlowFoldsDeliverInTime(t *testing.T) {
 		t.Errorf("in 20 ticks it took %d items", taken)
 	}
 }
+
+// Its clients try another relay, which declares them. Counted twice, they would make a network at its rating look overloaded.
+func TestAStarvedRelayDeclaresNoDemandForWhatItRefuses(t *testing.T) {
+	s := newSlowFolds(t, 5*time.Millisecond, 8)
+	s.play(40)
+	from := s.Relay(0).Mesh().Row()
+	taken, refused := s.play(20)
+	declared := 0
+	for segment := range s.Relay(0).Mesh().Aggregate().Set.Segments() {
+		if segment.Name().Tick > from {
+			declared += int(segment.Demand())
+		}
+	}
+	if refused < taken/2 || declared < taken*3/4 || declared > taken {
+		t.Errorf("it took %d items, refused %d, and declared %d", taken, refused, declared)
+	}
+}
