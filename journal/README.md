@@ -70,6 +70,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [one-second-on-real-machines](one-second-on-real-machines.md), [full-size-third-time](full-size-third-time.md), [full-size-fourth-time](full-size-fourth-time.md) | Does the aligned schedule meet a p99 of one second at full size, on real machines? |
 | [a-place-in-the-fan-in](a-place-in-the-fan-in.md) | Why did relays beside robbed ones pass their bound of bytes, and does a gentle deal pay? |
 | [a-budget-for-bytes](a-budget-for-bytes.md) | What do the relays that pass their bounds on bytes take in and send, and how do they make up for it? |
+| [a-relays-slack](a-relays-slack.md) | How can a relay keep its bound on cores on quiet machines, and should one late beat hold back a proof? |
 | [a-second-way](a-second-way.md) | Why do a hostile builder's feeds wait so long for the mesh, and what gives them margin? |
 | [a-robbed-builders-pairs](a-robbed-builders-pairs.md) | What should a builder give up before it reads exports late? Do cumulative exports help? |
 | [worst-pairs](worst-pairs.md) | What makes the latest pairs under attack, and what gives them slack? |
