@@ -35,12 +35,16 @@ func (c *Custody) nextLease() set.Tick {
 	return c.saved.SparesUntil
 }
 
+func (c *Custody) spentFor(column set.Set) int {
+	return c.outbox.SpentFor(column, c.nextLease() >= c.mesh.Row())
+}
+
 // owesFold reports whether the last fold needs a checkpoint at once.
 func (c *Custody) owesFold() bool { return c.savedFolds != c.outbox.HurriedFolds() }
 
 // hurried reports whether a checkpoint is due, however recent the last is.
 func (c *Custody) hurried() bool {
-	return c.owesFold() || !c.failed && (c.outbox.OwesSpent() || c.busy() && !c.MaySpare())
+	return c.owesFold() || !c.failed && (c.outbox.OwesSpent() || c.outbox.OwesAdvance() || c.busy() && !c.MaySpare())
 }
 
 // EndStep begins such a checkpoint as soon as the last has ended.

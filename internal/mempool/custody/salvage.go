@@ -18,6 +18,12 @@ import (
 
 // salvage lines up those items of a segment that a test picks. They go in no log.
 func (c *Custody) salvage(s *set.Segment, under proof.Input, picks func(position int, id item.ID, body item.Body) bool) {
+	if part, bodies := excerpt(s, under, picks); bodies != nil {
+		c.outbox.Salvage(part, bodies)
+	}
+}
+
+func excerpt(s *set.Segment, under proof.Input, picks func(position int, id item.ID, body item.Body) bool) (proof.Part, []item.Body) {
 	part, bodies := under.Excerpt(s), []item.Body(nil)
 	part.IDs = nil
 	for position, body := range s.Items() {
@@ -25,9 +31,7 @@ func (c *Custody) salvage(s *set.Segment, under proof.Input, picks func(position
 			part.IDs, bodies = append(part.IDs, id), append(bodies, body)
 		}
 	}
-	if len(part.IDs) > 0 {
-		c.outbox.Requeue(part, bodies)
-	}
+	return part, bodies
 }
 
 // Repeat lines up so many saved items again, unless others wait, so that a gateway with no log has a segment in which to declare its load.
@@ -37,13 +41,16 @@ func (c *Custody) Repeat(items int) {
 		return
 	}
 	for s := range c.saved.Column.Set.Segments() {
-		c.salvage(s, c.saved.Column.Input(), func(_ int, _ item.ID, body item.Body) bool {
+		part, bodies := excerpt(s, c.saved.Column.Input(), func(_ int, _ item.ID, body item.Body) bool {
 			if body.Expiry() > c.mesh.Time() && s.Term() == c.cfg.Term {
 				items--
 				return items >= 0
 			}
 			return false
 		})
+		if bodies != nil {
+			c.outbox.Requeue(part, bodies)
+		}
 		return
 	}
 }

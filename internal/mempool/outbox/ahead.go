@@ -33,7 +33,7 @@ func (o *Outbox) closesAhead(w run) bool {
 		name.Tick++
 	}
 	o.pastRuns = joinSpans(o.pastRuns, []core.Span{{First: name.Tick, Last: name.Tick}})
-	fold := proof.Fold{Own: o.sign(name, 0, []proof.Part{w.Part}, w.bodies), Cutoff: o.mesh.Aggregate().Cutoff}
+	fold := proof.Fold{Own: o.sign(name, 0, []proof.Part{w.Part}, w), Cutoff: o.mesh.Aggregate().Cutoff}
 	fold.Output, _ = set.Of(fold.Own.Segment) // its origin is in range
 	o.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
 		p, err := system.Fold(fold)

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -36,14 +37,22 @@ type claim struct {
 	until  uint64
 }
 
-// isExcess is for a segment that is about to be signed.
-func (o *Outbox) isExcess(weight int) bool {
+// isExcess is for a segment that is about to be signed, of whose weight some is in no log.
+func (o *Outbox) isExcess(weight, unlogged int) bool {
 	if o.cfg.Genesis.BlockInterval() == 0 {
 		return false
 	}
-	left := o.claimLeft()
-	return o.OwesSpent() || weight > left+o.own.exposure.load/3 // the builders' count may have faded by the time that it is needed
+	return weight > o.claimable() || o.OwesSpent() || !o.advanced(unlogged)
 }
+
+// claimable is the weight that the relay may yet claim.
+func (o *Outbox) claimable() int {
+	left := o.claimLeft() // this counts the load afresh
+	return left + o.claimOfLoad()
+}
+
+// claimOfLoad is less than half, since the builders' count may have faded by the time that it is needed.
+func (o *Outbox) claimOfLoad() int { return o.own.exposure.load / 3 }
 
 // Delivers implements ingress.Outbox. A builder takes from an appeal only what it has room for, and liars can keep the room for excess full.
 // So a relay that is appealing takes only what it can claim, however its load fades, and however large the items that it has yet to sign.
@@ -56,7 +65,7 @@ func (o *Outbox) Delivers(items, bytes int) bool {
 
 // claimLeft is the weight that the relay may yet claim, apart from its load.
 func (o *Outbox) claimLeft() int {
-	x, left := &o.own.exposure, bequest.BaseClaim(o.mesh.Rated())-o.Spent()
+	x, left := &o.own.exposure, bequest.BaseClaim(o.mesh.Rated())-o.spent()
 	x.unsure = slices.DeleteFunc(x.unsure, func(s *set.Segment) bool {
 		sure := o.owner.Vouchers(s) >= o.mesh.Roster().Builders()
 		if sure {
@@ -85,11 +94,7 @@ func (o *Outbox) spentBefore() int {
 func (x *exposure) inherit(records []core.Log) {
 	x.relogged = make(map[item.ID]int, len(records))
 	for _, r := range records {
-		id, bytes := r.Bodies[0].ID(), 0
-		for _, body := range r.Bodies {
-			bytes += len(body)
-		}
-		weight := bequest.WeightOf(len(r.Bodies), bytes)
+		id, weight := r.Bodies[0].ID(), weightOf(r.Bodies)
 		x.relogged[id], x.reclaim = x.relogged[id]+weight, x.reclaim+weight
 	}
 }
@@ -110,9 +115,6 @@ func (o *Outbox) OwesSpent() bool {
 	return o.cfg.Genesis.BlockInterval() > 0 && o.spentBefore() > o.own.exposure.saved
 }
 
-// SavedSpent takes the Spent of a checkpoint that is on the disk.
-func (o *Outbox) SavedSpent(weight int) { o.own.exposure.saved = weight }
-
 // DoubtDisk is for a relay whose folder is a copy, and so may lack its last claims.
 func (o *Outbox) DoubtDisk() { o.own.exposure.forgot = true }
 
@@ -123,8 +125,8 @@ func (o *Outbox) judgeDisk() {
 	o.own.exposure.forgot = o.own.exposure.forgot || len(o.earlier) == 0 && chainAge > ran+item.MaxLifetime
 }
 
-// Spent is the weight of the claims that count though their segments have ended or are forgotten. A checkpoint keeps it.
-func (o *Outbox) Spent() int {
+// spent is the weight of the claims that count though their segments have ended or are forgotten. A checkpoint keeps it.
+func (o *Outbox) spent() int {
 	o.fadeExposure()
 	weight := o.spentBefore()
 	for _, c := range o.own.exposure.spent {
@@ -139,11 +141,13 @@ func (o *Outbox) fadeExposure() {
 		x.load = max(0, x.load-1-x.load/bequest.LoadTicks(g))
 	}
 	x.fadedAt = o.mesh.Ticks()
+	maps.DeleteFunc(o.own.advance.unlogged, func(_ set.Name, c claim) bool { return c.until < x.fadedAt })
 	x.spent = slices.DeleteFunc(x.spent, func(c claim) bool { return c.until < x.fadedAt })
 }
 
 // endExposure is for a segment that has ceased to be live.
 func (o *Outbox) endExposure(s *set.Segment) {
+	delete(o.own.advance.unlogged, s.Name())
 	x := &o.own.exposure
 	i := slices.IndexFunc(x.unsure, func(u *set.Segment) bool { return u.Name() == s.Name() })
 	if i < 0 {
