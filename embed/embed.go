@@ -67,7 +67,7 @@ type Config struct {
 
 	// KeyFile is a path outside Dir, such as that of the key. It is not read: a builder makes an empty file beside it once a batch is final.
 	// A builder that has none can't tell a launch from the loss of every node's Dir, so it launches only on a renewed Checkpoint.
-	// So does any builder that starts over an hour after Genesis.TimeMs.
+	// So does any builder that starts over an hour after Genesis.TimeMs, or with none.
 	KeyFile string
 	// Listen is the host:port for peers, if not the one in Genesis.
 	Listen string

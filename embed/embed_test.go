@@ -64,7 +64,7 @@ func newNetwork(t *testing.T, builders int) *network {
 	t.Cleanup(ports.Release)
 	n := &network{T: t, ctx: ctx, genesis: fixture.NewChain(relays, builders, 500*time.Millisecond).Genesis, port: ports.First,
 		chains: map[int]*embed.Chain{}, signed: map[uint64]item.Hash{}}
-	n.genesis.Engine = "unanimous"
+	n.genesis.Engine, n.genesis.TimeMs = "unanimous", time.Now().UnixMilli()
 	for node := range n.genesis.Nodes() {
 		n.genesis.Member(node).Address = fmt.Sprint("127.0.0.1:", n.port+2*node+1)
 	}

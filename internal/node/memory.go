@@ -195,7 +195,9 @@ func (f *memoryFile) review(outlived, doubted bool, startedBy item.Time) witness
 		return witness.Wiped
 	case f.unmarked:
 		return witness.Unmarked
-	case f.opts.Genesis.TimeMs == 0, f.opts.Disposable && f.opts.KeyFile == "":
+	case f.opts.Disposable && f.opts.KeyFile == "":
+	case f.opts.Genesis.TimeMs == 0:
+		return witness.Late
 	case startedBy == 0:
 		return witness.Undated
 	case startedBy.Sub(item.Time(f.opts.Genesis.TimeMs)) > launchWindow:

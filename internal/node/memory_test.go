@@ -12,12 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
+
+// madeNow dates a genesis, so that its age is no reason to ask for a word.
+func madeNow(g *genesis.Genesis) { g.TimeMs = time.Now().UnixMilli() }
 
 func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *testing.T) {
 	for name, lose := range map[string]func(folder, backup string) error{
@@ -26,7 +29,7 @@ func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *tes
 		"each is restored in place": restoreInPlace,
 	} {
 		t.Run(name, func(t *testing.T) {
-			j, keyFile := newJury(t), filepath.Join(t.TempDir(), "node.key")
+			j, keyFile := newJury(t, madeNow), filepath.Join(t.TempDir(), "node.key")
 			var word chain.Checkpoint
 			startBuilder := func() {
 				j.apis[juryBuilder], j.stops[juryBuilder] = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, word })
@@ -73,13 +76,34 @@ func TestABuilderThatCannotNoteALaunchTakesNoLossForOne(t *testing.T) {
 }
 
 func TestAKeysFolderThatBecomesWritableIsNoOperatorsWord(t *testing.T) {
-	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "not yet", "node.key")
+	waitsThoughItsKeysFolderBecomesWritable(t, newJury(t, madeNow))
+}
+
+func TestAGenesisWithNoDateLaunchesOnlyOnAWord(t *testing.T) {
+	j := newJury(t)
+	votes := waitsThoughItsKeysFolderBecomesWritable(t, j)
+	if j.wipe(juryBuilder); votes() {
+		t.Fatal("with no mark and an empty folder, it begins the chain again")
+	}
+	keyFile := filepath.Join(t.TempDir(), "node.key")
+	builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile = keyFile })
+	s := j.awaitStatus("the survey", builder, votesOrAsksForAWord)
+	if stop(); !strings.Contains(s.Chain.NotVoting, "time_ms") {
+		t.Errorf("it says %q", s.Chain.NotVoting)
+	}
+	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, renew(s) })
+	j.awaitFile(builder, 1)
+}
+
+// It wipes every node first, and returns a start of the builder.
+func waitsThoughItsKeysFolderBecomesWritable(t *testing.T, j *jury) (votes func() bool) {
+	keyFile := filepath.Join(t.TempDir(), "not yet", "node.key")
 	j.stopAfterCheckpoint()
 	for n := range j.apis {
 		j.wipe(n)
 	}
 	j.up(0, 1, 2)
-	votes := func() bool {
+	votes = func() bool {
 		builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile = keyFile })
 		defer stop()
 		return j.awaitStatus("the survey", builder, votesOrAsksForAWord).Chain.NotVoting == ""
@@ -89,8 +113,7 @@ func TestAKeysFolderThatBecomesWritableIsNoOperatorsWord(t *testing.T) {
 	if before || votes() {
 		t.Fatal("it begins the chain again")
 	}
-	j.wipe(juryBuilder)
-	knownbug.Expect(t, 987, votes(), "with no mark and an empty folder, it begins the chain again")
+	return votes
 }
 
 func TestABuilderThatIsGivenNoKeyFileTakesNoLossForALaunch(t *testing.T) {

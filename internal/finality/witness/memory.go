@@ -26,7 +26,7 @@ const (
 	Copied
 	// Unmarked is Empty, of a builder that would have had nowhere to note a final batch.
 	Unmarked
-	// Late is Empty, of a builder that started so long after genesis that the chain may well have launched.
+	// Late is Empty, of a builder that started so long after genesis, or after one with no date, that the chain may well have launched.
 	Late
 	// Undated is Empty or Late: no quorum of the builders has yet agreed on the time.
 	Undated
@@ -59,7 +59,7 @@ func (t *Tally) unvouched(jurors int) string {
 	case t.memory == Unmarked:
 		loss = "it can't write beside its key or in a --launch-dir, or is embedded with no KeyFile, so it can't tell a launch from the loss of its folder"
 	case t.memory == Late:
-		loss = "it started over an hour after genesis was made, so it can't tell a launch from the loss of its folder"
+		loss = "it started over an hour after genesis was made, or genesis has no time_ms, so it can't tell a launch from the loss of its folder"
 	case t.memory == Undated:
 		return "it launches only once a quorum of the builders agree on the time"
 	}
