@@ -267,3 +267,41 @@ func TestARelayThatLosesItsDiskOftenClaimsNoMoreThanItsAllowance(t *testing.T) {
 	room := 2*bequest.YoungClaim(c.Genesis) + bequest.BaseClaim(c.Genesis)/16
 	knownbug.Expect(t, 520, claimed > room, "its young lives claim %d bytes, and the allowance has %d beside two whole claims", claimed, room)
 }
+
+// Hostile builders can hold a busy relay's claims back until its load has faded from the allowance. Its items may live for 120 s.
+func TestWhatABusyRelayClaimsLeavesRoomForItsTwinsBundle(t *testing.T) {
+	t.Parallel()
+	c, claimed := newVeteran(t), 0
+	hide := c.Intercept
+	c.Intercept = nil
+	for range 30 {
+		c.accept(item.MaxBundle)
+		c.blocks(1)
+	}
+	c.Intercept = hide
+	for range 3 {
+		id := c.accept(item.MaxBundle)
+		if c.Ticks(1); !c.segmentOf(id).Excess() {
+			claimed++
+		}
+	}
+	if claimed == 0 {
+		t.Fatal("it has claimed nothing")
+	}
+	c.Kill(0)
+	c.blocks(100)
+	maker, name := burstStage{Stage: c.Stage}, ripeName(c.Stage, 0)
+	rooms := func(segments ...*set.Segment) int {
+		offer := bequest.Offer{Assets: bequest.Under(nil, maker.prove(segments).Input(), segments)}
+		answer, _ := c.Builder().Answer(bequest.Giver{Seat: sagaBuilder}, offer.Listed())
+		return answer.Room.Len()
+	}
+	var bundles, excess []*set.Segment
+	for range 60 {
+		name.Tick--
+		s := maker.segment(name, item.MaxBundle)
+		bundles, excess = append(bundles, s), append(excess, asExcess(s))
+	}
+	own := rooms(bundles...) - rooms(excess...) // liars can take the common room
+	knownbug.Expect(t, 520, own <= claimed, "it claims room for %d bundles, and a builder has room for %d with its twin's", claimed, own)
+}

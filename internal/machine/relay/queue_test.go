@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/item"
@@ -20,6 +21,7 @@ type queue struct {
 	excess          []bool // of each of the twin's bundles. The builder has the first.
 	cut             bool   // it reaches only the hostile builders until a block shows the twin up
 	included        int    // bundles that the twin has had in blocks before: see drain
+	unrivalled      bool   // those had no rivals, and were only slow to reach 13 builders
 }
 
 // blocks returns how many honest blocks, after the one that shows the twin up, it takes to include the bundle, or most+1.
@@ -137,7 +139,7 @@ func (q queue) drain(t *testing.T, s *burstStage, ledger *chain.Ledger, twin int
 		}
 		s.bequeath(1+turn, q.versions(s, twin, row, max(30, 2250/q.hostile)))
 		s.Ticks(1)
-		s.include(t, ledger, twin)
+		s.include(t, ledger, twin, q.unrivalled)
 	}
 	for range 3 {
 		q.fill(s, twin, item.MaxBundle)
@@ -149,14 +151,22 @@ func (q queue) drain(t *testing.T, s *burstStage, ledger *chain.Ledger, twin int
 // sharesBundles is true of the first builder, and of 13 other honest ones.
 func sharesBundles(builder int) bool { return builder == 0 || builder > burstHonest/2 }
 
-// include has a block take a bundle that 14 honest builders vouch for. The other 13 have a rival, and a hostile builder has them reserve room for the bundle.
-func (s *burstStage) include(t *testing.T, ledger *chain.Ledger, twin int) {
+// include has a block take a bundle that 14 honest builders vouch for. The other 13 have a rival, or ask for the bundle in vain.
+// A hostile builder has them reserve room for it.
+func (s *burstStage) include(t *testing.T, ledger *chain.Ledger, twin int, unrivalled bool) {
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, sends := e.(core.Send); sends && unrivalled && send.Message.Kind() == wire.KindWant {
+			return nil
+		}
+		return s.intercept(from, e)
+	}
+	defer func() { s.Intercept = s.intercept }()
 	name := s.name(s.Genesis.Tick().At(s.Time()), twin)
 	bundle, rival := []*set.Segment{s.segment(name, item.MaxBundle+1)}, []*set.Segment{s.segment(name, 1)}
 	for i := range burstHonest {
 		if s.Nodes[s.first+i].Effects = nil; sharesBundles(i) {
 			s.export(s.first+i, bundle)
-		} else {
+		} else if !unrivalled {
 			s.export(s.first+i, rival)
 		}
 	}
