@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -40,30 +41,40 @@ func TestAHostileTenthsAppealsNeitherFillABuilderNorKeepOutAUsualOne(t *testing.
 	}
 }
 
-// At full size, a hostile tenth can end any appeal that is larger than its share of 128 MiB. An appeal has the stubs of each of its rows.
-func TestAnAppealWithinAClaimIsWithinItsShareOfABuildersRoom(t *testing.T) {
+// appealBytes is the size of an appeal at full size, once one has failed, with a segment in each of some full rows. The checkpoint has the first of those.
+func appealBytes(rows, saved, items int) (bytes, share int) {
+	const shard, relays, conn = 250, 4000, 40 << 10
+	s := burstStage{Stage: stage.NewWith(fixture.NewChain(shard, 1, time.Second), func(genesis.Node) bool { return false })}
+	var others, own []*set.Segment
+	for row := range set.Tick(rows) {
+		own = append(own, s.segment(s.name(s.Genesis.Tick().At(s.Time())+row, 0), items))
+		for relay := 1; relay < shard; relay++ {
+			others = append(others, s.segment(s.name(own[row].Name().Tick, relay), 1))
+		}
+	}
+	g := *s.Genesis
+	g.Relays = make([]genesis.Member, relays)
+	offer := bequest.Offer{Assets: bequest.Under(nil, s.prove(append(others, own...)).Input(), own), Paced: true}.WithinShare(&g, s.prove(own[:saved]))
+	var all bequest.Answer
+	for i := range offer.Assets {
+		all.Lacking.Add(i)
+		all.Room.Add(i)
+	}
+	b, outcome := offer.Draw(all)
+	if len(b.Segments()) == 0 {
+		return math.MaxInt, 0
+	}
+	return conn + len(offer.List()) + outcome.Bytes, 128 << 20 / (relays / 10)
+}
+
+// A hostile tenth can end any appeal that is larger than its relay's share of 128 MiB.
+func TestAnAppealIsWithinItsShareOfABuildersRoom(t *testing.T) {
 	t.Parallel()
-	const relays, share = 250, 128 << 20 / 400
-	s := burstStage{Stage: stage.NewWith(fixture.NewChain(relays, 1, time.Second), func(genesis.Node) bool { return false })}
-	size := func(rows, items int) int {
-		var all, own []*set.Segment
-		for row := range set.Tick(rows) {
-			own = append(own, s.segment(s.name(s.Genesis.Tick().At(s.Time())+row, 0), items))
-			for relay := 1; relay < relays; relay++ {
-				all = append(all, s.segment(s.name(own[row].Name().Tick, relay), 1))
-			}
+	for _, c := range []struct{ rows, saved, items int }{{7, 0, 3}, {40, 30, 3}, {40, 0, 3}, {220, 210, 3}, {10, 10, 100}, {2, 2, 300}} {
+		if bytes, share := appealBytes(c.rows, c.saved, c.items); bytes > share {
+			t.Errorf("%+v: the appeal has %d bytes", c, bytes)
 		}
-		offer, answer := bequest.Offer{Assets: bequest.Under(nil, s.prove(append(all, own...)).Input(), own), Paced: true}, bequest.Answer{}
-		for i := range own {
-			answer.Lacking.Add(i)
-			answer.Room.Add(i)
-		}
-		_, outcome := offer.Draw(answer)
-		return outcome.Bytes
 	}
-	if first := size(7, 3); first > share {
-		t.Errorf("a usual relay's first appeal has %d bytes", first)
-	}
-	backlog, bundle := size(40, 3), size(1, item.MaxBundle)
-	knownbug.Expect(t, 118, max(backlog, bundle) > share, "an appeal of 20 s of a usual relay's items has %d bytes, and one of a bundle %d", backlog, bundle)
+	bytes, share := appealBytes(1, 1, item.MaxBundle)
+	knownbug.Expect(t, 118, bytes > share, "the appeal of a full bundle has %d bytes", bytes)
 }

@@ -18,6 +18,7 @@ type sender struct{ *Relay }
 func (r sender) Demand() uint16                 { return r.ingress.Gate().Declare() }
 func (r sender) Folding()                       { r.custody.Folding() }
 func (r sender) Hold(a proof.Aggregate)         { r.custody.Hold(a) }
+func (r sender) Saved() proof.Aggregate         { return r.custody.Saved() }
 func (r sender) Vouchers(s *set.Segment) int    { return r.vouchers.Count(s) }
 func (r sender) Replicated(s *set.Segment) bool { return r.vouchers.Enough(s) }
 func (r sender) BehindTheChain() bool           { return r.behindTheChain() }

@@ -24,7 +24,7 @@ const (
 	reservedVersions = 2
 	// unmergedBytes bounds one giver's bequests that stay in memory until their reserved orphans are under the builder's own proof.
 	unmergedBytes = 4 << 20
-	// largeAppealBytes bounds those of all the relays that have more than a share. A hostile tenth's shares come to inheritedBytes.
+	// largeAppealBytes bounds those of all the relays that have more than a share. See bequest.AppealShare.
 	largeAppealBytes = 64 << 20
 )
 
@@ -120,7 +120,7 @@ func (p *Pool) mayReserve(from bequest.Giver, s *set.Segment) bool {
 
 // mayHold reports whether an appeal of so many bytes may stay in memory until it is merged. No other relay can keep out one that is within its share.
 func (p *Pool) mayHold(from bequest.Giver, bytes int) bool {
-	share, large := 10*inheritedBytes/len(p.cfg.Genesis.Relays), p.reserved.unmerged[from]+bytes
+	share, large := bequest.AppealShare(p.cfg.Genesis), p.reserved.unmerged[from]+bytes
 	if large <= share {
 		return true
 	}
