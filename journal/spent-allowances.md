@@ -1,7 +1,7 @@
 # A spent allowance can't be made harmless
 
 **The problem** is what was left of [bug 520](bugs/bug-520-large-orphans-are-late.md). One honest builder has vouched at once for a twin's bundle, the twin's [allowance](allowances.md) is spent at the others, and the bundle stands in that builder's queue behind 400 hostile relays.
-We looked for one rule that would close every case: what a builder has vouched for has a bounded way into a block, whatever any allowance says. **There is none,** unless a relay that restarts in a halt gives up `replicated`. Two cases are closed by themselves, and one more was found.
+We looked for one rule that would close every case: what a builder has vouched for has a bounded way into a block, whatever any allowance says. **There is none,** unless a relay that restarts in a halt gives up `replicated`. Three cases are closed by themselves, and two more were found.
 
 ## Why there is none
 
@@ -59,6 +59,34 @@ Now the records of the log count as spent, until their former segment comes back
 - **Cost.** One more checkpoint at such a start. Items whose segment no peer had count twice, as those whose segment came back always did.
 - **Tests:** `TestARelayThatIsKilledAgainAndAgainClaimsNoMoreForItsLog`, `TestARelayThatIsKilledSoonAfterItsDiskWasDamagedHasOnlyAYoungClaim` and `TestARelayClaimsNothingUntilItsDiskHasWhatItsFormerLivesSpent` fail without it.
 
+## An advance for items that are in no log
+
+Items that were [spared the log](sparing-the-log.md), or salvaged from another segment, left no trace of their claim until a checkpoint had their segment. Two new tests showed that plain kills passed the claim of 371 KB:
+a relay that salvaged 300 items claimed 495 KB in four lives, and a busy one that was killed once claimed 383 KB.
+
+The missing invariant: **whenever a relay is killed, its disk counts all that it has claimed.** So a checkpoint's `Spent` now includes an advance, and what passes the advance is signed as excess (`outbox/advance.go`). No field is new, and an older release takes the advance for spent, as this one does.
+
+| option | verdict |
+| --- | --- |
+| A start with an open lease has only a young claim | Not built. Each further kill would forget another young claim, and salvaged items have no lease. |
+| Every segment with such items is excess | Not built. That is every segment of a gateway. Salvaged items would have only the common room, which widens [bug 118](bugs/bug-118-builders-that-decline.md). |
+| A relay stops sparing its log when the advance runs out | Not built. It would write 128 KB for each item just when its disk has stalled. |
+| **An advance of four of a busy relay's segments, and one for each salvage** | Kept. |
+
+- **Cost.** Salvaged items wait for a checkpoint, which is usually a tick and at most three. The copies with which a starting gateway declares its load are always excess. A busy relay that restarts has four ticks of its load less to claim for 430 s, and a relay that is not busy loses nothing.
+- **Tests:** `TestARelayThatIsKilledAsItSparesItsLogDoesNotClaimThatRoomAgain` and `TestARelayThatIsKilledAgainAndAgainClaimsNoMoreForWhatItSalvages` fail without it.
+
+Simulated, one run each: `gateway` for 100 s, with 2,000 items a second at one relay, 4 builders and blocks of 10 s.
+
+| the gateway restarts | `replicated` before: p50, p99 | now |
+| --- | --- | --- |
+| never (the scenario as it is) | 655, 964 ms | 655, 964 ms |
+| once | 653, 932 ms | 658, 993 ms |
+| once, with a builder down | 785, 1,368 ms | 820, 1,352 ms |
+| three times | 746, 1,069 ms | 759, 1,071 ms |
+| three times, with a builder down | 859, 1,318 ms | 868, 1,324 ms |
+| once, and later two builders are down for 10 s | 2.4% `unconfirmed` | **3.9%**: [bug 700](bugs/bug-700-a-busy-relay-needs-a-quorum.md) begins sooner |
+
 ## A case that needs no fault of a disk
 
 A relay has its claim back once a segment ends with a quorum's vouchers. But those may be 14 honest builders' and 13 hostile ones'. The other 13 honest builders may have had the twin's rival, and reserved room for the segment as an orphan.
@@ -78,16 +106,41 @@ Nobody can tell this from a harmless state. To the relay, 13 builders are down; 
 
 - To count a claim until *all* builders vouch would make most segments excess while one builder is down.
 - To forgive a debt when its segment is included would let hostile relays draw their allowances in every block.
-- Left to try: a builder counts its own live segment as drawn once it sees a rival. Hostile relays can hold up a rival that is excess, so proof of a rival would need a quicker way, such as the stubs in any bequest.
+- **A builder could count its own live segment as drawn once it sees a rival, but the attack needs no rival.** The 13 need only get the bundle from a hostile builder, and not from an honest one before its block. The relay begins to run twice afterwards.
+  With no rivals, and 3, 4, 5 or 8 bundles before, the twin's bundle waited for 2, 3, 4 and 4 blocks. So that rule was not built: it could pass the first test and cure nothing.
+- To forgive a debt as far as the origin's credit would have carried the segment is no better. The 13 have another view of that credit, and hostile relays can empty the store that pays for a backlog.
+
+## A busy relay's load fades under its claims
+
+A relay may claim a third of its load, and its items live for up to 120 s. But a builder's count of that load fades by a factor of e in 24 to 48 s.
+Hostile builders can keep the segments back for so long. In a test, a relay with 1,000 items a second claimed three bundles, and 100 s later the builder had room for two, its twin's included. No disk or restart plays a part.
+By arithmetic, with blocks of 1 s, a relay can so leave no room for its twin's bundle from about 50 items a second, and take the whole allowance from 180.
+
+| option | verdict |
+| --- | --- |
+| A builder keeps each origin's highest load for 120 s | Not built. Hostile relays could earn that in turns, and pass the 704 MiB that bounds all reserved orphans. A builder that missed the load has none to keep. |
+| A relay claims nothing for its load | Not built. Nearly every segment of a gateway would wait for a quorum. |
+
+## What would close them
+
+Both cases have one cause. **A relay takes its claim back, and earns its load, by a quorum's vouchers, which it can show to no other builder,** since a voucher is a MAC.
+
+| case | the change to the protocol |
+| --- | --- |
+| A bare quorum's vouchers | Vouchers are signed. A segment's title names the earlier segments whose claims it uses again, and a bequest carries a quorum's vouchers for those. An heir then forgives their debts before it looks for room. A quorum vouches for one version of a name, which has had its credit, so liars gain nothing. |
+| A load that fades | The same vouchers, for the segments whose load a claim rests on. An heir gives room for a third of those to each of two processes, once, whenever it is drawn. That needs a larger bound on reserved orphans. |
+| Old and lost disks | A message in which builders count a seat's lives, as in the table of options, and the life's number in the title. By the argument at the top, a life must then wait for a quorum before it claims, so a relay that restarts in a halt has no `replicated`. |
+
+None of these was built, so each is only an argument.
 
 ## Still a loss
 
 | case | test, expected to fail |
 | --- | --- |
-| Claims that a bare quorum vouched for, as above | `TestNoBundlesThatAQuorumVouchedForLeaveATwinsNextInThatQueue` |
+| Claims that a bare quorum vouched for, as above | `TestNoBundlesThatAQuorumVouchedForLeaveATwinsNextInThatQueue`, and with no rivals `TestNoBundlesThatWereSlowToReachABuilderLeaveATwinsNextInThatQueue` |
 | An empty disk, if the relay hears of under 120 s of blocks. Hostile peers can hide the rest. | `TestInANewNetworkNoLivesOfATwinLeaveItsBundleInThatQueue` |
 | An old disk that doesn't show | `TestARelayOnAnOldDiskThatDoesNotShowClaimsItsAllowanceOnlyOnce` |
 | Three or more lost disks in 430 s | `TestARelayThatLosesItsDiskOftenClaimsNoMoreThanItsAllowance` |
-| A kill before a checkpoint has a segment whose items are in no log, since they were spared or salvaged | none: by reading |
+| A busy relay's load fades under its claims | `TestWhatABusyRelayClaimsLeavesRoomForItsTwinsBundle` |
 
-The third and fourth tests show only that the allowance is passed. `queue` shows what follows.
+The last three tests show only that the allowance is passed. `queue` shows what follows.

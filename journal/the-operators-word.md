@@ -27,7 +27,8 @@ The folder's format is unchanged: an older release reads the lives in `chain/ori
 Genesis stands for its operators' word during its first hour. A builder compares that with its start as a quorum dates it, and waits until a quorum has.
 Its own clock is not enough: machines that boot in the past would end their surveys as at a launch, and vote once their clocks were set.
 
-A genesis with no `time_ms` has no age, and launches as before. Asking for a word there would stop every program that makes its own genesis. `tidewater genesis` used to leave the date out for another engine, and no longer does.
+A genesis with no `time_ms` counts as old. `tidewater genesis` used to leave the date out for another engine, and no longer does.
+At first such a genesis launched with no word, for the sake of programs that make their own. But that left every older network with its own engine at risk for good. Such a program now sets `TimeMs`, and one that calls `tidewater genesis`, as the guides always did, changes nothing.
 
 ## Why the first hour stays
 
@@ -56,3 +57,5 @@ Real processes, 4 relays and 4 builders, one run each. After a final item every 
 | two hours old | deleted | the item becomes `never` | the builders wait |
 | two hours old | kept | the builders wait | the builders wait |
 | new | deleted | the item becomes `never` | the item becomes `never` |
+
+The example rollup, with 3 relays, a sequencer and no `time_ms`, one run each. With every folder and mark deleted, it used to begin a second chain. It now waits, even with the word of its launch still in its settings.

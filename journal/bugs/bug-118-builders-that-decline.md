@@ -79,3 +79,30 @@ An appeal for excess alone doesn't count while a builder serves the relay: that 
 - While hostile relays share the repayments, an allowance gets back about 1,070 items in seven minutes at the rated size, which is a little less than a claim, and nothing in an overload. So a relay that appeals at its limit can spend its allowance in a long attack.
 
 The second case is since closed: [debts lapse](../spent-allowances.md#debts-lapse) before a relay has its claim back.
+
+## An appeal that fits its share
+
+**A usual relay could lose items that were well within its claim.** At full size, 400 liars can end any appeal of over 328 KiB, and an appeal has the stubs of all 250 relays for each of its rows.
+So 20 s of a backlog made 547 KB, however few its items. It takes only a few hostile builders in a row to make such a backlog, and no later appeal is smaller.
+
+**Fix.** After an appeal has failed, the next is cut to the relay's share. It goes under the proof of the relay's checkpoint, which has no other relay's stubs (`Offer.WithinShare`).
+Only one that follows a failure is cut, since a large appeal clears a gateway's backlog sooner. With under about 1,000 relays a share has room for any usual appeal, and nothing changes.
+
+**Tests,** in virtual time. `TestLiarsEndNoAppealsOfAUsualRelaysBacklog`, in the long tier, runs one shard of 4,000 relays and plays the liars by the size of each call. A builder lacked 40 items of 40 before, and lacks none now.
+`TestAnAppealIsWithinItsShareOfABuildersRoom` has the sizes alone. Neither has real calls.
+
+## What is left, and what would close it
+
+- Items that passed the claim before the first appeal, as above.
+- A segment of over about 500 usual items, such as a full bundle, which fits no share with its proof. The last step of the second test is expected to fail. With proofs of over 264 KiB no appeal fits.
+
+| option | verdict |
+| --- | --- |
+| A relay accepts no more than its claim until it has vouchers | Not built. A relay that is cut off owes `logged` to 90% of the rating, and a gateway passes its claim within one round trip. |
+| The builder takes an appeal's excess as live segments, on the origin's credit | Not built. Those segments are the large ones, which liars end. Liars can also empty the store that pays for a backlog, and a turn for a deferred segment lasts six ticks, while a relay is heard once in 160. |
+| Shares that hold a whole claim | Not built. It would close the second case at the usual size of a proof. Liars could then have a builder hold about 90 MB more as calls, and as much again as orphans. |
+| Guests wait in a line for a place | Not built. It would pass `TestLiarsCannotKeepASparePlaceFromARelayInNeed`, whose liars come one at a time. Liars that all come at once keep the relay out for the same 50 s. |
+| A public rota: in each four ticks a hash gives each relay first call on one builder's spare place | Not built, and the best that is left. By arithmetic half of a relay's dials would then get a place at an honest builder, whatever liars do. It needs no new message, but replaces the secret order of tries, which every late relay uses. The lab has no liars to test it with. |
+
+Without a place it takes a change to the protocol: **a bequest that may have part of a segment,** as an excerpt under the segment's digest, so that any appeal fits a share;
+and **a field in the heir's answer that grants a weight on the origin's credit,** which the relay may then send in several calls. The items would then be as late as [any backlog](bug-15-a-backlog-is-no-flood.md).

@@ -138,4 +138,4 @@ The tests are `TestARestartDoesNotGiveBackTheClaimThatWasLostWithADisk` and `Tes
 
 ## Since then
 
-[Debts lapse, and a relay's log counts as claimed](../spent-allowances.md). That closes the restarted voucher, and the restart before a checkpoint. That page also has a further case that needs no fault of a disk, the list of what is still a loss, and why no rule closes all of it.
+[Debts lapse, and a relay's log counts as claimed](../spent-allowances.md). That closes the restarted voucher, and the restart before a checkpoint, also for items that are in no log. That page also has two further cases that need no fault of a disk, the list of what is still a loss, why no rule closes all of it, and [the messages that would](../spent-allowances.md#what-would-close-them).

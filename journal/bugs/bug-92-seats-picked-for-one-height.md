@@ -58,3 +58,13 @@ They can't so measure a proposer that is short of cores.
 
 Hostile builders withhold their votes, so the slowest honest builder sets the measure. And k turns still cost k first timeouts. So it would narrow the bug, and not end it.
 It is not built in the real engine, where its cost to proposers that are short of cores has yet to be measured.
+
+## What would close it in an older network
+
+No timeouts can. With 100 builders and blocks of 10 s, 33 turns have about 93 s, or 2.8 s each with their votes, and an honest proposer needs a first timeout of 3 s before any vote. Shorter rounds would fail honest proposers too.
+It takes one of two changes to the protocol:
+
+- **A proposal that carries a secret lot,** so that several builders propose in one round and voters take the best that arrives. A silent builder then costs nothing. CometBFT can't do that.
+- **An amendment that shortens `block_interval_ms`,** which is now fixed in genesis. That saves only networks with [as many builders as a short interval allows](../../docs/guarantees.md#the-longest-halt).
+
+An operator needs neither. The budget goes by the builders that vote at a height, so a network is safe once it has removed those that are too many.

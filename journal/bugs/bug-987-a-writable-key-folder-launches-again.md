@@ -12,7 +12,10 @@
 
 **Fixed for a genesis that is over an hour old,** which now launches only on [the operator's word](../the-operators-word.md).
 
-**What is left.** Within genesis's first hour, or with a genesis that has no date, every input is as it was at the launch. [No design can tell the two apart](../the-operators-word.md#why-the-first-hour-stays) while a launch needs no word.
+**Fixed for a genesis with no date,** which counts as old. Those are the networks with their own engine that 5d0383a8 made, and they were at risk for as long as they ran.
 
-**Tests.** `TestAKeysFolderThatBecomesWritableIsNoOperatorsWord`, `TestAnOldGenesisLaunchesOnlyOnAWordForThoseStarts` and `TestSlowClocksMakeNoOldGenesisNew`.
-The last steps of the first, whose genesis has no date, and of `TestANewGenesisLaunchesWithNoWord` are expected to fail.
+**What is left.** Within genesis's first hour, every input is as it was at the launch. [No design can tell the two apart](../the-operators-word.md#why-the-first-hour-stays) while a launch needs no word.
+So no message or field closes it, only a rule: every launch needs the word, or no batch is final in that hour. An operator can have the first rule today, by launching over an hour after genesis was made.
+
+**Tests.** `TestAKeysFolderThatBecomesWritableIsNoOperatorsWord`, `TestAGenesisWithNoDateLaunchesOnlyOnAWord`, `TestAnOldGenesisLaunchesOnlyOnAWordForThoseStarts` and `TestSlowClocksMakeNoOldGenesisNew`.
+The last step of `TestANewGenesisLaunchesWithNoWord` is expected to fail.
