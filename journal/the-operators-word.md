@@ -59,3 +59,4 @@ Real processes, 4 relays and 4 builders, one run each. After a final item every 
 | new | deleted | the item becomes `never` | the item becomes `never` |
 
 The example rollup, with 3 relays, a sequencer and no `time_ms`, one run each. With every folder and mark deleted, it used to begin a second chain. It now waits, even with the word of its launch still in its settings.
+`tidewater devnet` and `tidewater forks` made their own genesis with no date, and now date it. A devnet that stopped before its first block, and resumes over an hour later, waits for a word like any network.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -112,6 +113,9 @@ func (d *devnet) found() error {
 	rand.Read(secret[:])
 	described := scenario.Scenario{Name: networkName, Seed: 1, Network: d.Network}
 	g, keys, err := described.Genesis(secret, func(n genesis.Node) string { return d.address(2*n + 1) })
+	if err == nil && g.BlockInterval() > 0 { // or its builders would wait for an operator
+		g.TimeMs = time.Now().UnixMilli()
+	}
 	if err == nil {
 		err = os.MkdirAll(d.Dir, 0o755)
 	}

@@ -71,6 +71,7 @@ func newNetwork(program, dir string, c cast, port int) (*network, error) {
 	if err != nil {
 		return nil, err
 	}
+	g.TimeMs = time.Now().UnixMilli() // or its builders would wait for an operator
 	c.feedTwins(g)
 	// A process is a node, on one side. Only twins can't reach the other.
 	process := func(id genesis.Node, side int, suffix string) *node {
@@ -85,6 +86,7 @@ func newNetwork(program, dir string, c cast, port int) (*network, error) {
 			}
 			return address(n, 1)
 		})
+		view.TimeMs = g.TimeMs
 		err = errors.Join(err, viewErr, view.Save(own+".json"), keys[id].Save(own+".key"))
 		n := &node{name: g.Describe(id) + suffix, dir: own, hostile: c.twinned(id), api: client.NewNode(api, nil), command: []string{
 			program, role, "--genesis", own + ".json", "--key", own + ".key", "--dir", own, "--api", api, "--cores", "1",
