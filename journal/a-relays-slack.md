@@ -32,6 +32,8 @@ The mesh is a little slower until then:
 
 Before [the budget for bytes](a-budget-for-bytes.md), the first row's p99 was 3.12, and the last three had 3.12, 3.06 and 3.00. Their late pairs were 0 and 60, none, and 33 and 0. So the two changes together cost such heats 0.03 to 0.11 tick. We did not trace seed 4's late pairs.
 
+On real processes, 24 relays and 2 builders shared five cores, once without this page's two changes and the budget, and once with them. Both runs passed with a p99 of 1.23, and the mean relay's prover took 0.086 and 0.078 core.
+
 ## One late beat: not kept
 
 In the real run, 0.2% of all pairs were slow because a relay withheld a proof from its builder. One beat that waits 150 ms has all of a builder's feeds [pause](full-lines.md), and a stall of its loop looks just like that.
