@@ -62,7 +62,7 @@ func (p *process) bequeath(offer bequest.Offer) {
 	p.countOut(heir, listed)
 	p.network.start(p.charge(cost.Handshake, handshakes), nothing)
 	answer := func(to *process) {
-		reply, ok := to.builder.Answer(key, offer.Listed())
+		reply, ok := to.answerList(key, offer.Listed())
 		b, outcome := offer.Draw(reply)
 		if offer.Appeal > 0 && outcome.Bytes > 0 {
 			to.post(giver.actor, trip/2, func() {
@@ -112,6 +112,17 @@ func (p *process) bequeath(offer bequest.Offer) {
 			to.network.start(heir.charge(cost.Handshake, handshakes), func() { to.do(func() { answer(to) }) })
 		}
 	})
+}
+
+// answerList is for an heir. With a stopwatch, its next step pays for that.
+func (p *process) answerList(from bequest.Giver, list []bequest.Listed) (reply bequest.Answer, ok bool) {
+	read := func() { reply, ok = p.builder.Answer(from, list) }
+	if p.watch == nil {
+		read()
+	} else {
+		p.watch.stepped += p.watch.time("step", "call", read)
+	}
+	return reply, ok
 }
 
 // prove sends a call's proof in the next turn that the proofs to a node have, as package p2p does.
