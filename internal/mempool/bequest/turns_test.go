@@ -57,7 +57,7 @@ func TestEndlessRivalsCostAnHeirTwoExportsInABlock(t *testing.T) {
 }
 
 func TestALargeBacklogWaitsForNoTurn(t *testing.T) {
-	for heir, ticks := range endlessRivals(10*time.Second, 200, 1000) {
+	for heir, ticks := range endlessRivals(10*time.Second, 300, 1000) {
 		if last := len(ticks) - 1; ticks[last]-ticks[last-1] > 2 {
 			t.Fatalf("heir %d has bequests in ticks %v", heir, ticks)
 		}
