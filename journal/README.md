@@ -88,7 +88,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [fees](fees.md) | How does paying more get an item in? |
 | [allowances](allowances.md) | What keeps hostile rivals from crowding those items out? |
 | [spent allowances](spent-allowances.md) | Can a vouched item get by with no allowance? |
-| [proofs in calls](proofs-in-calls.md) | How do bequests and exports share one proof a tick? |
+| [proofs in calls](proofs-in-calls.md), [bequests in turns](bequests-in-turns.md) | How do bequests and exports share one proof a tick? |
 | [heirs](heirs.md) | Can other relays do that? *Superseded by [orphans](orphans.md).* |
 | [repair](repair.md) | How does the overlay stay short while peers die? |
 | [repair-budget](repair-budget.md), [slow-disks](slow-disks.md), [full-lines](full-lines.md) | How is lateness kept from making work? |

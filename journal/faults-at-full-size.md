@@ -39,6 +39,6 @@ Before them, 8a60a6c had 742, 327 and 5,385 judged late pairs, in [faults](resul
 
 ## Not traced
 
-- The late pairs among hostile nodes in set G.
+- The late pairs among hostile builders in set G. Those among hostile relays [came from bequests](bequests-in-turns.md).
 - The 23 relays that took in up to 1.98 MB/s in its healthy run.
 - [The large load at 50,000 a second](../docs/results/large-50k-3.json), on set G, had no late pair. Answers of over 2 s were heard on four machines, some of them by clients of the busiest relays.

@@ -41,3 +41,5 @@ A backlog that the heirs have room for can still take every turn, within the all
 
 **Tests.** `TestAskingAgainSendsNoBequestBeforeItsTurn` and `TestABequestTakesTheTurnOfOneExportWhichComesWithTheNext` have those two rules. `regressions/bequests-beside-exports` fails the audit if calls are counted and not spaced. `TestCallsAndTheLinkShareOneProofATick` has real sockets, and `TestNoStallOfALinkOrACallPutsTooManyProofsInAWindow` any order of stalls.
 The outside check still counts only the proofs on links. An heir still takes two lists of a giver in a tick, and hangs up on nobody for that.
+
+At full size that backlog cost 40% of the exports: see [bequests in turns](bequests-in-turns.md).
