@@ -38,8 +38,9 @@ A twin's segment that builders have vouched for must reach a proposer before its
 | --- | --- | --- | --- | --- |
 | a bundle amid bundles | 2 | 3 | | 2 |
 | a gateway amid bundles | 2 | 3 | over 5 | 2 |
-| a bundle amid endless crumbs | 1 | 1 | **over 2, which fails** | |
-| a usual relay amid bundles; 400 usual relays; a gateway with no hostile relay | 1 | 1 | | |
+| a bundle amid endless crumbs | 1 | 1 | **over 2, which fails** | 1 |
+| a usual relay amid bundles; 400 usual relays; a gateway with no hostile relay | 1 | 1 | | 1 |
+| a bundle amid what no block takes; a gateway that goes on; a busy relay that goes on | not played | | | 1; 3; 5, and the tests allow 5; 7; 9 |
 
 The six cases with 25 hostile relays took as many blocks with either turn as before. Within a block a twin's segment can still be up to half a block later than it was, so an item with a short life has less margin under attack.
 Once an heir waits for turns, a twin's withheld vouchers wait for them too.
