@@ -75,7 +75,7 @@ func newNetwork(t *testing.T) *network {
 	if out, err := exec.Command("go", "build", "-o", filepath.Join(n.dir, "rollup"), ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	n.genesis = &genesis.Genesis{Name: "rollup", Prover: "rated", RatedItemsPerS: 400, BlockIntervalMs: 1000, Engine: "rollup", ProofSystem: proofSystem}
+	n.genesis = &genesis.Genesis{Name: "rollup", Prover: "rated", RatedItemsPerS: 400, BlockIntervalMs: 1000, Engine: "rollup", ProofSystem: proofSystem, TimeMs: time.Now().UnixMilli()}
 	for addresses := range slices.Chunk(freeAddresses(3*len(n.running)), 3) {
 		var key genesis.Key
 		rand.Read(key[:])
