@@ -25,7 +25,7 @@ func TestTurnsAreSpreadOverTheTimeThatAReturnCanSpare(t *testing.T) {
 		return turns
 	}
 	for _, tick := range []time.Duration{genesis.ShortestTick, 500 * time.Millisecond} {
-		if turns := draw(tick, 1); slices.Min(turns) > 500*time.Millisecond || slices.Max(turns) < 1500*time.Millisecond || slices.Max(turns) > 1750*time.Millisecond {
+		if turns := draw(tick, 1); slices.Min(turns) > 250*time.Millisecond || slices.Max(turns) < 1500*time.Millisecond || slices.Max(turns) > 1750*time.Millisecond {
 			t.Errorf("with a tick of %v, the turns are from %v to %v", tick, slices.Min(turns), slices.Max(turns))
 		}
 	}
