@@ -53,6 +53,8 @@ The pending ways stop for seconds. Items would expire in a stop that outlasts th
 | 5d0383a8's tests of its recipes, through its nginx and HAProxy files, on the new binary | 41 passed, and one failed as it is marked to. |
 | 5d0383a8's `./test`, with its example page in a browser, on the new binary | 5 of 56 failed. Two run `verify --checkpoint` on a file with no attestation, two send SIGUSR1 with no `HAND-ON`, and one plays a peer in protocol 8. The changelog names each. |
 | What 5d0383a8 had and this release lacks, among flags, public Go and Python names, and the OpenAPI document | No flag or endpoint is gone. `item.Signed.Key`, the default lifetime and Python's default nonce differ, as the changelog says. |
+| A network of each release with no chain, killed while its builders were paused and 9 items pending | Each builder has sealed each of the 18 items once. |
+| A builder's join that is in the exit queue of 5d0383a8 at the stop | The seat keeps its place, but nothing happens until the request is submitted again, as the guide says of any restart of all builders. The builder then voted within 6 s. The changelog now says to let `roster submit` finish. |
 | A planted loss: every relay's folder is deleted at the stop | The script fails, at the 404 for a pending item. It asks for the newest items first. Oldest first, it had not come to that item after 8 minutes, probably since a wiped relay asks the builders for each story. |
 
 ## Format 8
@@ -62,8 +64,9 @@ An order's record came later. It is a payment's record of format 1, under a name
 
 ## Not played
 
-A network with no chain, an engine of one's own across the upgrade, a change of builders that is in the exit queue at the stop, and any load near the rating.
+An engine of one's own across the upgrade, and any load near the rating.
 
-## A wrong guess
+## Wrong guesses
 
 The script first checked dc2b026's verifier after order had been turned on. That verifier refuses such a genesis file, as the changelog says, so it now runs before.
+The first trial with no chain took the owner's batch for batch 1, though such builders also seal by themselves.

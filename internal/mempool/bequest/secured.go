@@ -21,7 +21,7 @@ func (w *Will) secured(e *entry) bool {
 	return e.secured || keepers >= w.quorum || e.sure.Len() > w.builders-w.quorum
 }
 
-// widelyKnown also counts the keepers that have asked nobody, since they have vouched at once or are of an older release.
+// widelyKnown also counts the keepers that have asked nobody, since they have vouched at once.
 func (w *Will) widelyKnown(e *entry) bool {
 	return 1+e.keepers.Len()-e.asking.Len() >= w.quorum || 1+e.keepers.Len() >= w.builders
 }
