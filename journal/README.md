@@ -150,6 +150,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [third-search](third-search.md) | What did random scenarios find after the builder's redesign? |
 | [fourth-search](fourth-search.md) | Why did the last random scenarios fail, and which still do? |
 | [fifth-search](fifth-search.md) | Why did 30 of 10,000 new seeds fail? |
+| [sixth-search](sixth-search.md) | Why did 13 of 5,436 new seeds fail? |
 | [attacks](attacks.md) | What would a clever tenth of the relays do, and which scenarios show it? |
 | [hostile-builders](hostile-builders.md) | What would a third of the builders do, and what is the dearest thing that a relay may legally send? |
 | [siege](siege.md) | Can anybody fill a builder's loop or memory, keep it waiting, or halt the chain with honest blocks? |
