@@ -18,8 +18,16 @@ The tier had not run since 2a9c06a. Its steps that the gate lacks were played ap
 | `conformance --marked` | In `shortest-lives-8s`, no item was rejected. | [Those rejections were deleted.](bugs/bug-41-items-that-no-block-can-include.md) | That part of the mark is gone. |
 | | In `most-builders-forget-a-decision`, the chain stood for 32.5 s. | [Bug 55](bugs/bug-55-a-builder-in-doubt-waits.md), since copies are in doubt. | It is marked. |
 | | `bundles-over-the-rating` accepted 89% in one window. | [Bug 360](bugs/bug-360-an-overload-of-bundles.md). | Nothing. It can fail again. |
+| `conformance` | In `shards`, one final fate of 99,408 broke row 65. | A builder was still fetching batch 18 after a pause. It was asked for an item of that batch with a wrong expiry, long past, and said `never`. That is true of the stated expiry, and [the guarantee](../docs/guarantees.md#fates) allows it. The check wants every batch searched that any builder has listed. | Nothing. It can fail again. |
 
 The detector found no data race.
+
+## What passed
+
+These passed: `searches`, `orders`, `release`, `manifests`, `forks`, `restored`, `rollup`, `ordering`, `browser`, `examples/run`, and the scenarios `smoke`, `slow-disk`, `1-rival-stubs`, `membership` and `raise`.
+So did the packages of `unit_realtime` that differ in real time, the part of `race_virtual` that the gate lacks, all of `sequels`, and ten of the twelve networks of the outside check. Six of the marked scripts had no verdict, since the cores were busy.
+
+These were not played: `chain`, `builders-disks`, `stale-relay-first`, `bench`, `smoke-provers`, `restart-in-flood`, and the eight scenarios that need more than nine cores.
 
 ## A builder that seemed to lose its round
 
@@ -31,4 +39,4 @@ Neither form of the test notices if the leap is left out of the log, since the l
 
 ## Time
 
-Two tests of `comet` go through 24 failed rounds, and take 420 and 510 s in real time. With the rest of that package they need more than Go's default of 10 minutes. `drawn-unequal-keeping` lasts 934 s, on under one core.
+Two tests of `comet` go through 24 failed rounds, and take 420 and 510 s in real time. With the rest of that package they need more than Go's default of 10 minutes. Under the detector, `machine/relay` takes 1,000 s. `drawn-unequal-keeping` lasts 934 s, on under one core.
