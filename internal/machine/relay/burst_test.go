@@ -35,7 +35,8 @@ type burst struct {
 	sharers            int  // further honest builders that have the twins' segments. They propose last.
 	deceived           int  // see burstStage
 
-	life time.Duration // of the twins' items, if not burstLife
+	life       time.Duration // of the twins' items, if not burstLife
+	blockTicks int           // between blocks, if not burstBlockTicks
 }
 
 const burstBuilders, burstHonest, burstBlockTicks = 40, 27, 8
@@ -174,15 +175,16 @@ func asExcess(s *set.Segment) *set.Segment {
 
 // play fails the test unless the twins' items are in so many blocks, after the one that shows the twins up.
 func (b burst) play(t *testing.T, blocks int) {
-	if owed, _ := b.leaves(t, blocks); len(owed) > 0 || blocks*burstBlockTicks < b.after {
+	if owed, _ := b.leaves(t, blocks); len(owed) > 0 || blocks*cmp.Or(b.blockTicks, burstBlockTicks) < b.after {
 		t.Errorf("%d of the twins' segments are in none of %d blocks", len(owed), blocks)
 	}
 }
 
 // leaves returns the twins' segments that were vouched for and are in none of so many blocks, and the time of the last.
 func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
+	interval := cmp.Or(b.blockTicks, burstBlockTicks)
 	running := 2 * burstBuilders * min(b.shards, 2) // relays, which confirm the builders' clocks
-	network := fixture.NewChain(250*b.shards, burstBuilders, burstBlockTicks*set.DefaultTick)
+	network := fixture.NewChain(250*b.shards, burstBuilders, time.Duration(interval)*set.DefaultTick)
 	network.Genesis.Shards, network.Genesis.SegmentItems = b.shards, 2500
 	s := &burstStage{first: len(network.Genesis.Relays), sent: map[int]int{}, deceived: b.deceived}
 	s.Stage = stage.NewWith(network, func(n int) bool { return n < running || s.first <= n && n < s.first+burstHonest })
@@ -212,7 +214,7 @@ func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 	var ledger chain.Ledger
 	var owed, later []*set.Segment
 	most, shown := 0, b.rows+3 // by then the last row is ripe
-	for tick := -b.before; tick <= shown+blocks*burstBlockTicks; tick++ {
+	for tick := -b.before; tick <= shown+blocks*interval; tick++ {
 		row := s.Genesis.Tick().At(s.Time())
 		if b.cut && tick == shown {
 			s.setCut(false)
@@ -264,7 +266,7 @@ func (b burst) leaves(t *testing.T, blocks int) ([]*set.Segment, item.Time) {
 		if b.hostile > 0 && tick >= 0 {
 			s.bequeath(tick, rivals(row, b.rivals, tick%b.hostile, max(1, b.hostile/4)))
 		}
-		proposer, proposes := s.first+1+tick/burstBlockTicks%(burstHonest-1), tick >= shown && (tick-shown)%burstBlockTicks == 0
+		proposer, proposes := s.first+1+tick/interval%(burstHonest-1), tick >= shown && (tick-shown)%interval == 0
 		if proposes {
 			s.Post(proposer, core.Propose{Request: 1, Had: func(name set.Name, least set.Term) bool { return ledger.Had(name, least, s.Genesis.Tick()) }})
 		}
