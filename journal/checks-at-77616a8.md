@@ -43,7 +43,7 @@ Other work shared the cores, so deadlines were tried harder than they are promis
 | gateway | it is killed alone, behind a cut, with the builders and in a halt, and wiped | 23,027 | nothing |
 | stripes | 7 builders at 3,500 large items a second; two die, one is wiped, links are cut | 230,322 | nothing |
 | backlog | a gateway is cut off with one builder, and dies as the cut heals | 245,949 | nothing |
-| crowd | a sixth of the relays stutter; then half and all restart at once | 8,310 | nothing. All were ready in 3.4 s. The most into a relay was 85 proofs in 10 s, and 1.17 MB/s |
+| crowd | a sixth of the relays stutter; then half and all restart at once | 8,310 | nothing. Sixty starts waited for their turn, and all were ready in 3.4 s. The most into a relay was 85 proofs in 10 s, and 1.17 MB/s |
 | outages | every node stops, and every clock steps ahead, twice | 33,809 | nothing, in 163 payments and 135 answers of `missed` |
 
 The readers and the outages ran on builds of the next few commits.
@@ -52,6 +52,12 @@ The readers and the outages ran on builds of the next few commits.
 And as it turned ready after a cut, it gave lists that lacked a batch 5.3 s after that was final, where the judge allows 5 s. Their `searched` ended below that batch, so they were true.
 
 [Bug 2010](bugs/bug-2010-a-backdated-block-includes-a-missed-item.md) takes a hostile proposer, which was not played. Only its fix's rule was checked.
+
+### Again at c1e4142
+
+All those plays but the readers ran once more, as did `exports-in-stripes` (42 proofs) and `stale-relay-first`. Nothing was lost or wrong, and one failed.
+**In the outages, 6 of 4,908 stories were still `undecided`** when asked, 103 to 128 s after the second outage. That fits [bug 13](bugs/bug-13-all-clocks-ahead.md), by which `expired` then comes two minutes late.
+But the rig had not printed those items' expiries, so it is not traced. One more run, which would have printed them, had no such story.
 
 ## Power cuts and wrong clocks
 
@@ -64,7 +70,7 @@ Two networks shared the machines, one mesh and one of two quiet shards, each at 
 - 12 power cuts: at the gateway, a builder, all relays, all builders, the followers, and five times at every node. Two fell within partitions, and two were 7 s apart.
 - two minutes of wrong clocks, by 1 s to a day either way, at four relays, one builder and both followers. Four of the power cuts fell in that time.
 - an empty disk, and later an old one, at a relay, a builder and a follower together.
-- a last power cut, in which every clock stepped 200 s ahead.
+- the last of those power cuts, in which every clock stepped 200 s ahead.
 
 | run | network | items acknowledged | answers | payments | lost or wrong | late |
 | --- | --- | --- | --- | --- | --- | --- |
