@@ -40,3 +40,9 @@ Neither form of the test notices if the leap is left out of the log, since the l
 ## Time
 
 Two tests of `comet` go through 24 failed rounds, and take 420 and 510 s in real time. With the rest of that package they need more than Go's default of 10 minutes. Under the detector, `machine/relay` takes 1,000 s. `drawn-unequal-keeping` lasts 934 s, on under one core.
+
+## A gate that failed by chance
+
+At 8bbc3ab4 the outside check's `chain` once saw "a message of no known kind" from a builder to a relay. Its decoder did not know the filler, kind 254, which the protocol's page has a receiver skip.
+A link sends fillers only if the kernel measures a round trip of 5 ms, which on loopback takes a starved machine. The message was not recorded, so this is by reading: a node sends no other kind that the decoder lacks.
+The decoder now skips exactly that one byte, and shows the start of any other such message.

@@ -7,6 +7,7 @@ from .stripes import Striped
 
 BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN, VOUCHERS, SECRET_PULL, SECRET, NEWS = range(1, 21)
 STRIPED, STRIPE, STRIPE_PULL = range(21, 24)
+FILLER = bytes([254])
 REMOVED, ALL_PRINTED, SOME_PRINTED = range(3)
 MAX_ROWS, DIGEST_BYTES, PRINT_BYTES, TAG_BYTES = 256, 32, 4, 16
 MEMBER_KEY_BYTES, SIGNATURE_BYTES, KEM_KEY_BYTES, CIPHERTEXT_BYTES = 1312, 2420, 1216, 1120
@@ -53,7 +54,9 @@ class Speaker:
 
     def says(self, message):
         """Takes a message, or raises Invalid. Returns how many of its bytes are set encoding, and the cells that it adds."""
-        require(message and BEAT <= message[0] <= STRIPE_PULL, "a message of no known kind")
+        if message == FILLER:
+            return 0, 0
+        require(message and BEAT <= message[0] <= STRIPE_PULL, f"a message of no known kind, which begins {message[:8].hex()}")
         reader = Reader(message)
         kind = reader.raw(1)[0]
         read = {BEAT: self._beat, OFFER: self._offer, PROOF: self._proof, PULL: self._pull, SEGMENTS: self._segments,
