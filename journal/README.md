@@ -179,6 +179,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [a-relays-machine](a-relays-machine.md) | What takes the time of a rented machine with 33 relays, and why do threads wait beside idle cores? |
 | [full-size-passes](full-size-passes.md) | What do the cures of the two tails give at full size on real machines? |
 | [faults-at-full-size](faults-at-full-size.md) | Do faults and hostile nodes cost a promise at full size on real machines? |
+| [a halt among hostile builders](a-halt-among-hostile-builders.md) | Why did the chain stand for 52 s at full size? |
 | [closed-ports](closed-ports.md) | How does a relay behind NAT keep pieces, and how are dead connections found? |
 | [spare-seats](spare-seats.md) | What do vacant seats cost? |
 | [what-bounds-a-followers-reads](what-bounds-a-followers-reads.md) | Why did a follower fall behind its readers with cores to spare? |
