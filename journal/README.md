@@ -186,6 +186,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [long-runs-on-quiet-machines](long-runs-on-quiet-machines.md) | Do a gateway and a follower keep their bounds on machines of their own, and through real power cuts? |
 | [what-a-wake-costs](what-a-wake-costs.md) | Why did a relay sleep 435 times a second, and can a fold give way without holding up its process? |
 | [runs-to-dc2b026](runs-to-dc2b026.md), [past-runs](past-runs.md), [known-issues-at-dc2b026](known-issues-at-dc2b026.md), [changes-to-dc2b026](changes-to-dc2b026.md) | What did the documents once list? |
+| [checks-at-8bbc3ab](checks-at-8bbc3ab.md) | Do the checks from outside still hold after the last fix? |
 | [checks-at-77616a8](checks-at-77616a8.md) | Do the new parts keep their promises when seen from outside, also under real power cuts and wrong clocks? |
 | [checks-at-1ab9455](checks-at-1ab9455.md) | What did the last independent tests find, and why did the gate fail by chance? |
 | [checks-at-d87160f](checks-at-d87160f.md) | What did three more independent tests find, and what did the fixes from 910 up cost? |

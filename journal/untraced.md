@@ -4,7 +4,7 @@ Every failure that has been traced is among [the known issues](../docs/known-iss
 
 [The outside check](reviews/review-from-outside-of-order.md#what-was-played-before-the-last-change), [the soak](checks-at-8a60a6c.md#the-soak) and [some](checks-at-37165cf.md#seen-and-not-traced) [other](checks-at-2a9c06a.md#seen-and-not-traced) [runs](checks-at-d87160f.md#seen-and-not-traced) also have failures that nobody has traced to a bug. So do [some scripts](checks-at-4ff7dae.md), [some independent tests](checks-at-1ab9455.md#seen-and-not-traced), and [later checks](checks-at-3ba6743.md#not-traced).
 
-[The check with power cuts](checks-at-77616a8.md) has six late answers at a gateway, and six stories that were open long after an outage.
+[The check with power cuts](checks-at-77616a8.md) has six late answers at a gateway, and six stories that were open long after an outage. [Its repeat](checks-at-8bbc3ab.md) has twelve more such answers, and a forgery that its judge missed twice.
 
 ## Random scenarios and the soak
 

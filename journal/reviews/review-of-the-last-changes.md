@@ -55,3 +55,23 @@ A bequest has one proof, and small rivals keep choosing it. So a twin's segments
 | 80037258: a proposal takes more inputs for owed rows | It is bounded, at half as many again, and adds only segments. |
 
 **Not done.** No case here ran on real processes, but for `examples/run` and the rollup's test. Bug 520's own tests with 400 hostile relays were not played again.
+
+## A second reader, for the changes to tests that followed
+
+This reader wrote none of them either.
+
+| change | verdict |
+| --- | --- |
+| 13f2b7a4: the decoder skips a filler | Right, and as strict as the node, which skips only the one byte 254. A link writes in two places: messages, whose kinds are just the decoder's 1 to 23, and fillers. So no other kind was lacking. That the failed gate saw a filler is still an inference. |
+| f8d5202d: stripes at the tap | It only adds checks, but **can fail by chance, and checks less than it says.** See below. |
+| 31c96a4c: the rollup's genesis | Right. No demand changed. |
+| df5b4457: the earliest turn | Stricter. The least of 1,000 draws passes the bound by chance less than once in 10^60. |
+| 58370877: calls that left the page on the API | Right: they are the seven that left. The stream's call can't fail, as it could not on the page. |
+| 046cda0d: a twin gateway with blocks of 10 s | It only adds a case; the others keep their interval. It passes with a block to spare, and fails with the turns put back. We ran both. |
+| 77548579, f55b90bb, 5e26feee, 13f2b7a4: `.ci/run` | No step is dropped, each that was judged still is, and `marks` has a further test. Three of Go's limits on a whole package rose: two from 10 minutes to 30, and one from 30 to 45. No test's own deadline changed. `sequels` and `unit_realtime` now share the cores, and `release` and `manifests` run at a low priority. That can fail them, but a starved script is no pass. |
+
+**Stripes at the tap.** We fed the decoder by hand.
+
+- **It can fail an honest dealer.** It pairs a Proof with the link's last stripe. But a head waits for its turn on the line, and an early proof waits a tick, so the next export's stripe can overtake either. Both orders gave "a stripe that its Striped does not name". No real run has shown it.
+  [A patch](../results/stripes-at-the-tap.patch) pairs stripes and heads in their order, and passes both. It has had no real run and no second reader, and is not applied.
+- **No bad proof that it checks can pass,** and it catches its forgery. But it silently skips an export whose proof went on fewer links than it takes stripes to rebuild, and a script needs only one that is checked. It rebuilds from the last stripes, so a first stripe that is wrong, under its own true hash, passed.
