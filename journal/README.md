@@ -180,6 +180,8 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [full-size-passes](full-size-passes.md) | What do the cures of the two tails give at full size on real machines? |
 | [faults-at-full-size](faults-at-full-size.md) | Do faults and hostile nodes cost a promise at full size on real machines? |
 | [a halt among hostile builders](a-halt-among-hostile-builders.md) | Why did the chain stand for 52 s at full size? |
+| [the-last-real-runs](the-last-real-runs.md) | What does full size give with the frozen protocol? |
+| [figures-at-77616a83](figures-at-77616a83.md) | What did the page of figures list before it was cut? |
 | [closed-ports](closed-ports.md) | How does a relay behind NAT keep pieces, and how are dead connections found? |
 | [spare-seats](spare-seats.md) | What do vacant seats cost? |
 | [what-bounds-a-followers-reads](what-bounds-a-followers-reads.md) | Why did a follower fall behind its readers with cores to spare? |

@@ -50,3 +50,7 @@ Real processes at 77616a83, once each. The three ran side by side, each on its o
 | [910 single items, `rated`](results/endure-rated.txt) | 0.3%, as `prover_busy` in two of the minutes | 436, 954 ms |
 
 The last row misses the 0.1% for refusals. It is all that seven cores can prove, and its clients shared them.
+
+**In the second row 424 requests got no answer before the kill.** The bare client keeps a stack of idle connections, and did not notice those that the relay had closed after two minutes. That is by reading; it now drops them after 90 s.
+[A second run](results/endure-singles-on-shared-cores.txt) with that client had no such request while it kept up. But other work took its cores and its disk for minutes, and **it collapsed twice and failed,** with 1,553 MB and 6.7 KB for an item. It lost no item, and was ready 1.8 s after the kill.
+So a starved gateway does not keep its bound on memory. At 8bbc3ab, a gateway that took 14,400 items a second for two minutes had 235 MB, and was ready 1.7 s after a restart.

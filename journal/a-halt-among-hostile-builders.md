@@ -11,7 +11,7 @@ All of this is from one run's trace and metrics, and from reading. Nothing was p
 The order of turns follows from the height alone. `chain.Turns` gives height 15 to builders **37, 29, 13,** 20, 16, **9,** 12 and 11, of which the bold ones are hostile. All four withhold, drip and falsify their answers.
 The same function gives the makers of heights 2 to 14 as the builders' metrics do.
 
-The report keeps no log line of a failed round. The trace has only sums and quantiles for a height, and ends soon after the load, at about 64 s. So the rounds below are pieced together.
+[The report](../docs/results/sharded-hostile-builders-fast-7.json) keeps no log line of a failed round. The trace has only sums and quantiles for a height, and ends soon after the load, at about 64 s. So the rounds below are pieced together.
 
 | round | proposer | from, to | what the trace shows | what is a guess |
 | --- | --- | --- | --- | --- |
@@ -38,7 +38,7 @@ Commit 80037258 lets a proposal fold [half as many inputs again](bequests-in-tur
 - It changes no timeout and no check, which is where the first 33 s went.
 - It acts only once the usual inputs are spent, and only for rows from before about 16 s. Those were 39 s old at builder 20's turn, so that builder's own aggregate should have had them.
 - At most it adds half of a fold of 350 ms, and some time to share out the inputs. That could matter only to a proposal that just misses its timeout, which builder 20's may have done. The trace does not count a proposal's inputs, so this is not excluded.
-- Earlier runs halted at the same moment without it: for [38 s](results/sharded-hostile-builders-fast-4.json), with crashes, and for about [16](results/sharded-hostile-builders-fast-5.json) and [17 s](../docs/results/sharded-hostile-builders-fast-6.json), by their counts of pending items. Which height they were at is not recorded.
+- Earlier runs halted at the same moment without it: for [38 s](results/sharded-hostile-builders-fast-4.json), with crashes, and for about [16](results/sharded-hostile-builders-fast-5.json) and [17 s](results/sharded-hostile-builders-fast-6.json), by their counts of pending items. Which height they were at is not recorded.
 
 ## What it is
 

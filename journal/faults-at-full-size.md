@@ -18,13 +18,13 @@ Real processes, once each, with `--target fast`. **None passes.** Each set is 16
 | E, b91f0f0 | [faults](results/sharded-faults-fast-4.json) | 11% | 2.33; 2.79 | 6.27 | 55; 12,105 | 0.12% | the longest return took 5.4 s |
 | | [hostile builders](results/sharded-hostile-builders-fast-4.json) | 11% | 3.71; 3.87 | 10.06 | 6,024; 23,913 | 2.2% | **four builders crashed,** and 78 `replicated` items of honest relays expired in the halt |
 | | [hostile](results/sharded-hostile-fast-4.json) | 10% | 5.51; 6.24 | never | 182,852; 331,261 | 12% | **four builders crashed** |
-| F, 0510e68 | [healthy](../docs/results/sharded-10s-6.json) | 15% | 2.87; 3.34 | 13.59 | 0; 5,876 | 0.05% | 988 late answers; 476 relays over their bytes |
+| F, 0510e68 | [healthy](results/sharded-10s-6.json) | 15% | 2.87; 3.34 | 13.59 | 0; 5,876 | 0.05% | 988 late answers; 476 relays over their bytes |
 | | [faults](results/sharded-faults-fast-5.json) | 17% | 2.86; 3.40 | 5.46 | 0; 8,023 | 0.17% | 8 returns over 10 s |
 | | [hostile builders](results/sharded-hostile-builders-fast-5.json) | 15% | 3.87; 7.11 | 8.22 | 351; 349,967 | 2.3% | |
-| G, e8a91f4 | [healthy](../docs/results/sharded-10s-7.json) | 6% | 2.01; 2.27 | 5.23 | 0; 0 | 0.006% | 1 late answer; 23 relays over their bytes |
-| | [faults](../docs/results/sharded-faults-fast-6.json) | 7% | 1.98; 2.28 | 4.66 | 0; 191 | 0.02% | 5 returns over 10 s |
-| | [hostile builders](../docs/results/sharded-hostile-builders-fast-6.json) | 6% | 3.15; 3.24 | 6.97 | 34; 114 | 0.4% | |
-| | [hostile](../docs/results/sharded-hostile-fast-5.json) | 6% | 4.19; 4.26 | never | 3,598; 3,917 | 1.2% | |
+| G, e8a91f4 | [healthy](results/sharded-10s-7.json) | 6% | 2.01; 2.27 | 5.23 | 0; 0 | 0.006% | 1 late answer; 23 relays over their bytes |
+| | [faults](results/sharded-faults-fast-6.json) | 7% | 1.98; 2.28 | 4.66 | 0; 191 | 0.02% | 5 returns over 10 s |
+| | [hostile builders](results/sharded-hostile-builders-fast-6.json) | 6% | 3.15; 3.24 | 6.97 | 34; 114 | 0.4% | |
+| | [hostile](results/sharded-hostile-fast-5.json) | 6% | 4.19; 4.26 | never | 3,598; 3,917 | 1.2% | |
 
 No set had a control, and G was the quietest. So these runs don't say how much of the gain is the code's. The lab's own process also [stalls less](second-tries.md) in F and G.
 Before them, 8a60a6c had 742, 327 and 5,385 judged late pairs, in [faults](results/sharded-faults-fast-3.json), [hostile builders](results/sharded-hostile-builders-fast-3.json) and [hostile](results/sharded-hostile-fast-3.json). **Its p99 among hostile relays was 3.23, which is better than any here.**

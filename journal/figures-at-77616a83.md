@@ -22,9 +22,9 @@ The wallets share their first relay's machine, and most late answers are of thei
 
 | run | commit | stolen from the mean machine | verdict | p99, worst | p99 with nothing apart, of 2 | late pairs | late answers |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| [sharded-10s-7](../docs/results/sharded-10s-7.json) | e8a91f4 | 6% | void | 2.01, 5.23 | 2.27 | 0 | 1 |
-| [sharded-10s-6](../docs/results/sharded-10s-6.json) | 0510e68 | 15% | void | 2.87, 13.59 | 3.34 | 5,876 | 988 |
-| [sharded-1s-3](../docs/results/sharded-1s-3.json) | 3ebabb9 | 8% | void | 1.89, 11.36 | 2.11 | 0 | 549 |
+| [sharded-10s-7](results/sharded-10s-7.json) | e8a91f4 | 6% | void | 2.01, 5.23 | 2.27 | 0 | 1 |
+| [sharded-10s-6](results/sharded-10s-6.json) | 0510e68 | 15% | void | 2.87, 13.59 | 3.34 | 5,876 | 988 |
+| [sharded-1s-3](results/sharded-1s-3.json) | 3ebabb9 | 8% | void | 1.89, 11.36 | 2.11 | 0 | 549 |
 | [sharded-1s-quiet-1](../docs/results/sharded-1s-quiet-1.json), with the quiet mesh | d11e798 | 13% | void | 2.16, 5.47 | 2.42 | 0 | 5 |
 
 The first kept the five promises as they are judged. Its one late answer was at a short machine.
@@ -53,7 +53,7 @@ The first kept the five promises as they are judged. Its one late answer was at 
 
 The clock runs from the intended send until a wallet hears `final`. These are medians and p99s in ms, on real processes with round trips of 20 to 200 ms. [The journal](time-to-final.md) has each stage's floor.
 
-| stage | `final-local.toml`: 7 builders and 500 ms blocks; medians | sharded-1s-3 | [sharded-1s-faults-1](../docs/results/sharded-1s-faults-1.json), at bd8b712 | [sharded-10s-4](../docs/results/sharded-10s-4.json) |
+| stage | `final-local.toml`: 7 builders and 500 ms blocks; medians | sharded-1s-3 | [sharded-1s-faults-1](results/sharded-1s-faults-1.json), at bd8b712 | [sharded-10s-4](results/sharded-10s-4.json) |
 | --- | --- | --- | --- | --- |
 | to half of the builders | 459 | 609; 1,076 | 643; 10,785 | 613; 1,139 |
 | to its batch's date | 277 | 710; 1,345 | 702; 1,418 | 6,528; 12,524 |
@@ -80,9 +80,9 @@ These ran once each on the machines of sharded-10s-7. Their wallets did not rese
 
 | run | commit | verdict | bound on p99, ticks | p99, worst | p99 with nothing apart | pairs over 6 ticks; more at short machines | also missed |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| [sharded-faults-fast-6](../docs/results/sharded-faults-fast-6.json) | e8a91f4 | void | 2.5 | 1.98, 4.66 | 2.28 | 0; 191 | promise 3, since 5 relays took up to 10.9 s to return |
-| [sharded-hostile-builders-fast-6](../docs/results/sharded-hostile-builders-fast-6.json) | e8a91f4 | void | 3.5 | 3.15, 6.97 | 3.24 | 34; 114 | 0.6% `unconfirmed` outside repair |
-| [sharded-hostile-fast-5](../docs/results/sharded-hostile-fast-5.json) | e8a91f4 | void | 3.5 | 4.19, never | 4.26 | 3,598; 3,917 | p99, 1.2% `unconfirmed` |
+| [sharded-faults-fast-6](results/sharded-faults-fast-6.json) | e8a91f4 | void | 2.5 | 1.98, 4.66 | 2.28 | 0; 191 | promise 3, since 5 relays took up to 10.9 s to return |
+| [sharded-hostile-builders-fast-6](results/sharded-hostile-builders-fast-6.json) | e8a91f4 | void | 3.5 | 3.15, 6.97 | 3.24 | 34; 114 | 0.6% `unconfirmed` outside repair |
+| [sharded-hostile-fast-5](results/sharded-hostile-fast-5.json) | e8a91f4 | void | 3.5 | 4.19, never | 4.26 | 3,598; 3,917 | p99, 1.2% `unconfirmed` |
 
 On 128 machines, which builders share with relays, [a healthy run](past-runs.md#full-size-at-8a60a6c) of 8a60a6c had 195,683 late pairs.
 
@@ -102,15 +102,15 @@ The highest rate that has kept the five promises is 25,000 a second. At 100,000 
 | run | commit | items/s | verdict | p99, worst | missed |
 | --- | --- | --- | --- | --- | --- |
 | [large-50k-3](../docs/results/large-50k-3.json) | e8a91f4 | 50,000 | void | 2.76, 7.01 | promise 5 (8,215 items answered late, to the clients on four machines), 0.2% refused, `logged`. 13% of the pairs were apart, and no pair was late |
-| [large-100k-2](../docs/results/large-100k-2.json) | c02a72b | 100,000 | fail | 3.41, 8.16 | promise 5 (366 items answered late), 4,255 `logged` items overtaken, 8.9% refused, and four more bounds. 28% of the pairs were apart, and 8,053 of those late |
+| [large-100k-2](results/large-100k-2.json) | c02a72b | 100,000 | fail | 3.41, 8.16 | promise 5 (366 items answered late), 4,255 `logged` items overtaken, 8.9% refused, and four more bounds. 28% of the pairs were apart, and 8,053 of those late |
 | [large-25k-1](../docs/results/large-25k-1.json) | 2cf83c1 | 25,000 | void | 2.42, 8.41 | 1.7% refused. 40% of the pairs were apart, and none of them late |
 
 These are **simulated**, at full size and rate. The bound on p99 is 3 ticks when healthy.
 
 | run | commit | load | verdict | p99, worst | missed |
 | --- | --- | --- | --- | --- | --- |
-| [simulated-large-3](../docs/results/simulated-large-3.json) | 8a60a6c | 60 s | pass | 2.38, 4.73 | nothing. It refused 0.037% |
-| [simulated-large-faults-2](../docs/results/simulated-large-faults-2.json) | 903b9c5 | 60 s, a third dead | fail | 3.22, 6.32 | promise 3, by one segment at one builder: 703 pairs ([bug 546](bugs/bug-546-two-missed-exports.md)). It refused 0.092% |
+| [simulated-large-3](results/simulated-large-3.json) | 8a60a6c | 60 s | pass | 2.38, 4.73 | nothing. It refused 0.037% |
+| [simulated-large-faults-2](results/simulated-large-faults-2.json) | 903b9c5 | 60 s, a third dead | fail | 3.22, 6.32 | promise 3, by one segment at one builder: 703 pairs ([bug 546](bugs/bug-546-two-missed-exports.md)). It refused 0.092% |
 
 ## Real processes on one machine
 
@@ -129,8 +129,8 @@ Those on five cores lasted 15 s, with four relays, a builder, and clients that f
 
 | offered to one relay, a second | prover | machine | accepted | `logged`, p99 | its cores |
 | --- | --- | --- | --- | --- | --- |
-| 2,000 single items (`gateway.toml`) | `rated` | 32 quiet cores | all after the first 10 s: it [passes](../docs/results/gateway-1.json), with a p99 wait of 2.59 ticks | 777 ms | 15 |
-| 3,000 single items | `rated` | 32 quiet cores | [87%](../docs/results/gateway-3000-1.json), as much as its disk could take | 795 ms | 20 |
+| 2,000 single items (`gateway.toml`) | `rated` | 32 quiet cores | all after the first 10 s: it [passes](results/gateway-1.json), with a p99 wait of 2.59 ticks | 777 ms | 15 |
+| 3,000 single items | `rated` | 32 quiet cores | [87%](results/gateway-3000-1.json), as much as its disk could take | 795 ms | 20 |
 | 3,000 single items | `free` | five cores | all | 101 ms | 2.0 |
 | 4,000 single items | `free` | eight busy cores | 1,990, and it refused the rest | 1.5 s | |
 | 25,000, in bundles of 1,000 | `rated` | five cores | all | 181 ms | 0.84 |
@@ -283,9 +283,9 @@ They have [the short critical path](short-critical-path.md), which took the p99 
 
 | run | commit | verdict | bound on p99, ticks | p99, worst | p99 with nothing apart | missed |
 | --- | --- | --- | --- | --- | --- | --- |
-| [simulated-sharded-fast-3](../docs/results/simulated-sharded-fast-3.json) | 8a60a6c | fail | 2 | 2.01, 3.37 | 2.07 | p99 |
-| [simulated-sharded-faults-fast-2](../docs/results/simulated-sharded-faults-fast-2.json) | 8a60a6c | pass | 2.5 | 2.19, 5.11 | 2.28 | nothing |
-| [simulated-sharded-hostile-builders-fast-1](../docs/results/simulated-sharded-hostile-builders-fast-1.json) | 2443c2c | void | 3.5 | 3.06, 5.22 | 3.12 | 7 items included late, 0.13% `unconfirmed` outside repair |
+| [simulated-sharded-fast-3](results/simulated-sharded-fast-3.json) | 8a60a6c | fail | 2 | 2.01, 3.37 | 2.07 | p99 |
+| [simulated-sharded-faults-fast-2](results/simulated-sharded-faults-fast-2.json) | 8a60a6c | pass | 2.5 | 2.19, 5.11 | 2.28 | nothing |
+| [simulated-sharded-hostile-builders-fast-1](results/simulated-sharded-hostile-builders-fast-1.json) | 2443c2c | void | 3.5 | 3.06, 5.22 | 3.12 | 7 items included late, 0.13% `unconfirmed` outside repair |
 
 **Only `sharded-faults` passes,** though all three kept the five promises. With today's code the two hostile scenarios have had only [short heats](worst-pairs.md).
 
@@ -295,7 +295,7 @@ Each is one run, on an ample machine for each node, so no machine is short. The 
 
 | | aim | result |
 | --- | --- | --- |
-| [full size on leanVM's published timings](leanvm.md), with a tick of 1 s | p99 of 3 s | **Met:** [2.67 s](../docs/results/simulated-leanvm-2.json), and the run passes. The mean relay uses about half a laptop, and a builder 8.4 of the 48 that it is given. The profile probably flatters leanVM. |
+| [full size on leanVM's published timings](leanvm.md), with a tick of 1 s | p99 of 3 s | **Met:** [2.67 s](results/simulated-leanvm-2.json), and the run passes. The mean relay uses about half a laptop, and a builder 8.4 of the 48 that it is given. The profile probably flatters leanVM. |
 
 ## Not measured with today's protocol
 

@@ -55,7 +55,7 @@ All on real processes, with the follower on 2 cores of a busy machine, at 20,000
 
 ## What is left
 
-[docs/performance.md](../docs/performance.md#a-follower) has the results. The aim's 8 cores and 10 minutes of history were not at hand, so whether reads keep 100 ms at p99 is open. Three things may stand in the way:
+[The figures](figures-at-77616a83.md#a-follower) has the results. The aim's 8 cores and 10 minutes of history were not at hand, so whether reads keep 100 ms at p99 is open. Three things may stand in the way:
 
 - With 10,000 streams a collection takes 230 ms of CPU, much of it for stacks, and reads make garbage quickly.
 - Each `decided` and `batch` frame is 10,000 writes. With `events=bodies,included` the streams took 0.83 core in place of 1.03, and reads beside them 164 ms at p99 in place of 259.

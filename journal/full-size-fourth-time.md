@@ -10,7 +10,7 @@ The simulator and a quarter have both passed what the full size failed, so only 
 
 ## The answers
 
-[The figures](../docs/performance.md#full-size-on-real-machines) are of 8a60a6c. No machine was picked or tuned, and no run was repeated.
+[The figures](figures-at-77616a83.md#full-size-on-real-machines) are of 8a60a6c. No machine was picked or tuned, and no run was repeated.
 
 1. **No.** The judged p99 was 1.99 ticks, and the control's 2.76. But 21% of the pairs were apart, and short machines broke a shortage's terms. One answer took 2.011 s, and [53 logged items were overtaken](bugs/bug-535-a-logged-item-is-overtaken.md).
 2. **No.** They had 742, 327 and 5,385 late pairs, beside those at short machines. Last time they had 1, 14 and 49,542. Under the two attacks, 1,687 and 36 items were included over two blocks late, where none and one had been. We did not trace that.

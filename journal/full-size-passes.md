@@ -12,7 +12,7 @@ Neither has 40 builders, blocks of 200,000 items, or enough machines for some to
 
 ## The runs
 
-**No run passes, and every run is void.** [docs/performance.md](../docs/performance.md#full-size-on-real-machines) has the last figures. Here is each run in order, with nothing apart. Each ran once, on real processes.
+**No run passes, and every run is void.** [docs/performance.md](figures-at-77616a83.md#full-size-on-real-machines) has the last figures. Here is each run in order, with nothing apart. Each ran once, on real processes.
 
 | set: stolen from the mean machine; machines over 40% | run | what was new | judged p99 | p99 | late pairs | late answers | first refusals |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -24,7 +24,7 @@ The builders' records show blocks of 1.0 to 1.07 million items, or about 96,000 
 ## 1,000 relays and 40 builders
 
 These are `large.toml` with `relays = 1000` and `most_singles_per_s = 900`, on 135 machines of 8 cores with `--overcommit`. The lower rates change `items_per_s`, and `min_accepted` in proportion. The rating stays 100,000.
-Each is one run of 60 s at 2cf83c1, in the order played. [Performance](../docs/performance.md#100000-items-a-second) links the reports.
+Each is one run of 60 s at 2cf83c1, in the order played. [Performance](figures-at-77616a83.md#100000-items-a-second) links the reports.
 
 | offered a second | 100,000 | 50,000 | 25,000 |
 | --- | --- | --- | --- |
@@ -85,7 +85,7 @@ So, with a longer lead: do the five promises hold at either rate, when the chain
 ## The simulator again
 
 With [a larger pool for a busy shard](bugs/bug-431-the-busiest-shard-is-full.md), `large.toml` refused 0.019%, and failed only by the same fault of order.
-With [the warm-up](bugs/bug-430-a-restarted-gateway-lacks-credit.md), `large-faults.toml` refused 0.092%, and [failed](../docs/results/simulated-large-faults-2.json) by one segment, which reached one builder after 6.3 ticks.
+With [the warm-up](bugs/bug-430-a-restarted-gateway-lacks-credit.md), `large-faults.toml` refused 0.092%, and [failed](results/simulated-large-faults-2.json) by one segment, which reached one builder after 6.3 ticks.
 
 That builder exported two of the four busiest gateways, at 200 MB/s. The others saw a queue on the way to it, and sent it only every third proof. Of the two exports that it had missed, only the later was joined to that proof.
 The earlier one waited for a patch, and after a mass restart no builder has time for those. That builder is still the weak spot: nothing keeps two gateways from sharing one.

@@ -47,4 +47,4 @@ The tail was the busiest relays' items, whose bundles missed their closing. At a
 
 [At full size](results/simulated-leanvm-1.json) the p99 is 2.63 s, and every promise and bound held. The hardware is as above: each builder is given 48 laptops and uses 8.5, and each relay is given from 2 to 11, by its load.
 That run still failed, since 5% of the requests for `replicated` ended unconfirmed during the launch. Simulated builders [could answer no search](bugs/bug-240-too-many-unconfirmed.md) then.
-Now that they can, [it passes](../docs/results/simulated-leanvm-2.json), with 2.67 s and none unconfirmed.
+Now that they can, [it passes](results/simulated-leanvm-2.json), with 2.67 s and none unconfirmed.

@@ -51,4 +51,4 @@ Two builders whose hosts steal about a third of their time have two thirds of th
 [Spreading a slow builder's slots](results/wider-slots.patch), so that its busy feeds land when it is ready for them, gained nothing by itself (1.97 with and without).
 With paced beats it took an 11 s heat from 1.986 to 1.970. It is only a patch, since no work on speed alone was taken while bugs that lose data were open.
 
-**Without it [the whole run](../docs/results/simulated-sharded-fast-3.json) still misses: 2.014.** The heats here paced the builders' beats too. With only the feeds' paced, most of that gain is gone.
+**Without it [the whole run](results/simulated-sharded-fast-3.json) still misses: 2.014.** The heats here paced the builders' beats too. With only the feeds' paced, most of that gain is gone.

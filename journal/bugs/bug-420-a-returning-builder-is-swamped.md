@@ -26,7 +26,7 @@ Four builders and 1,333 relays start at 37 s. Then 6,941 pairs were late and 71 
 The last kept row also has [hasty searches](../../docs/protocol/finality.md), which were another change. Changes in one row were not raced apart, but the loops' counts tell them apart.
 Joining took a builder's steps for searches from 5,000 to 1,100 a second. The turns took the searches' peak from 300 to 70 ms a second. The single pull took 2,400 pulls at a builder to 1,500.
 
-[The whole scenario](../../docs/results/simulated-sharded-faults-fast-2.json) then passed at 8a60a6c, with a p99 of 2.19 and a worst pair of 5.11.
+[The whole scenario](../results/simulated-sharded-faults-fast-2.json) then passed at 8a60a6c, with a p99 of 2.19 and a worst pair of 5.11.
 
 The heat hid the largest cause, since few of its items were included while their relays were away.
 

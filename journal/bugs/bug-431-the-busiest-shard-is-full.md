@@ -9,6 +9,6 @@ That is 15 s of the busiest shard's 17,000 a second, and 15 s are pending just b
 So slower pieces (26bbe15) may have tipped it, but any late block would have. That commit was not tried alone.
 
 **The fix.** By default a shard may also hold 20 s of all that it may accept: 500,000 items here, or about 150 MB of bodies. Up to a rating of 31,250 the limit is what it was.
-[The full run](../../docs/results/simulated-large-3.json) now passes, with no `pool_full`.
+[The full run](../results/simulated-large-3.json) now passes, with no `pool_full`.
 
 **Test.** `TestAShardsPoolHoldsTwoBlocksOfAllThatItMayAccept`, in `genesis`.

@@ -1,6 +1,6 @@
 # Bug 546: of two missed exports, only one was made up
 
-**Found** by [one simulated run](../../docs/results/simulated-large-faults-2.json) of `large-faults.toml`. One segment reached one builder after 6.3 ticks. [The journal](../large-on-real-machines.md#the-simulator-again) has the trace.
+**Found** by [one simulated run](../results/simulated-large-faults-2.json) of `large-faults.toml`. One segment reached one builder after 6.3 ticks. [The journal](../large-on-real-machines.md#the-simulator-again) has the trace.
 
 **Cause.** A builder whose line is full is sent every third proof, and only the last export that it had missed was joined to that. The other waited for a patch.
 
