@@ -57,6 +57,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [links](links.md), [api](api.md), [edges](edges.md) | How are peers and clients kept from hurting a node? |
 | [dials](dials.md) | How can a node bound what dials cost, when it takes a handshake to know who is dialling? |
 | [baseline](baseline.md), [relay-cost](relay-cost.md) | What does one relay cost, and where did that go? |
+| [timing-at-8bbc3ab](timing-at-8bbc3ab.md) | How does that commit compare with 5d0383a8, the baseline, GossipSub and CometBFT, on a quiet machine? |
 
 ## Decisions: reaching the builders
 
