@@ -108,3 +108,20 @@ The CPU wait was 3.0, 8.8 and 0.1 s in the rounds of 8bbc3ab, and 0.2, 6.5 and 0
 - **With the cores 94% busy or more, the audit also reported promise 2,** in four heats of 8bbc3ab and five of 5d0383a8, and mostly promise 5 with it. One of those, of 5d0383a8, was a held heat.
 
 [The list of heats](results/race-at-8bbc3ab.txt) has them all.
+
+The rounds kept only each finding's subject. So one more heat of 8bbc3ab ran at 128,000, on the machine of the next section, and was not held.
+Its audit counted 78,750 items called `replicated` before the builder had them, 21,750 covered late, 7,750 answers later than 2 s, and 96,253 valid items rejected. It reported no lost item.
+The first is the symptom of [bug 485](bugs/bug-485-replicated-before-the-builder-had-it.md), in which a starved lab reads the coverage late, and the last race had such rejections too. We did not confirm either cause again.
+
+## Against the baseline, de8453a
+
+Only `out/tidewater bench --for 20s` ran. `one-machine` was not tried on the baseline.
+
+| | de8453a | 8bbc3ab |
+| --- | --- | --- |
+| CPU wait, s; the very last includes that extra heat | 0.01; 0.01; 6.1 | 0.01; 0.01; 14.6 |
+| `tick_ms_p99`, of 125 | **131; 137; 160** | 108; 102; 122 |
+| `tick_ms_p50` | 104; 105; 117 | 87; 86; 95 |
+| `cores_without_prover`, of 0.10 | 0.090; 0.093; **0.119** | 0.065; 0.064; 0.085 |
+| `rss_mb`, of 250 | **267; 270; 265** | 243; 242; 242 |
+| MB/s in, of 8.9 | 8.42; 8.43; 8.43 | 8.42; 8.40; 8.42 |
