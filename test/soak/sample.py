@@ -36,7 +36,10 @@ def nodes(scenario):
 def metrics(port):
     with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=0.5) as answer:
         text = answer.read().decode()
-    return [round(float(re.search(rf"^{name} (\S+)", text, re.M)[1])) for name in METRICS.values()]
+    found = [re.search(rf"^{name} (\S+)", text, re.M) for name in METRICS.values()]
+    if not all(found):
+        raise OSError("some metrics are missing")
+    return [round(float(match[1])) for match in found]
 
 
 def disk_bytes(disks, node):
@@ -60,7 +63,7 @@ def main(tidewater, scenario, series, port, *flags):
                 return run.wait(EVERY_S - (time.monotonic() - began) % EVERY_S)
             seconds = round(time.monotonic() - began)
             for i, node in enumerate(nodes(scenario)):
-                with contextlib.suppress(OSError):  # killed or paused: no sample
+                with contextlib.suppress(OSError):  # killed, paused or cut short: no sample
                     rows.writerow([seconds, node, *metrics(int(port) + 2 * i + 1), disk_bytes(disks, node)])
 
 
