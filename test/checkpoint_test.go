@@ -82,7 +82,9 @@ func TestARelayThatHasNotCaughtUpGivesNoCheckpointAndNoRoster(t *testing.T) {
 	s := newSite(t, "--relays", "2")
 	s.start(0)
 	for node := client.NewNode(s.api(0), nil); ; time.Sleep(50 * time.Millisecond) {
-		if _, err := node.History(s.ctx, 0); err == nil { // which --join needs, ready or not
+		// The history, which --join needs, is served ready or not. The status comes once the node has read its disk.
+		_, noHistory := node.History(s.ctx, 0)
+		if _, noStatus := node.Status(s.ctx); noHistory == nil && noStatus == nil {
 			break
 		}
 		check(t, s.ctx.Err())
