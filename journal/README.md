@@ -183,6 +183,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [a halt among hostile builders](a-halt-among-hostile-builders.md) | Why did the chain stand for 52 s at full size? |
 | [the-last-real-runs](the-last-real-runs.md) | What does full size give with the frozen protocol? |
 | [figures-at-77616a83](figures-at-77616a83.md) | What did the page of figures list before it was cut? |
+| [the-last-checks](the-last-checks.md) | What did the long tier, new seeds, the soak and upgrades show after the last change? |
 | [closed-ports](closed-ports.md) | How does a relay behind NAT keep pieces, and how are dead connections found? |
 | [spare-seats](spare-seats.md) | What do vacant seats cost? |
 | [what-bounds-a-followers-reads](what-bounds-a-followers-reads.md) | Why did a follower fall behind its readers with cores to spare? |

@@ -6,6 +6,8 @@ Every failure that has been traced is among [the known issues](../docs/known-iss
 
 [The check with power cuts](checks-at-77616a8.md) has six late answers at a gateway, and six stories that were open long after an outage. [Its repeat](checks-at-8bbc3ab.md) has twelve more such answers, and a forgery that its judge missed twice.
 
+[The last checks](the-last-checks.md) have 13 seeds, five tests under the race detector, and a spoiled soak.
+
 ## Random scenarios and the soak
 
 `tidewater search` draws scenarios at random, and apart from bug 240, 61 of 10,200 on new seeds failed (`search-8.txt`), mostly by lateness or by accepting too much in an overload.
