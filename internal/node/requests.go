@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -10,6 +11,7 @@ import (
 // them. It belongs to the loop. The machine answers every request, so an entry
 // goes even if its client has.
 type requests[A any] struct {
+	inlet   chan<- func() // or nil, for that of clients
 	last    uint64
 	waiting map[uint64]chan<- A
 }
@@ -17,7 +19,7 @@ type requests[A any] struct {
 // ask steps the event that build makes for a new request, and awaits the answer.
 func (r *requests[A]) ask(ctx context.Context, n *node, build func(request uint64) core.Event) (answer A, err error) {
 	reply := make(chan A, 1)
-	err = n.call(ctx, func() {
+	err = n.callBy(ctx, cmp.Or(r.inlet, n.calls), func() {
 		if r.waiting == nil {
 			r.waiting = make(map[uint64]chan<- A)
 		}
