@@ -70,15 +70,6 @@ func (configFile) BeforeResolve(k *kong.Context, at *kong.Path) error {
 	return nil
 }
 
-// unsetEmptyVariables is for compose files and units, which pass on an unset variable as an empty one.
-func unsetEmptyVariables() {
-	for _, variable := range os.Environ() {
-		if name, value, _ := strings.Cut(variable, "="); value == "" && strings.HasPrefix(name, "TIDEWATER_") {
-			_ = os.Unsetenv(name) // it fails for no name that is set
-		}
-	}
-}
-
 func settingName(flag *kong.Flag) string { return strings.ReplaceAll(flag.Name, "-", "_") }
 
 func settingNames(flags []*kong.Flag, except *kong.Flag) []string {

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
-	"reflect"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -37,19 +39,43 @@ func TestAFractionIsNoWholeNumberInTheSettings(t *testing.T) {
 	}
 }
 
-func TestAnEmptyVariableCountsAsUnset(t *testing.T) {
-	want, err := parseSettings(t, "cores = 3")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, command := range newParser(t.Context()).Model.Children {
+func TestEveryFlagAndVariableThatIsGivenAndEmptyIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	tried, parser := 0, newParser(t.Context())
+	for _, command := range parser.Model.Leaves(false) {
+		words := strings.Fields(command.Path())
 		for _, flag := range command.Flags {
-			for _, name := range flag.Envs {
-				t.Setenv(name, "")
+			forms := [][]string{{"--" + flag.Name + "="}}
+			if !flag.IsBool() {
+				forms = append(forms, []string{"--" + flag.Name, ""})
 			}
+			for _, form := range forms {
+				if _, err := parser.Parse(slices.Concat(words, form)); !strings.Contains(fmt.Sprint(err), "--"+flag.Name+": it is empty") {
+					t.Errorf("%s %q: %v", words, form, err)
+				}
+				tried++
+			}
+			if !runsNode(words) {
+				continue
+			}
+			t.Setenv(flag.Envs[0], "")
+			if _, err := parser.Parse(words); !strings.Contains(fmt.Sprint(err), flag.Envs[0]+" is empty") {
+				t.Errorf("%s with an empty %s: %v", words, flag.Envs[0], err)
+			}
+			if _, err := parser.Parse([]string{"version"}); err != nil {
+				t.Errorf("a command that does not read %s: %v", flag.Envs[0], err)
+			}
+			_ = os.Unsetenv(flag.Envs[0])
 		}
 	}
-	if got, err := parseSettings(t, "cores = 3"); err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v, %v; want %+v", got, err, want)
+	if tried < 400 {
+		t.Errorf("only %d were tried", tried)
+	}
+	t.Setenv("TIDEWATER_GENESIS", "")
+	if _, err := execute(t, "prove"); !strings.Contains(fmt.Sprint(err), "TIDEWATER_GENESIS is empty") {
+		t.Errorf("prove: %v", err)
+	}
+	if _, err := parser.Parse([]string{"prove", "--genesis", "genesis.json"}); err != nil {
+		t.Errorf("a flag beats its variable: %v", err)
 	}
 }

@@ -117,12 +117,12 @@ func withHelp(args []string) []string {
 
 // newParser makes ctx available to every command's Run method.
 func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
-	unsetEmptyVariables()
 	return kong.Must(&cli{}, slices.Concat([]kong.Option{
 		kong.Name("tidewater"),
 		kong.Description("A mempool relay network that sends one proof per peer per tick, however many items are pending."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"version": versionLine(), "lifetime": client.DefaultLifetime.String()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.PostBuild(refuseEmptyValues),
 	}, decimalsOnly(), options)...)
 }

@@ -41,6 +41,9 @@ var (
 // AfterApply is called by kong. It looks at every setting of a node, and at each flag of any command that names a file or an address.
 func (*cli) AfterApply(k *kong.Context) error {
 	for _, flag := range k.Flags() {
+		if name := emptyVariable(k, flag); name != "" {
+			return fmt.Errorf("--%s: the variable %s is empty; give it a value, or unset it", flag.Name, name)
+		}
 		if len(flag.Envs) > 0 || isPath(flag) || isAddress(flag) {
 			if err := checkSetting(flag); err != nil {
 				return fmt.Errorf("--%s: %w", flag.Name, err)
@@ -48,6 +51,53 @@ func (*cli) AfterApply(k *kong.Context) error {
 		}
 	}
 	return nil
+}
+
+// emptyVariable names the empty variable that a flag would take its value from, if there is one.
+func emptyVariable(k *kong.Context, flag *kong.Flag) string {
+	if slices.ContainsFunc(k.Path, func(p *kong.Path) bool { return p.Flag == flag && !p.Resolved }) {
+		return "" // the command line has the flag
+	}
+	for _, name := range flag.Envs {
+		if value, set := os.LookupEnv(name); set && value == "" {
+			return name
+		}
+	}
+	return ""
+}
+
+// refuseEmptyValues keeps a script whose own variable is unset from getting a default that it did not mean.
+func refuseEmptyValues(k *kong.Kong) error {
+	return kong.Visit(k.Model, func(node kong.Visitable, next kong.Next) error {
+		if value, ok := node.(*kong.Value); ok {
+			value.Mapper = nonEmpty{value.Mapper, value.IsBool()}
+		}
+		return next(nil)
+	})
+}
+
+type nonEmpty struct {
+	kong.Mapper
+	isBool bool
+}
+
+// IsBool implements kong.BoolMapper.
+func (m nonEmpty) IsBool() bool { return m.isBool }
+
+// Decode implements kong.Mapper.
+func (m nonEmpty) Decode(ctx *kong.DecodeContext, target reflect.Value) error {
+	next := ctx.Scan.Peek()
+	if next.Value != "" || m.isBool && next.Type != kong.FlagValueToken {
+		return m.Mapper.Decode(ctx, target)
+	}
+	// kong reads the variables of every command into their flags. AfterApply refuses only those of the command that runs.
+	if target == ctx.Value.Target && len(ctx.Value.Tag.Envs) > 0 {
+		if ctx.Value.HasDefault {
+			return ctx.Value.Parse(kong.Scan(ctx.Value.Default), target)
+		}
+		return nil
+	}
+	return errors.New("it is empty; give it a value, or leave it out")
 }
 
 func isPath(flag *kong.Flag) bool { return flag.PlaceHolder == "FILE" || flag.PlaceHolder == "DIR" }
@@ -58,8 +108,6 @@ func isAddress(flag *kong.Flag) bool {
 
 func checkSetting(flag *kong.Flag) (err error) {
 	switch value := flag.Target; {
-	case value.Kind() == reflect.String && value.Len() == 0 && flag.Default != "":
-		return fmt.Errorf("it is empty; leave it out for %s", flag.Default)
 	case value.Kind() == reflect.String:
 		return checkText(flag, value.String())
 	case value.Kind() == reflect.Slice && value.Type().Elem().Kind() == reflect.String:

@@ -35,7 +35,7 @@ func TestEverySettingRefusesWhatAShellWouldHaveDealtWith(t *testing.T) {
 				}
 				tried++
 			}
-			t.Setenv(flag.Envs[0], "")
+			_ = os.Unsetenv(flag.Envs[0])
 		}
 	}
 	if tried < 400 {

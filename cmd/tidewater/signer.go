@@ -53,8 +53,6 @@ func (f *keyFlags) signer() (_ item.Signer, err error) {
 		return startSigner(f.Signer)
 	case f.Sender == nil:
 		rand.Read(f.seed[:])
-	case *f.Sender == "":
-		return nil, exitError{errors.New("--sender is empty: name a key file, or leave it out to sign with a new key"), usageStatus}
 	default:
 		f.seed, err = genesis.LoadKey(*f.Sender)
 	}

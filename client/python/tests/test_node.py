@@ -3,7 +3,7 @@ import threading
 from contextlib import suppress
 
 import pytest
-from tidewater import NoAnswer, Node
+from tidewater import NoAnswer, Node, ServiceProver, Wallet
 
 
 def test_a_download_keeps_the_query_of_its_path(says):
@@ -31,3 +31,9 @@ def test_an_answer_that_trickles_is_given_up(before, after):
         with pytest.raises(NoAnswer):
             node.status()
         over.set()
+
+
+def test_an_empty_setting_is_refused() -> None:
+    for make in lambda: Wallet(""), lambda: Wallet("relay", trusted=""), lambda: Wallet("relay", builders=[""]), lambda: ServiceProver("service", sender=""):
+        with pytest.raises(ValueError):
+            make()

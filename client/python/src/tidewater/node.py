@@ -59,6 +59,8 @@ class Node:
     """
 
     def __init__(self, url: str, *, http: httpx.Client | None = None, timeout: float = 5.0) -> None:
+        if not url.strip():
+            raise ValueError("a node's address is empty")
         self._base = (url if "://" in url else f"http://{url}").rstrip("/").replace("\\", "%5C")  # old HTTPX ends the host there
         self._http, self._owns_http = http or httpx.Client(limits=_LIMITS), http is None
         self.name = _host_of(self._base)

@@ -182,7 +182,7 @@ class ServiceProver(Prover):
         if sign and not (network and public_key):
             raise ValueError("to sign, a prover needs the network's ID and the public key too")
         self._public_key, self._sign, self.keeps_key = public_key, sign or _no_key, bool(sign)
-        self.sender = hash_text(sender) if sender else sha256(public_key).hexdigest()
+        self.sender = sha256(public_key).hexdigest() if sender is None else hash_text(sender)
 
     def _prove(self, payments: list[Payment]) -> bytes:
         bodies = [encode(payment, self._network.hex(), self.sender) for payment in payments]

@@ -80,7 +80,7 @@ class Wallet:
 
     def __init__(self, relays: Nodes, *, ack: Ack = "replicated", builders: Nodes = (), trusted: Nodes = ()) -> None:
         self.relays, self.ack = nodes_of(relays), ack
-        self.builders, self.trusted = (nodes_of(nodes) if nodes else [] for nodes in (builders, trusted))
+        self.builders, self.trusted = (nodes_of(nodes) if nodes or nodes == "" else [] for nodes in (builders, trusted))
         self._failover = Failover(self.relays)
 
     def check_clock(self) -> None:
@@ -138,6 +138,8 @@ class Wallet:
         as when it has just come from its signer. A retry must give the same time, and never the time of the retry.
         """
         check_distinct(order.id for order in orders)
+        if not os.fspath(records):
+            raise ValueError("the folder of records is empty text")
         return prover.pay_orders(orders, Payer(Path(records), self.relays, self.builders, self.trusted, self.ack, unsent_until_ms, timeout)) if orders else []
 
     def pay_all(
