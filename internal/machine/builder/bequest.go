@@ -1,11 +1,13 @@
 package builder
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
+	"github.com/tidewater-chain/tidewater/internal/mempool/pool"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -70,17 +72,24 @@ func (b *Builder) equivocates(seat genesis.Seat) bool {
 	return b.mesh.Pool().Shard(seat.Shard).Equivocators.Has(seat.Origin)
 }
 
+// coming reports whether a segment is on its way to the disk: it is live and not withheld, or an honest builder has it and will be asked.
+func (b *Builder) coming(name set.Name) bool {
+	if b.mesh.Live(name) != nil {
+		return !b.will.Withheld(name.Row()).Has(name.Origin)
+	}
+	return b.backfill.Common(name) && !b.ledgers[name.Shard].Waiting(name.Tick).Has(name.Origin)
+}
+
 // estate is the builder's orphans, and the live segments that other builders may lack. Once its key has left the roster, that is all of them.
 // Until then it is those of equivocators, since others can fill the room that a block has for what no quorum is known to hold; and the stranded.
 func (b *Builder) estate(orphans []bequest.Asset) []bequest.Asset {
-	live := b.courier.Stranded()
-	pool, removed := b.mesh.Pool(), b.mesh.Removed()
-	for _, r := range pool.Rows() {
-		if equivocators := pool.Shard(r.ID.Shard).Equivocators; removed {
-			live = append(live, r.Pick(r.Live)...)
-		} else if equivocators.Common(r.Live) > 0 {
-			live = append(live, r.Pick(equivocators.And(r.Live))...)
-		}
+	var live []*set.Segment
+	if b.mesh.Removed() { // it has nothing else to do
+		live = b.mesh.Page(set.Name{}, math.MaxInt)
+	} else {
+		live = append(
+			b.pick(rivalsPortion, func(r *pool.Row) set.Bitmap { return b.mesh.Pool().Shard(r.ID.Shard).Equivocators }),
+			b.pick(questionsPortion, func(r *pool.Row) set.Bitmap { return b.courier.Stranded(r.ID) })...)
 	}
 	estate := b.assets(orphans, live)
 	for i := len(orphans); i < len(estate); i++ {
@@ -91,17 +100,19 @@ func (b *Builder) estate(orphans []bequest.Asset) []bequest.Asset {
 
 // probes is the live segments of exposed origins, and those whose vouchers wait. The builder must learn who else holds them.
 func (b *Builder) probes() []bequest.Asset {
-	live := slices.DeleteFunc(b.will.Withheld(), func(s *set.Segment) bool { return b.mesh.Live(s.Name()) != s })
-	for _, seat := range b.orphans.Exposed() {
-		for _, cells := range b.mesh.Pool().Column(seat) {
-			live = append(live, b.mesh.Live(cells.Cell(seat.Origin)))
-		}
-	}
-	probes := b.assets(nil, append(live, b.sample()...))
+	exposed := b.orphans.Exposed()
+	probes := b.assets(nil, slices.Concat(
+		b.pick(questionsPortion, func(r *pool.Row) set.Bitmap { return b.will.Withheld(r.ID) }),
+		b.pick(questionsPortion, func(r *pool.Row) set.Bitmap { return exposed[r.ID.Shard] }),
+		b.sample()))
 	for i := range probes {
 		probes[i].Probe = true
 	}
 	return probes
+}
+
+func (b *Builder) pick(size portion, of func(*pool.Row) set.Bitmap) []*set.Segment {
+	return size.pick(b.mesh.Pool(), b.mesh.Row(), of)
 }
 
 // With no chain, no block shows up a rival. So builders compare their live segments, about sampledSegments at a time, for sampleTicks each.

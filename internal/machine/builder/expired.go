@@ -31,6 +31,7 @@ func (b *Builder) Expired() Expired {
 func (b role) Dropped(segments []*set.Segment) {
 	b.orphans.Dropped(segments)
 	b.courier.Dropped(segments)
+	b.will.Dropped(segments)
 	b.noteExpired(segments)
 }
 

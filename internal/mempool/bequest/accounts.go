@@ -76,8 +76,10 @@ func (w *Will) Vouchable(segments []*set.Segment, equivocates, strained func(gen
 		if !doubtful(s) {
 			return false
 		}
-		e := w.enter(s)
-		if e.withheld = true; !equivocates(e.seat()) && len(w.awaited) < mostAwaited {
+		e, origins := w.enter(s), w.withheld[s.Name().Row()]
+		origins.Add(e.name.Origin)
+		w.withheld[e.name.Row()] = origins
+		if e.withheld, e.kept = true, true; !equivocates(e.seat()) && len(w.awaited) < mostAwaited {
 			e.Probe, w.awaited = true, append(w.awaited, e)
 		}
 		return true
@@ -105,15 +107,33 @@ func (w *Will) release(segments []*set.Segment, e *entry) []*set.Segment {
 		return segments
 	}
 	e.withheld = false
+	w.letGo(e)
 	return append(segments, e.Segment)
 }
 
-// Withheld lists the segments that Released has yet to return.
-func (w *Will) Withheld() (segments []*set.Segment) {
-	for _, e := range w.order {
-		if e.withheld {
-			segments = append(segments, e.Segment)
+// Withheld returns a row's live cells that Released has yet to return. The caller must not change it.
+func (w *Will) Withheld(id set.RowID) set.Bitmap { return w.withheld[id] }
+
+// Dropped takes segments that have ceased to be live.
+func (w *Will) Dropped(segments []*set.Segment) {
+	for _, s := range segments {
+		if w.withheld[s.Name().Row()].Has(s.Name().Origin) {
+			w.letGo(w.entries[s.Digest()])
 		}
 	}
-	return segments
+}
+
+// letGo has an entry last only while it is in the estate.
+func (w *Will) letGo(e *entry) {
+	if e == nil || !e.kept {
+		return
+	}
+	e.kept = false
+	row := e.name.Row()
+	if w.withheld[row].Remove(e.name.Origin); w.withheld[row].Empty() {
+		delete(w.withheld, row)
+	}
+	if !e.ordered {
+		delete(w.entries, e.Digest())
+	}
 }

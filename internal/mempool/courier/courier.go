@@ -68,13 +68,13 @@ type askedCount struct {
 	at     uint64 // in ticks
 }
 
-// New returns a courier with no routes.
-func New(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys) *Courier {
+// New returns a courier with no routes. Coming reports whether a segment that has not been synced is on its way to the disk.
+func New(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, coming func(set.Name) bool) *Courier {
 	c := &Courier{
 		cfg: cfg, mesh: m, via: make([][]*parcel, len(cfg.Genesis.Relays)), read: make([]int, len(cfg.Genesis.Builders)),
 		fresh: map[set.Tick]*rowCount{}, asked: map[wire.Unvouched]*askedCount{},
 	}
-	c.issuer = newIssuer(cfg, m, keys, c)
+	c.issuer = newIssuer(cfg, m, keys, c, coming)
 	return c
 }
 
@@ -84,7 +84,7 @@ func (c *Courier) Covered(segments []*set.Segment) { c.issuer.covered(segments) 
 // Synced takes segments that the builder has synced under a verified proof, in this life or an earlier one. It vouches for no others.
 func (c *Courier) Synced(segments []*set.Segment) {
 	for _, s := range segments {
-		c.issuer.add(waiter{Segment: s, since: c.mesh.Ticks()})
+		c.issuer.add(s)
 	}
 }
 
@@ -92,7 +92,10 @@ func (c *Courier) Synced(segments []*set.Segment) {
 func (c *Courier) Heard(builder *peers.Peer) { c.issuer.heard(builder.Node, builder.Beat) }
 
 // Flush is for the end of each step.
-func (c *Courier) Flush() { c.issuer.sendBatches() }
+func (c *Courier) Flush() {
+	c.issuer.release()
+	c.issuer.sendBatches()
+}
 
 // Tick comes before the builder's beats, which list the routes.
 func (c *Courier) Tick() {

@@ -33,6 +33,7 @@ type issuer struct {
 	mesh    *mesh.Mesh
 	keys    *vouch.Keys
 	courier *Courier
+	coming  func(set.Name) bool // see New
 
 	synced     map[set.RowID]set.Bitmap    // of the rows that have live cells
 	checks     map[set.RowID][]chain.Check // of the fresh ones, by origin. A segment is checked once, however often it is asked about
@@ -51,22 +52,17 @@ type recipient struct {
 	dueAt                  time.Duration // its next batch, at the soonest, unless that goes early
 }
 
-func newIssuer(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c *Courier) *issuer {
-	return &issuer{cfg: cfg, mesh: m, keys: keys, courier: c, synced: map[set.RowID]set.Bitmap{}, checks: map[set.RowID][]chain.Check{}, unready: unready{}, recipients: make([]recipient, len(cfg.Genesis.Builders))}
+func newIssuer(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c *Courier, coming func(set.Name) bool) *issuer {
+	return &issuer{
+		cfg: cfg, mesh: m, keys: keys, courier: c, coming: coming, unready: newUnready(cfg.Genesis),
+		synced: map[set.RowID]set.Bitmap{}, checks: map[set.RowID][]chain.Check{}, recipients: make([]recipient, len(cfg.Genesis.Builders)),
+	}
 }
 
-// add vouches at once for a fresh segment. Most old ones come after a restart, and their relays have long had enough.
-func (is *issuer) add(s waiter) {
+// vouch sends vouchers unasked only for a fresh segment. Most old ones come after a restart, and their relays have long had enough.
+func (is *issuer) vouch(s *set.Segment) {
 	name := s.Name()
 	origins := is.synced[name.Row()]
-	if live := is.mesh.Live(name); live == nil || live.Digest() != s.Digest() || origins.Has(name.Origin) {
-		return
-	}
-	if earlier, until, waits := is.awaited(s.Segment); waits {
-		is.unready[earlier] = append(is.unready[earlier], waiter{s.Segment, s.since, until})
-		return
-	}
-	defer is.release(name)
 	origins.Add(name.Origin)
 	if is.synced[name.Row()] = origins; !is.mesh.Pool().Fresh(name.Row()) {
 		return
@@ -74,7 +70,7 @@ func (is *issuer) add(s waiter) {
 	if is.checks[name.Row()] == nil {
 		is.checks[name.Row()] = make([]chain.Check, is.cfg.Genesis.ShardSize(name.Shard))
 	}
-	is.checks[name.Row()][name.Origin] = is.mesh.Chain().Check(s.Segment)
+	is.checks[name.Row()][name.Origin] = is.mesh.Chain().Check(s)
 	v, ok := is.voucher(name, s.Digest(), is.check(name))
 	for i := range is.recipients {
 		to := &is.recipients[i]
@@ -156,7 +152,7 @@ func (is *issuer) tick(own *wire.Beat) {
 	maps.DeleteFunc(is.synced, func(id set.RowID, _ set.Bitmap) bool { return is.mesh.Pool().Find(id).Live.Empty() })
 	maps.DeleteFunc(is.checks, func(id set.RowID, _ []chain.Check) bool { return !is.mesh.Pool().Fresh(id) })
 	is.decided.forget(is.mesh.Chain().Witnessed().Height())
-	is.releaseDue()
+	is.review()
 	is.heard(is.cfg.Self, own)
 	is.send(is.cfg.Self)
 }

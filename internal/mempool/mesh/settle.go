@@ -34,7 +34,8 @@ func (m *Mesh) settle(n *chain.Notice) {
 }
 
 // Settle drops about so many more cells of the batches that are final. Each of its events does some, and a role may need all done.
-func (m *Mesh) Settle(cells int) {
+// It reports whether any may be left.
+func (m *Mesh) Settle(cells int) (more bool) {
 	var dropped []*set.Segment
 	for cells > 0 && len(m.settling) > 0 {
 		s := &m.settling[0]
@@ -46,4 +47,5 @@ func (m *Mesh) Settle(cells int) {
 		cells, s.rows = cells-s.rows[0].Origins.Len(), s.rows[1:]
 	}
 	m.drop(dropped)
+	return len(m.settling) > 0
 }

@@ -63,17 +63,18 @@ func (p *Pool) uncovered(segments []*set.Segment) {
 	}
 }
 
-// Exposed lists the origins whose live segments have waited so long that their allowances are fading away under them.
+// Exposed returns, by shard, the origins whose live segments have waited so long that their allowances are fading away under them.
 // The builder can wait no longer for a block to show whether those have rivals.
-func (p *Pool) Exposed() (seats []genesis.Seat) {
+func (p *Pool) Exposed() []set.Bitmap {
+	exposed := make([]set.Bitmap, len(p.allowances.usages))
 	for shard, usages := range p.allowances.usages {
 		for origin, u := range usages {
 			if u.live > p.allowances.base+u.load*3/2 {
-				seats = append(seats, genesis.Seat{Shard: shard, Origin: origin})
+				exposed[shard].Add(origin)
 			}
 		}
 	}
-	return seats
+	return exposed
 }
 
 // Strained reports whether an origin's orphans may have left too little room for its next segments, should those be orphans too.

@@ -39,6 +39,7 @@ type Pool struct {
 	ticks     int
 	shards    []Shard
 	pardons   []pardon // oldest first
+	looks     uint64
 }
 
 // A pardon is for a seat that changed hands in a tick.
@@ -109,6 +110,7 @@ func (p *Pool) slot(id set.RowID) **Row {
 
 // Find returns a row to be read. If there is none, it returns an empty one.
 func (p *Pool) Find(id set.RowID) *Row {
+	p.looks++
 	switch r := *p.slot(id); {
 	case r == nil:
 		return noRow
@@ -120,6 +122,9 @@ func (p *Pool) Find(id set.RowID) *Row {
 	}
 	return noRow
 }
+
+// Looks counts the calls of Find. Nearly all work on a segment makes one, so tests hold a step's cost to that and not to a clock.
+func (p *Pool) Looks() uint64 { return p.looks }
 
 // Row returns a row to be changed, making it if need be.
 func (p *Pool) Row(id set.RowID) *Row {

@@ -31,6 +31,8 @@ type Row struct {
 	width       int
 	shard       *Shard
 	firstExpiry item.Time // no live segment expires sooner
+	// expiries has those of the live segments, or 0, once one has expired. Where lives differ, every row of a backlog loses some in each tick.
+	expiries []item.Time
 }
 
 func newRow(id set.RowID, width int, shard *Shard) *Row {
@@ -126,13 +128,22 @@ func (r *Row) count(s *set.Segment, sign int) {
 func (r *Row) drop(origin int) *set.Segment {
 	r.Live.Remove(origin)
 	r.count(r.cells[origin], -1)
+	if r.expiries != nil {
+		r.expiries[origin] = 0
+	}
 	return r.cells[origin]
 }
 
 func (r *Row) expire(now item.Time, dropped []*set.Segment) []*set.Segment {
 	r.firstExpiry = math.MaxInt64
+	if r.expiries == nil && !r.Live.Empty() {
+		r.expiries = make([]item.Time, r.width)
+	}
 	for origin := range r.Live.All() {
-		if expiry := r.cells[origin].Expiry(); expiry > now {
+		if r.expiries[origin] == 0 {
+			r.expiries[origin] = r.cells[origin].Expiry()
+		}
+		if expiry := r.expiries[origin]; expiry > now {
 			r.firstExpiry = min(r.firstExpiry, expiry)
 		} else {
 			r.expired.Add(origin)
@@ -150,6 +161,6 @@ func (r *Row) forget(s *set.Segment) {
 	r.cells[origin] = nil
 	r.Held.Remove(origin)
 	if r.held--; r.held == 0 {
-		r.cells = nil
+		r.cells, r.expiries = nil, nil
 	}
 }

@@ -43,6 +43,7 @@ type record struct {
 	segments []*set.Segment // that were neither settled nor expired at the last review
 	settled  *chain.Notice  // the newest that has settled one of the others
 	expiry   item.Time      // the latest of those that have expired, or 0
+	reviewAt uint64         // in ticks
 	writing  bool
 	reread   bool // the disk has something that the builder wants back
 }

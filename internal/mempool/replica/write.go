@@ -26,6 +26,7 @@ const (
 type writer struct {
 	unsynced cells
 	underWay []write // oldest first
+	turn     int     // see inTurn
 	failed   bool    // a write has, in this tick
 	missed   bool    // an export has found the disk busy, so nothing is left for exports until the next gathering
 }
@@ -77,7 +78,7 @@ func (l *Log) Overdue(segments []*set.Segment) {
 		l.Covered(segments)
 		overdue := cells{}
 		overdue.put(segments)
-		l.Gather(func(id set.RowID, origins set.Bitmap) set.Bitmap { return origins.And(overdue[id]) })
+		l.gather(overdue, everything)
 	}
 }
 
@@ -91,23 +92,45 @@ func (l *Log) Exported(a proof.Aggregate) {
 }
 
 // Gather is for a few times in a tick. Of a row's waiting cells it writes those that due returns. The others are left for an export.
-func (l *Log) Gather(due func(set.RowID, set.Bitmap) set.Bitmap) {
+func (l *Log) Gather(due func(set.RowID, set.Bitmap) set.Bitmap) { l.gather(l.unsynced, due) }
+
+func (l *Log) gather(waiting cells, due func(set.RowID, set.Bitmap) set.Bitmap) {
 	if !l.mayWrite() {
 		return
 	}
 	if l.missed {
-		due, l.missed = everything, false
+		waiting, due, l.missed = l.unsynced, everything, false
 	}
-	wanted := l.unsynced.list(func(id set.RowID, origins set.Bitmap) set.Bitmap {
+	wanted := waiting.list(func(id set.RowID, origins set.Bitmap) set.Bitmap {
 		return due(id, origins.And(l.mesh.Pool().Find(id).Live))
 	})
 	if wanted == nil {
 		return
 	}
-	e, _ := l.mesh.Folder().Extract(wanted, l.mesh.Claims(), gatherProofs, gatherBytes)
+	e, _ := l.mesh.Folder().Extract(l.inTurn(wanted), l.mesh.Claims(), gatherProofs, gatherBytes)
 	for opened := 0; len(e.Inputs) > 0 && opened < gatherCells; e.Inputs = e.Inputs[1:] {
 		opened += l.write(e.Inputs[0], e.Segments)
 	}
+}
+
+// inTurn narrows a backlog to a few shards at a time. A feed's proof has one shard, so the oldest rows of them all would take more proofs than a gathering has.
+func (l *Log) inTurn(wanted []wire.Cells) []wire.Cells {
+	const shardsInTurn = gatherProofs / 2
+	var shards set.Bitmap
+	old := 0
+	for _, row := range wanted {
+		if !l.mesh.Pool().Fresh(row.RowID) {
+			old += row.Origins.Len()
+			shards.Add(row.Shard)
+		}
+	}
+	if old < gatherCells {
+		return wanted
+	}
+	l.turn += shardsInTurn
+	return slices.DeleteFunc(wanted, func(row wire.Cells) bool {
+		return !l.mesh.Pool().Fresh(row.RowID) && (shards.Rank(row.Shard)+l.turn)%shards.Len() >= shardsInTurn
+	})
 }
 
 func everything(_ set.RowID, origins set.Bitmap) set.Bitmap { return origins }
