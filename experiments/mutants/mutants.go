@@ -41,7 +41,7 @@ var mutants = []mutant{
 	{"expired-charged", "mempool/mesh/shards.go", "m.clock.Trusted() && s.Expiry() <= m.Time()", "false", "./internal/lab/siege"},
 	{"never-outwaited", "mempool/mesh/ready.go", "m.behindSince >= outwaitedAfter", "m.behindSince >= 100*outwaitedAfter", builder},
 	{"future-export", "mempool/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
-	{"rash-proposer", "machine/builder/propose.go", ", unavailable: unavailable,", ",", builder},
+	{"rash-proposer", "machine/builder/caution.go", ", unavailable: unavailable,", ",", builder},
 	{"one-witness", "finality/witness/witness.go", "\treturn t.quorumOfBuilders()", "\treturn 1", "./internal/finality/witness"},
 	{"uninvited-witness", "finality/follower/witness.go", ".uninvited = !chosen", ".uninvited = false", follower},
 
@@ -58,5 +58,5 @@ var mutants = []mutant{
 	},
 	{"no-dir-sync", "world/store/journal.go", "if err := j.dir.sync(); err != nil {", "if err := error(nil); err != nil {", "./internal/world/store"},
 	{"log-not-read-again", "world/engine/comet/wal.go", "return l.partial && ", "return false && ", "-run IsReadLater ./internal/world/engine/comet"},
-	{"vote-for-void", "world/engine/validator/validator.go", "DraftWith(block.Head, v.Roster.Current(),", "DraftWith(block.Head, nil,", "-run Votes ./internal/world/engine/..."},
+	{"vote-for-void", "world/engine/validator/validator.go", "DraftWith(claimed, v.Roster.Current(),", "DraftWith(claimed, nil,", "-run Votes ./internal/world/engine/..."},
 }

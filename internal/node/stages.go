@@ -41,10 +41,10 @@ func (f finals) observe(now item.Time, saved []core.Story) {
 	}
 }
 
-// blockTimes measures, at a builder, the two stages between covered and final.
+// blockTimes measures, at a builder, the stages between covered and final. It is the engine's comet.Meter.
 type blockTimes struct {
-	deciding, witnessing prometheus.Observer
-	blocks               *prometheus.CounterVec
+	deciding, witnessing, proposing, checking prometheus.Observer
+	blocks, failures                          *prometheus.CounterVec
 
 	mu      sync.Mutex
 	last    time.Time
@@ -60,11 +60,20 @@ func newBlockTimes(with promauto.Factory) *blockTimes {
 	seconds := with.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "block_seconds", Help: "A block's stages: decided is the time since the block before, and witnessed the time from then until it was final here.", Buckets: finalBuckets,
 	}, []string{"stage"})
+	work := with.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "proposal_seconds", Help: "How long this builder took to make a proposal, or to check one.", Buckets: finalBuckets,
+	}, []string{"work"})
 	return &blockTimes{
 		deciding: seconds.WithLabelValues("decided"), witnessing: seconds.WithLabelValues("witnessed"),
-		blocks: with.NewCounterVec(prometheus.CounterOpts{Name: "blocks_total", Help: "Decided blocks, by the builder that made them."}, []string{"maker"}),
+		proposing: work.WithLabelValues("made"), checking: work.WithLabelValues("checked"),
+		failures: with.NewCounterVec(prometheus.CounterOpts{Name: "rounds_failed_total", Help: "Rounds that decided no block, by the cause that this builder saw."}, []string{"cause"}),
+		blocks:   with.NewCounterVec(prometheus.CounterOpts{Name: "blocks_total", Help: "Decided blocks, by the builder that made them."}, []string{"maker"}),
 	}
 }
+
+func (b *blockTimes) Proposed(took time.Duration) { b.proposing.Observe(took.Seconds()) }
+func (b *blockTimes) Checked(took time.Duration)  { b.checking.Observe(took.Seconds()) }
+func (b *blockTimes) RoundFailed(cause string)    { b.failures.WithLabelValues(cause).Inc() }
 
 func (b *blockTimes) decided(now time.Time, head chain.Head) {
 	b.blocks.WithLabelValues("builder " + strconv.Itoa(int(head.Builder))).Inc()

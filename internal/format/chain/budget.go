@@ -18,6 +18,8 @@ const (
 	votingTime = 700 * time.Millisecond
 	// spareRounds of the least length may be spent on longer rounds, however many builders there are. A streak's first round is thus never cut short.
 	spareRounds = 2
+	// proposingPerItem is what a round allows for each item of a backlog: to apply the last block, and to choose, fold, draft and send the next, on busy cores.
+	proposingPerItem = 12 * time.Microsecond
 )
 
 // A Budget is the time that a builder allows a streak of turns, which may all be hostile builders'. Such a builder can look just like
@@ -36,6 +38,7 @@ type Budget struct {
 	spent  time.Duration // by those, beyond what was set aside for them
 	repeat bool          // the proposer has had a turn in the streak
 	tight  bool          // it can't afford every step of growth
+	extra  int           // steps of growth that the round's block needs: see Expect
 }
 
 // NewBudget is for a streak that begins at a height on which so many builders vote.
@@ -60,6 +63,18 @@ func (b *Budget) left() time.Duration {
 // Begin is for each round, with its proposer.
 func (b *Budget) Begin(proposer int) {
 	b.turns, b.repeat = append(slices.Clip(b.turns), turn{builder: proposer}), b.streak.has(proposer)
+}
+
+// Expect is for each round, with the items that are waiting. The first timeout suits one interval's load, and in that time a backlog would
+// drain too slowly. So a round gets the time for as much of it as a block holds, out of the slack. Without slack, its proposer takes less: see [Sizer].
+func (b *Budget) Expect(waiting int) {
+	lacking := time.Duration(min(waiting, b.g.BlockItems()))*proposingPerItem - ProposeTimeout(b.g, 0)
+	b.extra = int((max(0, lacking) + roundGrowth - 1) / roundGrowth)
+}
+
+// Allowance is the steps of growth that a round with so many can afford to add, for what it expects.
+func (b *Budget) Allowance(round, steps int) int {
+	return max(0, b.Growth(round, steps+b.extra)-steps)
 }
 
 // Skips reports whether a round is not worth waiting for: its proposer has had a turn in this streak, and the slack can't pay for another.
@@ -109,7 +124,7 @@ func (b *Budget) Clear(height uint64) {
 
 // runsOut reports whether a budget would cut a check short, if each grew by a step and took all of its timeouts.
 func runsOut(b Budget) bool {
-	b.tight, b.turns = false, nil
+	b.tight, b.turns, b.extra = false, nil, 0
 	for round := range b.minority + 1 {
 		limit, _ := b.Limit(round)
 		if limit < 3*ProposeTimeout(b.g, round) {
@@ -194,9 +209,9 @@ func (b *Budget) stretches(round int) bool { return b.tight && 0 < round && roun
 
 func (b *Budget) longestTimeout(round int) time.Duration {
 	if b.stretches(round) {
-		round = b.minority + 1
+		return ProposeTimeout(b.g, max(b.minority+1, round+b.extra))
 	}
-	return ProposeTimeout(b.g, round)
+	return ProposeTimeout(b.g, round+b.extra)
 }
 
 // Stretch is the timeout for a round that follows one which was too short, or 0 if timeouts just grow by steps.

@@ -30,3 +30,15 @@ func (b *Builder) PassedOver(n *chain.Notice, owedBy item.Time) func() bool {
 		})
 	}
 }
+
+// Holding returns a way to list the live segments under a block's names, and those orphans that the block has. It may run off the loop.
+func (b *Builder) Holding(block *chain.Settlement) func() []*set.Segment {
+	held, orphans := make([][]*set.Segment, 0, len(block.Rows())+1), b.orphans.Segments()
+	for _, row := range block.Rows() {
+		r := b.mesh.Pool().Find(row.RowID)
+		held = append(held, r.Pick(r.Live.And(row.Origins)))
+	}
+	return func() []*set.Segment {
+		return slices.Concat(append(held, slices.DeleteFunc(orphans, func(s *set.Segment) bool { return !block.Has(s) }))...)
+	}
+}

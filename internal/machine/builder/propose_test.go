@@ -53,11 +53,11 @@ func TestTheOnlyBuilderProposesWhileEveryRelayIsDown(t *testing.T) {
 	}
 }
 
-// showColumn has relay 0 prove some of its own segments to the builder.
+// showColumn has a relay prove some of its own segments to the builder.
 func showColumn(s *stage.Stage, cutoff item.Time, segments ...*set.Segment) {
-	column := fixture.Must(set.Of(segments...))
-	s.Post(builder, core.Received{Message: &wire.Export{Cutoff: cutoff, Set: column}})
-	s.Post(builder, core.Received{Message: &wire.Proof{Proof: fixture.Forge(s.Genesis.SetupSecret, s.ID, column.Statement(cutoff))}})
+	column, relay := fixture.Must(set.Of(segments...)), segments[0].Name().Origin
+	s.Post(builder, core.Received{Peer: relay, Message: &wire.Export{Cutoff: cutoff, Set: column}})
+	s.Post(builder, core.Received{Peer: relay, Message: &wire.Proof{Proof: fixture.Forge(s.Genesis.SetupSecret, s.ID, column.Statement(cutoff))}})
 	s.Ticks(1)
 }
 

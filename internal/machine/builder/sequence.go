@@ -23,10 +23,13 @@ type target struct {
 	least set.Term
 }
 
-func (q sequence) awaited(s linked, link set.Link) (_ target, binds bool) {
+func (q sequence) awaited(s linked, link set.Link) (_ target, until item.Time) {
 	earlier, until := link.Target(s.Name(), q.tick)
-	least := q.seats.LeastLinked(s.Term(), earlier)
-	return target{earlier, least}, q.now < until && q.had != nil && !q.had(earlier, least)
+	return target{earlier, q.seats.LeastLinked(s.Term(), earlier)}, until
+}
+
+func (q sequence) binds(t target, until item.Time) bool {
+	return q.now < until && q.had != nil && !q.had(t.name, t.least)
 }
 
 // unblocked returns a test of whether a segment fits a block, with some version of each that it must wait for. Any other yields its name to a rival.
@@ -42,8 +45,8 @@ func (b *Builder) unblocked(q sequence, fits func(*set.Segment) bool) (test func
 	}
 	return func(s *set.Segment) bool {
 		return fits(s) && !slices.ContainsFunc(s.Links(), func(link set.Link) bool {
-			t, binds := q.awaited(s, link)
-			return binds && !reaches(t)
+			t, until := q.awaited(s, link)
+			return q.binds(t, until) && !reaches(t)
 		})
 	}
 }
@@ -96,9 +99,10 @@ type linked interface {
 // the order of the rest, but moves a segment up before any that links to it, so that a full block takes them in turn.
 func inSequence[S linked](q sequence, segments []S) []S {
 	const unseen, waits, placed = 0, 1, 2
-	places, states, result := make(map[set.Name]int, len(segments)), make([]uint8, len(segments)), make([]S, 0, len(segments))
+	var places byCell[int32] // counted from 1
+	states, result := make([]uint8, len(segments)), make([]S, 0, len(segments))
 	for i, s := range segments {
-		places[s.Name()] = i
+		*places.at(s.Name()) = int32(i + 1)
 	}
 	var place func(int) bool
 	place = func(i int) bool {
@@ -107,8 +111,8 @@ func inSequence[S linked](q sequence, segments []S) []S {
 		}
 		states[i] = waits
 		for _, link := range segments[i].Links() {
-			t, binds := q.awaited(segments[i], link)
-			if j, listed := places[t.name]; !(listed && segments[j].Term() >= t.least && place(j)) && binds {
+			t, until := q.awaited(segments[i], link)
+			if j := int(places.get(t.name)) - 1; !(j >= 0 && segments[j].Term() >= t.least && place(j)) && q.binds(t, until) {
 				return false
 			}
 		}

@@ -41,31 +41,48 @@ func (a application) PrepareProposal(_ context.Context, request *abci.RequestPre
 		a.Log.Info("passing its turn, since it is short of time", "height", request.Height)
 		return &abci.ResponsePrepareProposal{}, nil
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, a.config.Propose(a.consensus.Round)-a.patience)
-	defer cancel()
-	block, err := a.App.Propose(ctx, a.timing.lead)
+	began := time.Now()
+	block, err := a.propose()
 	if err != nil {
-		a.Log.Warn("no batch to propose", "height", request.Height, "err", err)
+		a.Log.Warn("no batch to propose", "height", request.Height, "round", a.consensus.Round, "took", time.Since(began).Round(time.Millisecond), "err", err)
 		return &abci.ResponsePrepareProposal{}, nil
 	}
+	a.meter().Proposed(time.Since(began))
 	return &abci.ResponsePrepareProposal{Txs: EncodeBlock(block)}, nil
 }
 
+// propose does not ask an App that is not ready, which might first spend the round on catching up.
+func (a application) propose() (*chain.Block, error) {
+	if why := a.Relays().Unready; why != "" {
+		return nil, errors.New("this builder is not ready: " + why)
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, a.config.Propose(a.consensus.Round)-a.patience)
+	defer cancel()
+	return a.App.Propose(ctx, a.timing.lead)
+}
+
 func (a application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if err := a.vet(request); err != nil {
+	began := time.Now()
+	items, err := a.vet(request)
+	if a.noteCheck(check{items: items, took: time.Since(began), empty: len(request.Txs) == 0, err: err}); err != nil {
 		a.Log.Info("not voting for a proposal", "height", request.Height, "round", a.consensus.Round, "err", err)
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
-func (a application) vet(request *abci.RequestProcessProposal) (err error) {
+// vet also returns the items that the block claims.
+func (a application) vet(request *abci.RequestProcessProposal) (items int, err error) {
 	defer survive(&err) // or the next session would be sent the same proposal
 	block, err := decodeBlock(request.Height, request.Txs)
 	if err != nil {
 		a.timePass()
-		return err
+		return 0, err
 	}
+	return int(block.Head.Items), a.vetBlock(request, block)
+}
+
+func (a application) vetBlock(request *abci.RequestProcessProposal, block *chain.Block) (err error) {
 	round := a.consensus.Round
 	if a.signing && a.lockedAgainst(request.Hash) {
 		a.bound(errors.New("it is locked on another than the proposal"))

@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
-	"time"
 
 	cmtlog "github.com/cometbft/cometbft/libs/log"
-	"github.com/cometbft/cometbft/types"
 )
 
 // logger passes on what CometBFT logs. Its running commentary, a dozen lines a
@@ -40,24 +37,6 @@ func (l logger) Error(msg string, attrs ...any) {
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
 		l.failed(errors.New(brief(fmt.Sprint(attrs[1]))))
 	}
-}
-
-// logFailedRound tells an operator why the chain stands. It is for the consensus goroutine, as a round follows another at one height.
-func (s *session) logFailedRound(proposer int) {
-	t, votes := s.timing, s.consensus.Votes
-	s.Log.Info("a round decided no block", "height", t.height, "round", t.round, "proposer", proposer,
-		"proposal_in_time", slices.Contains(t.proposed, t.round), "took", time.Since(t.began).Round(time.Millisecond),
-		"prevotes", tally(votes.Prevotes(int32(t.round))), "precommits", tally(votes.Precommits(int32(t.round))))
-}
-
-func tally(votes *types.VoteSet) string {
-	cast, against := votes.List(), 0
-	for _, vote := range cast {
-		if vote.BlockID.IsZero() {
-			against++
-		}
-	}
-	return fmt.Sprintf("%d for, %d against", len(cast)-against, against)
 }
 
 // survive is deferred, and turns a panic into an error.

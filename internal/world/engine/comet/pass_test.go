@@ -11,14 +11,7 @@ import (
 )
 
 // runsShort has a builder know that it is short of time.
-func runsShort(e *Engine) {
-	hearsay := e.Relays
-	e.Relays = func() Hearsay {
-		h := hearsay()
-		h.Short = true
-		return h
-	}
-}
+var runsShort = hears(func(h *Hearsay) { h.Short = true })
 
 // Its block would just miss the round.
 func TestABuilderThatIsShortOfTimeCostsTheChainOnlyTwoVotes(t *testing.T) {
@@ -71,9 +64,5 @@ func TestABuilderThatIsPassedOverTakesItsTurnHoweverShortOfTime(t *testing.T) {
 	}
 	c.start()
 	c.advance(3, c.seats...)
-	for _, h := range s.nextHeads(8) {
-		if int(h.Builder) != s.firstAt(h.Height) {
-			t.Errorf("builder %d lost its turn at height %d", s.firstAt(h.Height), h.Height)
-		}
-	}
+	s.wantNoRoundLost(8)
 }

@@ -41,7 +41,7 @@ func (s *session) precommitWait() time.Duration {
 	switch {
 	case t.skipped && !slices.Contains(t.proposed, t.round):
 		return 0
-	case t.passed && t.round == 0 && agreed && prevoted.IsZero(): // so nobody has a lock to tell of
+	case slices.Contains(t.passed, t.round) && agreed && prevoted.IsZero(): // so nobody has a lock to tell of
 		return 0
 	case t.stretch > 0 && !slices.Contains(t.proposed, t.round): // there is no block to wait for, and the budget is tight
 		wait = s.consensusConfig().TimeoutPrecommit
@@ -57,8 +57,9 @@ type timing struct {
 	began   time.Time // when its block was due, if that is later
 	near    bool      // a quorum was, as it began
 	skipped bool      // its proposal is not waited for
+	check   *check    // of its proposal, or nil
 
-	passed   bool          // the height's first proposer has promptly given up its turn
+	passed   []int         // the height's rounds whose proposers promptly gave up their turns
 	proposed []int         // the height's rounds whose block came in time
 	stretch  time.Duration // see [chain.Budget.Stretch]
 	grown    time.Duration // the timeout for the proposal, by its steps of growth
@@ -87,7 +88,7 @@ func (s *session) budgetRound() {
 		if t.height, t.opened = cs.Height, time.Now(); cs.Round > 0 {
 			s.budget.Spend(0, chain.OutlivesHalts) // it was not timed, so it costs the most that it can
 		}
-	} else if t.passed && t.round == 0 {
+	} else if t.round == 0 && slices.Contains(t.passed, 0) {
 		s.budget.SpendPass(time.Since(t.began))
 	} else if t.near {
 		s.budget.Spend(t.round, time.Since(t.began))
@@ -96,10 +97,18 @@ func (s *session) budgetRound() {
 		s.patience = min(s.untilNextBlock(), chain.Leeway(s.Genesis))
 	}
 	t.round, t.began, t.near = int(cs.Round), time.Now().Add(s.patience), s.Relays().Near
-	t.grown = chain.ProposeTimeout(s.Genesis, 0)
-	proposer := turns[t.round%len(turns)]
+	proposer, waiting := turns[t.round%len(turns)], 0
+	if s.connected(proposer) {
+		waiting = s.Relays().Waiting
+	}
 	s.budget.Begin(proposer)
+	s.budget.Expect(waiting)
+	t.grown, t.check = chain.ProposeTimeout(s.Genesis, s.budget.Allowance(t.round, 0)), nil
 	t.skipped = t.near && (s.budget.Skips(t.round) || t.round < len(turns) && s.isAway(proposer))
+}
+
+func (s *session) connected(builder int) bool {
+	return builder == s.Backbone.Self() || s.board.peers.Has(idOf(builder))
 }
 
 // endHeight leaves the next height nothing of its rounds but their cost. It returns when the first of them began.
@@ -138,10 +147,11 @@ func (s *session) timeVet(endorsed bool) time.Duration {
 }
 
 // timePass notes that the round's proposal has no batch. If that is known so soon, the round was not too short.
+// Only each builder's first turn counts, or rounds would race while none is ready.
 func (s *session) timePass() {
 	t := &s.timing
-	if s.budgetRound(); t.round == 0 && t.near && time.Since(t.began) < t.grown/2 {
-		t.passed = true
+	if s.budgetRound(); t.round < s.consensus.Validators.Size() && t.near && time.Since(t.began) < t.grown/2 {
+		t.passed = append(t.passed, t.round)
 	}
 }
 
@@ -153,11 +163,10 @@ func (s *session) timeRound() {
 	turns := chain.Turns(s.Verifier.roster(), uint64(cs.Height))
 	from := int(s.growth.at(cs.Height).from)
 	steps, late := t.round-from, false
-	connected := func(builder int) bool { return builder == s.Backbone.Self() || s.board.peers.Has(idOf(builder)) }
 	for round := from; round < min(t.round, len(turns)); round++ {
 		builder := turns[round]
 		silent := t.near && s.budget.MayBeHostile(round) && s.announced[builder].Load() != cs.Height
-		if builder != s.Backbone.Self() && silent || !connected(builder) || round == 0 && t.passed {
+		if builder != s.Backbone.Self() && silent || !s.connected(builder) || slices.Contains(t.passed, round) {
 			steps--
 		} else if !slices.Contains(t.proposed, round) {
 			late = true
@@ -168,12 +177,14 @@ func (s *session) timeRound() {
 		t.stretch, t.lead = s.budget.Stretch(t.round), s.budget.Lead(t.round, steps)
 		steps = s.budget.Growth(t.round, steps)
 	}
-	t.grown = chain.ProposeTimeout(s.Genesis, steps)
-	first, excused := s.consensusConfig(), int32(t.round-steps)
-	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-excused)+s.patience, first.Prevote(-excused), first.Precommit(-excused)
+	allowed := steps + s.budget.Allowance(t.round, steps) // a block's size has no bearing on the wait for precommits
+	t.grown = chain.ProposeTimeout(s.Genesis, allowed)
+	first := s.consensusConfig()
+	s.config.TimeoutPropose, s.config.TimeoutPrevote = first.Propose(int32(allowed-t.round))+s.patience, first.Prevote(int32(allowed-t.round))
+	s.config.TimeoutPrecommit = first.Precommit(int32(steps - t.round))
 	if t.skipped {
 		s.config.TimeoutPropose -= t.grown
-	} else if late && connected(turns[t.round%len(turns)]) {
+	} else if late && s.connected(turns[t.round%len(turns)]) {
 		s.config.TimeoutPropose += max(0, t.stretch-t.grown)
 	}
 }

@@ -68,16 +68,16 @@ func (v *Validator) answerSegments(_ int, request []byte) (backbone.File, error)
 
 func (v *Validator) answerWith(request []byte, form func(*set.Segment) *set.Segment) (backbone.File, error) {
 	r := codec.NewReader(request)
-	c, known := v.proposals.candidate(r.Hash())
-	if !known {
+	find := v.proposals.segmentsOf(r.Hash())
+	if find == nil {
 		return backbone.InMemory(nil), nil
 	}
 	var segments []*set.Segment
 	var last set.Tick
 	for range r.Count("names", v.Limits.Segments, 2) {
-		s := c.set.Segment(r.Name(&last, set.MaxOrigins))
+		s := find(r.Name(&last, set.MaxOrigins))
 		if s == nil || len(segments) > 0 && segments[len(segments)-1].Name().Compare(s.Name()) >= 0 {
-			return nil, errors.New("a name is out of order, or not in that proposal")
+			return nil, errors.New("a name is out of order, or this builder has no such segment of that proposal")
 		}
 		segments = append(segments, form(s))
 	}

@@ -48,11 +48,12 @@ func (v *Validator) gather(ctx context.Context, p chain.Proposal) (set.Set, erro
 	coverings := make(chan []*set.Segment, maxUnread)
 	v.proposals.coverings.Store(&coverings) // first, so that none falls between the two
 	defer v.proposals.coverings.CompareAndSwap(&coverings, nil)
-	held, err := v.Pool.Segments(context.WithoutCancel(ctx), p.Settlement) // only a wait for others can run out of time
+	held, err := v.lookUp(ctx, p.Settlement)
 	if err != nil {
 		return set.Set{}, err
 	}
 	g := newGathering(p.Block, v.Limits, held)
+	v.proposals.gathering.Store(g)
 	if g.asked > 0 {
 		if err := v.complete(ctx, p, g, g.rivalsIn(held), coverings); err != nil {
 			if !p.Endorsed { // a quorum had that one in time, and the engine may ask for it again and again
@@ -64,7 +65,22 @@ func (v *Validator) gather(ctx context.Context, p chain.Proposal) (set.Set, erro
 	return set.Of(g.found...)
 }
 
-// complete ends as soon as nothing is missing, whichever way the last segment has come. It asks the proposer first.
+// lookUp outlasts its context by answerTime, since a round with no time to wait for others may still vote for a block that is all here.
+func (v *Validator) lookUp(ctx context.Context, s *chain.Settlement) ([]*set.Segment, error) {
+	graced, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		wait.For(graced, answerTime)
+		cancel()
+	})()
+	held, err := v.Pool.Segments(graced, s)
+	if err != nil {
+		return nil, fmt.Errorf("this builder is too busy to look in its pool: %w", err)
+	}
+	return held, nil
+}
+
+// complete ends as soon as nothing is missing, whichever way the last segment has come. It asks the proposer first, unless much is missing.
 func (v *Validator) complete(ctx context.Context, p chain.Proposal, g *gathering, rivals []*set.Segment, coverings <-chan []*set.Segment) error {
 	defer v.expose(ctx, g, rivals)()
 	ctx, stop := context.WithCancel(ctx)
@@ -94,6 +110,7 @@ func (v *Validator) complete(ctx context.Context, p chain.Proposal, g *gathering
 	if !p.Endorsed { // or else it needs the time to ask for the file
 		bytes += int(v.proposals.unavailable.Load()) * underestimate
 	}
+	v.askInStripes(ctx, g, &watching, stop)
 	err := ctx.Err()
 	if err == nil {
 		err = v.askAround(ctx, builders, query{segmentsService, g.request, bytes, v.Limits.BatchBytes, g.accept, false, nil})
@@ -138,7 +155,8 @@ func (v *Validator) rebuild(ctx context.Context, head chain.Head) bool {
 type gathering struct {
 	block  chain.Block
 	limits chain.Limits
-	asked  int // the most that a reply can have: those that the pool lacked at first
+	asked  int            // the most that a reply can have: those that the pool lacked at first
+	pooled []*set.Segment // those that it had, in order
 
 	mu      sync.Mutex
 	found   []*set.Segment
@@ -151,7 +169,17 @@ func newGathering(block chain.Block, limits chain.Limits, held []*set.Segment) *
 		g.missing[row.RowID] = new(slices.Clone(row.Origins))
 	}
 	g.asked = g.add(held)
+	slices.SortFunc(g.found, func(a, b *set.Segment) int { return a.Name().Compare(b.Name()) })
+	g.pooled = slices.Clip(g.found)
 	return g
+}
+
+// fromPool returns the block's segment of a name, or nil if the pool lacked it.
+func (g *gathering) fromPool(name set.Name) *set.Segment {
+	if i, found := slices.BinarySearchFunc(g.pooled, name, func(s *set.Segment, name set.Name) int { return s.Name().Compare(name) }); found {
+		return g.pooled[i]
+	}
+	return nil
 }
 
 // lacks is called with g.mu held.
@@ -190,8 +218,10 @@ func (g *gathering) missingBytes() int {
 	return min(int(g.block.Head.Items), g.limits.Items) * item.TypicalSize * g.add(nil) / max(1, g.block.Settlement.Len())
 }
 
-func (g *gathering) request() []byte {
-	head, missing := g.block.Head.Hash(), g.names()
+func (g *gathering) request() []byte { return g.requestFor(g.names()) }
+
+func (g *gathering) requestFor(missing []set.Name) []byte {
+	head := g.block.Head.Hash()
 	w := codec.AppendTo(head[:])
 	w.Count(len(missing))
 	var last set.Tick

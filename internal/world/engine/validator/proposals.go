@@ -21,10 +21,47 @@ type proposals struct {
 	lateDrafts  atomic.Int32 // its own since the tip, which were done too long after their time
 
 	coverings atomic.Pointer[chan []*set.Segment] // nil unless a gathering is under way
+	gathering atomic.Pointer[gathering]           // the latest, or nil
 
 	mu         sync.Mutex
 	candidates []candidate    // newest last
 	decided    []*chain.Block // likewise, until the keeper comes to them. One that is over spread heights behind fetches every batch.
+	sizer      chain.Sizer
+	good       *goodBlock // the last since the tip, or nil
+}
+
+// A goodBlock is one that this builder would vote for.
+type goodBlock struct{ round, items int }
+
+func (p *proposals) size(use func(*chain.Sizer)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	use(&p.sizer)
+}
+
+func (p *proposals) noteGood(round, items int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.good = &goodBlock{round, items}
+}
+
+// beginRound shows that any earlier round has failed.
+func (p *proposals) beginRound(l chain.Limits, round int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.good != nil && p.good.round < round {
+		p.sizer.Failed(l, p.good.items)
+	}
+}
+
+func (p *proposals) endHeight(l chain.Limits) {
+	p.unavailable.Store(0)
+	p.lateDrafts.Store(0)
+	p.gathering.Store(nil)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.good = nil
+	p.sizer.Decided(l)
 }
 
 // candidate is a block that this builder has derived, and the segments that it did so from.
@@ -85,6 +122,17 @@ func (p *proposals) candidate(head item.Hash) (candidate, bool) {
 		}
 	}
 	return candidate{}, false
+}
+
+// segmentsOf returns a way to find a block's segments, or nil. A builder that is still checking the block has only those that were in its pool.
+func (p *proposals) segmentsOf(head item.Hash) func(set.Name) *set.Segment {
+	if c, known := p.candidate(head); known {
+		return c.set.Segment
+	}
+	if g := p.gathering.Load(); g != nil && g.block.Head.Hash() == head {
+		return g.fromPool
+	}
+	return nil
 }
 
 // Recent returns the finalized batch at a height if that is the tip's and is still in memory, or else nil.

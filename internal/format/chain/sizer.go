@@ -1,0 +1,61 @@
+package chain
+
+import "time"
+
+const (
+	// rememberedItems is what the estimate so far weighs against a new draft's items. So one large block nearly replaces it.
+	rememberedItems = 32 << 10
+	// leastWeighed is what a smaller block counts as, since most of its time goes in what every block costs.
+	leastWeighed = rememberedItems / 16
+	// draftsInATurn is how many drafts of a block its proposer must have time for: one to choose and fold it, one to draft it, and one for its way.
+	draftsInATurn = 3
+)
+
+// A Sizer says how many items a builder's next block may have. It goes by the drafts that the builder has made, of its own blocks
+// and of others', and by the rounds that were late. It remembers both from height to height. The zero value allows a full block.
+//
+// Invariant: other builders' rounds halve a block at most once a height, and never to under a quarter of a full one. Each height without a late round doubles it.
+type Sizer struct {
+	perItem time.Duration
+	most    int  // or 0
+	shrunk  bool // at this height
+}
+
+// Drafted notes how long a draft of so many items took. That must leave out every wait for others, who could make it as long as they liked.
+func (s *Sizer) Drafted(items int, took time.Duration) {
+	s.perItem = (s.perItem*rememberedItems + took) / time.Duration(rememberedItems+max(items, leastWeighed))
+}
+
+// PerItem is what drafting an item has lately cost.
+func (s *Sizer) PerItem() time.Duration { return s.perItem }
+
+// Room is how many items a proposer has time for, and at least 1.
+func (s *Sizer) Room(l Limits, left time.Duration) int {
+	return max(1, min(s.ceiling(l), int(left/max(1, draftsInATurn*s.perItem))))
+}
+
+func (s *Sizer) ceiling(l Limits) int {
+	if s.most == 0 {
+		return l.Items
+	}
+	return s.most
+}
+
+// Overran notes that the builder's own proposal, of up to so many items, was not ready in time.
+func (s *Sizer) Overran(items int) { s.most, s.shrunk = max(1, items/2), true }
+
+// Failed notes that a round decided nothing, though the builder had found its block good. Other voters may have needed longer.
+// A block that was far from the largest allowed says nothing about sizes.
+func (s *Sizer) Failed(l Limits, items int) {
+	if most := s.ceiling(l); !s.shrunk && 2*items > most {
+		s.most, s.shrunk = min(most, max(most/2, l.Items/4)), true
+	}
+}
+
+// Decided ends a height.
+func (s *Sizer) Decided(l Limits) {
+	if !s.shrunk {
+		s.most = min(2*s.most, l.Items)
+	}
+	s.shrunk = false
+}

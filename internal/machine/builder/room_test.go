@@ -1,0 +1,77 @@
+package builder_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+func TestABlockIsCutToItsRoomButHoldsTwoIntervalsOfTheRating(t *testing.T) {
+	const rows, items, rating = 60, 1000, 10_000
+	s := stage.New(fixture.NewChain(relays, 1, time.Second).With(func(g *genesis.Genesis) { g.RatedItemsPerS = rating }))
+	s.Ticks(6)
+	for age := range set.Tick(rows) {
+		segment := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - 10 - age}, 0, slices.Repeat(s.Body(0), items)))
+		showColumn(s, s.Time(), segment)
+	}
+	for _, c := range []struct{ room, want int }{{0, rows * items}, {30_000, 30_000}, {1, 2 * rating}} {
+		if got := items * countSegments(proposal(t, s, builder, core.Propose{Room: c.room}).Set); got != c.want {
+			t.Errorf("with room for %d items it proposed %d, want %d", c.room, got, c.want)
+		}
+	}
+}
+
+func TestAProposalIsDatedByWhatDraftsHaveCost(t *testing.T) {
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	s.Ticks(6)
+	showColumn(s, s.Time(), fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - 10}, 0, slices.Repeat(s.Body(0), 1000))))
+	done := s.Time().Add(2 * time.Second)
+	if dated := proposal(t, s, builder, core.Propose{PerItem: 2 * time.Millisecond}).Cutoff; dated.Sub(done).Abs() > s.Genesis.Tick().Of(chain.MaxAge) {
+		t.Errorf("it is dated %v from when its draft will be done", dated.Sub(done))
+	}
+}
+
+func TestASegmentThatWillHaveExpiredTakesNoRoom(t *testing.T) {
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	s.Ticks(6)
+	it := s.Body(0).Decode()
+	it.Expiry = s.Time().Add(5 * time.Second)
+	showColumn(s, s.Time(), fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - 10}, 0, fixture.Must(it.Encode()))))
+	for _, c := range []struct {
+		lead time.Duration
+		want int
+	}{{0, 1}, {5 * time.Second, 0}} {
+		if got := countSegments(proposal(t, s, builder, core.Propose{Lead: c.lead}).Set); got != c.want {
+			t.Errorf("a block that is dated %v ahead has %d segments, want %d", c.lead, got, c.want)
+		}
+	}
+}
+
+// A block has room for 1,050 items, and each brings new small segments.
+func TestALargeSegmentThatTheLastBlockOwedGoesFirst(t *testing.T) {
+	s := stage.New(fixture.NewChain(relays, 1, time.Second).With(func(g *genesis.Genesis) { g.RatedItemsPerS, g.SegmentItems = 7, 1024 }))
+	s.Ticks(6)
+	large := fixture.Must(set.NewSegment(set.Name{Tick: s.Genesis.Tick().At(s.Time())}, 0, slices.Repeat(s.Body(0), 1000)))
+	showColumn(s, s.Time(), large)
+	s.Ticks(6)
+	empty := s.Aggregate()
+	empty.Cutoff = s.Time()
+	draft := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, empty))
+	s.Post(builder, core.Finalized{Notice: chaintest.Commits{}.Sign(&draft.Block)})
+	small := fixture.Must(set.NewSegment(set.Name{Tick: s.Genesis.Tick().At(s.Time()), Origin: 1}, 0, slices.Repeat(s.Body(1), 100)))
+	showColumn(s, s.Time(), small)
+	if s.Ticks(4); s.Builder().Segment(small.Name()) == nil {
+		t.Fatal("the builder lacks the small segment")
+	}
+	if proposal(t, s, builder, core.Propose{}).Set.Segment(large.Name()) == nil {
+		t.Error("the block leaves the large segment out")
+	}
+}

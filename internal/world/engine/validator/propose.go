@@ -1,0 +1,108 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Invariant: a turn is given up only when its time has run out, or promptly. Each try takes no more than the rest of the turn has time for.
+
+var errLateDraft = fmt.Errorf("%w: it was drafted too long after that time", ErrUntimely)
+
+// Propose implements chain.App. The batch goes to the disk when this builder
+// vets it like any other, so the block does not wait for that.
+//
+// A block's proof binds its date, and nobody votes for one that is too old. So a late one is made again, with a later date.
+func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Block, error) {
+	v.proposals.beginRound(v.Limits, math.MaxInt)
+	watch := newStopwatch()
+	ledger, err := v.caughtUpToPropose(ctx)
+	if watch.lap("applying"); err != nil {
+		return nil, err
+	}
+	if v.turningUp() {
+		return nil, errTurningUp
+	}
+	c, err := v.attempt(ctx, ledger, lead, watch)
+	for errors.Is(err, errLateDraft) && ctx.Err() == nil {
+		c, err = v.attempt(ctx, ledger, lead, newStopwatch())
+	}
+	if err == nil {
+		err = v.hold(ctx, c.Head.Date().Add(-lead))
+	}
+	if err != nil {
+		return nil, err
+	}
+	v.proposals.remember(c)
+	return &c.Block, nil
+}
+
+// caughtUpToPropose gives up early if the builder has yet to get the last block's items. The next proposer most likely has them.
+func (v *Validator) caughtUpToPropose(ctx context.Context) (*chain.Ledger, error) {
+	if _, timed := ctx.Deadline(); timed && v.Recent(v.Tip().Height()) == nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeLeft(ctx)/3)
+		defer cancel()
+	}
+	return v.caughtUp(ctx)
+}
+
+func timeLeft(ctx context.Context) time.Duration {
+	if deadline, timed := ctx.Deadline(); timed {
+		return time.Until(deadline)
+	}
+	return math.MaxInt64
+}
+
+// attempt makes one block.
+func (v *Validator) attempt(ctx context.Context, ledger *chain.Ledger, lead time.Duration, watch *stopwatch) (candidate, error) {
+	requests, overrun := v.nextRequests(), v.Tick.Of(chain.MaxAge*set.Ticks(v.proposals.lateDrafts.Load()))
+	e := core.Propose{
+		Unavailable: int(v.proposals.unavailable.Load()), Lead: max(lead, overrun),
+		Had: func(name set.Name, least set.Term) bool { return ledger.Had(name, least, v.Tick) },
+	}
+	v.proposals.size(func(s *chain.Sizer) { e.Room, e.PerItem = s.Room(v.Limits, timeLeft(ctx)), s.PerItem() })
+	aggregate, err := v.Pool.Aggregate(ctx, e)
+	if errors.Is(err, context.DeadlineExceeded) {
+		v.proposals.size(func(s *chain.Sizer) { s.Overran(e.Room) })
+	}
+	if watch.lap("folding"); err != nil {
+		return candidate{}, err
+	}
+	draft, err := v.draft(ledger, chain.Head{Time: v.watch().Cleared(ledger.Tip(), aggregate.Cutoff), Builder: uint32(v.Backbone.Self())}, aggregate)
+	if err == nil {
+		err = draft.Grant(v.Roster.Current(), v.Network, requests)
+	}
+	if watch.lap("drafting"); err != nil {
+		return candidate{}, err
+	}
+	v.order(ctx, draft)
+	age := v.Now().Sub(draft.Head.Date())
+	v.Log.Info("drafted a proposal", append([]any{"height", draft.Head.Height, "items", draft.Head.Items, "room", e.Room, "age", age}, watch.laps...)...)
+	if age > v.Tick.Of(chain.MaxAge) {
+		v.proposals.lateDrafts.Add(1)
+		return candidate{}, fmt.Errorf("%w, by %v", errLateDraft, age)
+	}
+	return candidate{draft, aggregate.Set}, nil
+}
+
+// A stopwatch times the stages of a proposal or a check, for the log.
+type stopwatch struct {
+	began, last time.Time
+	laps        []any
+}
+
+func newStopwatch() *stopwatch { return &stopwatch{began: time.Now(), last: time.Now()} }
+
+func (w *stopwatch) lap(stage string) {
+	w.laps, w.last = append(w.laps, stage, time.Since(w.last).Round(time.Millisecond)), time.Now()
+}
+
+func (w *stopwatch) total() time.Duration { return w.last.Sub(w.began) }
