@@ -40,16 +40,21 @@ func (w *Wallet) seek(ctx context.Context, relay *Node, b Bundle) (stories []Sto
 }
 
 // ProveAll signs and proves items as [Wallet.Prove] does, and folds them in order into as few bundles as the network allows.
+// If any item has a nonce, all are taken to state theirs, 0 too.
 // The first bundle ages while the others are folded. With the rated prover each takes 6 ms of a core, and all cores are used.
 func (w *Wallet) ProveAll(items ...item.Item) ([]Bundle, error) {
 	var bundles []Bundle
+	counted := slices.ContainsFunc(items, func(it item.Item) bool { return it.Nonce != 0 })
 	for part := range slices.Chunk(items, w.genesis.MaxBundle()) {
 		proven := make([]Submission, len(part))
 		var proving errgroup.Group
 		proving.SetLimit(runtime.GOMAXPROCS(0))
 		for i, it := range part {
+			if !counted {
+				it = w.numbered(it) // in turn, so that the nonces rise
+			}
 			proving.Go(func() (err error) {
-				proven[i], err = w.Prove(it)
+				proven[i], err = w.proveAsGiven(DefaultLifetime, it)
 				return err
 			})
 		}

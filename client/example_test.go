@@ -41,7 +41,9 @@ func ExampleWallet() {
 func ExampleWallet_Pay() {
 	var wallet *client.Wallet // as in the first example
 	wallet.Trusted = []*client.Node{client.NewNode("http://my-own-relay:7400", nil)}
-	fate, err := wallet.Pay(context.Background(), client.Payment{Records: "payments", Name: "invoice-17", Item: item.Item{Amount: 250, Fee: 3}})
+	var shop item.Hash
+	// Before the sender's first payment, and never again: mkdir payments && touch payments/begun.txt
+	fate, err := wallet.Pay(context.Background(), client.Payment{Records: "payments", Name: "invoice-17", Item: item.Item{Target: shop, Amount: 250, Fee: 3}})
 	if err != nil {
 		log.Fatal(err) // it is safe to run this again
 	}
@@ -51,6 +53,7 @@ func ExampleWallet_Pay() {
 func ExampleWallet_SubmitBundle() {
 	var wallet *client.Wallet // as in the first example
 	ctx := context.Background()
+	wallet.ZeroNonce = true // since it counts from 0
 	var payments []client.Submission
 	for nonce := range uint64(100) {
 		payment, err := wallet.Prove(item.Item{Nonce: nonce, Amount: 250, Fee: 3})

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"reflect"
 	"slices"
 	"time"
@@ -30,14 +32,26 @@ var (
 )
 
 // SignOrder signs a payment once for a whole term, and uses no node and no prover. It sets the network, the sender and the expiry, which is the deadline.
-// The nonce is signed as it is given, so give [NewNonce] if you count none: equal orders with one nonce may be paid by one item.
+// A nonce of 0 is replaced by [NewNonce], so each such call makes another order. To state a 0, use [item.SignOrder].
+// Give each order a nonce of its own: equal orders with one nonce may have the same items, and then only one of them is paid.
 func SignOrder(network item.Network, signer item.Signer, it item.Item, term item.Term) (item.Order, error) {
-	it.Network, it.Sender, it.Expiry, it.Kind = network, signer.Sender(), term.Deadline, cmp.Or(it.Kind, item.Transaction)
-	last, err := it.Encode()
+	if it.Nonce == 0 {
+		it.Nonce = NewNonce()
+	}
+	last, err := LastItem(network, signer.Sender(), it, term)
 	if err != nil {
 		return item.Order{}, err
 	}
 	return item.SignOrder(signer, last, term.Start)
+}
+
+// LastItem checks a payment, and returns the item that [item.SignOrder] takes for it. It keeps the nonce as it is given.
+func LastItem(network item.Network, sender item.Hash, it item.Item, term item.Term) (item.Body, error) {
+	it.Network, it.Sender, it.Expiry, it.Kind = network, sender, term.Deadline, cmp.Or(it.Kind, item.Transaction)
+	if err := checkRecipient(it); err != nil {
+		return nil, err
+	}
+	return it.Encode()
 }
 
 // An orderErrand is one call of Pay with an order.
@@ -65,38 +79,63 @@ type orderSending struct {
 	rejection error // unless some relay has ever answered otherwise
 }
 
+// payOrder takes no record for evidence that an order is unpaid, since another payer may have an item on its way.
 func (w *Wallet) payOrder(ctx context.Context, p Payment, writer text.Writer) (Fate, error) {
-	if err := w.checkOrder(p); err != nil {
-		return Fate{}, err
+	if err := p.Order.Check(); err != nil {
+		return Fate{}, unpaidError{err}
 	}
-	r, err := openRecord(p.Records, "order-"+p.Order.ID().String(), writer)
+	if err := w.checkOrder(p); err != nil {
+		return Fate{}, setupError{err}
+	}
+	r, err := openRecord(p.Records, p.Records+"/order-"+p.Order.ID().String(), writer)
 	if err != nil {
-		return Fate{}, err
+		return Fate{}, setupError{err}
 	}
 	e := &orderErrand{wallet: w, payment: p, term: p.Order.Term(), record: r, forgotten: -1, span: 1}
 	if r.last.body != nil && e.body(e.recorded()).ID() != r.last.ID {
-		return Fate{}, fmt.Errorf("%w: %s has item %v, which is not of this order", ErrNameTaken, r.dir, r.last.ID)
+		return Fate{}, setupError{fmt.Errorf("%w: %s has item %v, which is not of this order", ErrNameTaken, r.dir, r.last.ID)}
 	}
 	if e.follow(); r.last.State != StateIncluded && e.next < e.term.Items() {
 		if e.panels, err = w.panels(); err != nil {
-			return Fate{}, err
+			return Fate{}, setupError{err}
 		}
 	}
-	switch err := e.run(ctx); {
-	case err == nil:
-		return r.fate(), nil
-	case errors.Is(err, ErrExpired), proof.Invalid(err) && r.last.State != stateIssued:
-		return Fate{}, err
-	default: // whatever the record says, another payer may have an item on its way
-		return Fate{}, fmt.Errorf("%w: %w", ErrUndecided, err)
+	if err = e.run(ctx); errors.Is(err, ErrExpired) || proof.Invalid(err) && r.last.State == "" {
+		return Fate{}, unpaidError{err}
 	}
+	if err == nil {
+		err = e.claim()
+	}
+	if err != nil {
+		return Fate{}, err
+	}
+	return r.fate(), nil
+}
+
+// claim gives the included item to this order alone. An item shows nothing of its order's term, so equal orders with one nonce can have the same items.
+func (e *orderErrand) claim() error {
+	paid, own := e.record.last.ID, e.payment.Order.ID().String()
+	path := fmt.Sprintf("%s/%v.order", e.payment.Records, paid)
+	if err := e.record.writer.Create(path, []byte(own), 0o666); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	written, err := os.ReadFile(path)
+	var owner item.Hash
+	if err = cmp.Or(err, owner.UnmarshalText(written)); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if owner.String() != own {
+		return unpaidError{fmt.Errorf("it can't be paid, since its item %v has paid the equal order %v; sign it again with a nonce of its own", paid, owner)}
+	}
+	return nil
 }
 
 func (w *Wallet) checkOrder(p Payment) error {
-	if err := cmp.Or(w.checkPayer(), p.Order.Check()); err != nil {
+	switch err, network := w.checkPayer(), p.Order.Last.Network(); {
+	case err != nil:
 		return err
-	}
-	switch network := p.Order.Last.Network(); {
+	case p.Records == "":
+		return errors.New("a payment needs a folder for its record")
 	case p.Name != "" || p.Lifetime != 0 || p.ZeroNonce || !reflect.ValueOf(p.Item).IsZero():
 		return errors.New("an order has all its own terms, and is its own name")
 	case network != w.network:

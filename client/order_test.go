@@ -159,7 +159,7 @@ var payersKey = item.NewKey([32]byte{1})
 
 func (c *orderChain) order(t *testing.T, term time.Duration) Payment {
 	now := item.TimeOf(time.Now())
-	o, err := SignOrder(c.genesis.Network(), payersKey, item.Item{Amount: 250, Nonce: NewNonce()}, item.Term{Start: now, Deadline: now.Add(term)})
+	o, err := SignOrder(c.genesis.Network(), payersKey, item.Item{Target: item.Hash{9}, Amount: 250, Nonce: NewNonce()}, item.Term{Start: now, Deadline: now.Add(term)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -429,7 +429,8 @@ func TestABadOrderFailsAtOnce(t *testing.T) {
 			c, began := chainOf(4, 0, 0), time.Now()
 			p := c.order(t, day)
 			spoil(&p)
-			if _, err := c.payer().Pay(t.Context(), p); !strings.Contains(fmt.Sprint(err), want) || errors.Is(err, ErrUndecided) || time.Since(began) > time.Second || c.uploads > 0 {
+			ofTheOrder := want == "does not verify" || want == "term is wrong" // after a mistake of the payer's, another may have paid it
+			if _, err := c.payer().Pay(t.Context(), p); !strings.Contains(fmt.Sprint(err), want) || errors.Is(err, ErrUndecided) == ofTheOrder || time.Since(began) > time.Second || c.uploads > 0 {
 				t.Errorf("want %q, got %v after %v", want, err, time.Since(began))
 			}
 		})

@@ -16,7 +16,7 @@ const (
 	StateRejected  State = "rejected"  // by every relay; see ErrExpired
 	StateUnvouched State = "unvouched" // see ErrUnvouched
 	StateForgotten State = "forgotten" // see ErrForgotten
-	StateInvalid   State = "invalid"   // the order or the payer's settings are wrong, and this call has sent nothing
+	StateInvalid   State = "invalid"   // the order itself is wrong, so that nobody can pay it
 )
 
 // An Outcome is how a call that paid an order has ended, as `submit --signed` and `prove --serve` tell it.
@@ -26,7 +26,14 @@ type Outcome struct {
 	Item   item.ID   `json:"item,omitzero"` // that paid it
 	Height uint64    `json:"height,omitempty"`
 	Detail string    `json:"detail,omitempty"`
+	// Setup says of an undecided order that the payer's settings or folder are wrong, so that it is no use to ask this payer again.
+	Setup bool `json:"setup,omitempty"`
 }
+
+// A setupError has stopped a payer before it asked any node.
+type setupError struct{ error }
+
+func (e setupError) Unwrap() error { return e.error }
 
 // OutcomeOf takes an order's ID, and what [Wallet.Pay] has returned for it.
 func OutcomeOf(order item.Hash, fate Fate, err error) Outcome {
@@ -45,6 +52,7 @@ func OutcomeOf(order item.Hash, fate Fate, err error) Outcome {
 		o.State = StateRejected
 	case errors.Is(err, ErrUndecided):
 		o.State = StateUndecided
+		_, o.Setup = errors.AsType[setupError](err)
 	}
 	return o
 }

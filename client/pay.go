@@ -30,9 +30,11 @@ var (
 
 // A Payment is for [Wallet.Pay].
 type Payment struct {
-	// Records is a folder on a disk that you won't lose or roll back. Without it, the payment would be made again.
+	// Records is a folder on a disk that you won't lose or roll back. A named payment is refused unless the folder has been
+	// begun, with an empty file begun.txt. Make that once, by hand: if a program makes it at each start, a lost folder pays everything again.
 	Records string
-	// Name tells the payment from the others in that folder, as an invoice's number does. It has up to 80 bytes.
+	// Name tells the payment from the others in that folder, as an invoice's number does. It has up to 80 bytes, and no unseen
+	// character or stray space. A name of digits alone is a number, so 0017 is 17.
 	Name string
 	// Item is what to pay. It has no expiry. A nonce of 0 is replaced by [NewNonce], unless ZeroNonce is set.
 	Item      item.Item
@@ -56,41 +58,74 @@ type Payment struct {
 // It takes no refusal for proof, and believes an ending only from a node in [Wallet.Trusted], from a third of the builders, or from
 // over a tenth of the relays. docs/paying.md has the record's format, and all that the call trusts.
 //
-// After any error it is safe to call Pay again. ErrExpired means that nothing is paid: every relay rejected the item, and it has ended, or an order has [ErrLapsed].
-// With ErrUndecided the payment may be made, so don't make it under another name.
+// After any error it is safe to call Pay again. With ErrUndecided the payment may be made, so don't make it under another name.
+// Any other error shows that it is not made: ErrExpired, for one, means that every relay rejected the item and it has ended, or that an order has [ErrLapsed].
 func (w *Wallet) Pay(ctx context.Context, p Payment) (Fate, error) {
 	return w.pay(ctx, p, text.OnDisk())
 }
 
+// An unpaidError comes with evidence that a payment is not made, and is not on its way.
+type unpaidError struct{ error }
+
+func (e unpaidError) Unwrap() error { return e.error }
+
+// pay has the rule for all errors: a failure leaves a payment undecided, unless something shows otherwise.
 func (w *Wallet) pay(ctx context.Context, p Payment, writer text.Writer) (Fate, error) {
+	pay := w.payNamed
 	if p.Order != nil {
-		return w.payOrder(ctx, p, writer)
+		pay = w.payOrder
 	}
-	if w.key == nil {
-		return Fate{}, errNoKey
+	fate, err := pay(ctx, p, writer)
+	if _, unpaid := errors.AsType[unpaidError](err); err == nil || unpaid {
+		return fate, err
 	}
-	p.Lifetime = cmp.Or(p.Lifetime, DefaultLifetime)
-	p.Item.Network, p.Item.Sender, p.Item.Kind = w.network, w.key.Sender(), cmp.Or(p.Item.Kind, item.Transaction)
-	if err := w.checkPayment(p); err != nil {
-		return Fate{}, err
+	if errors.Is(err, ErrExpired) { // another process has issued the next item since
+		return Fate{}, fmt.Errorf("%w: %v", ErrUndecided, err)
 	}
-	r, err := openRecord(p.Records, p.Name, writer)
+	return Fate{}, fmt.Errorf("%w: %w", ErrUndecided, err)
+}
+
+func (w *Wallet) payNamed(ctx context.Context, p Payment, writer text.Writer) (Fate, error) {
+	r, err := openNamed(p.Records, p.Name, writer)
 	if err != nil {
 		return Fate{}, err
 	}
+	if err = w.runErrand(ctx, p, r); err == nil {
+		return r.fate(), nil
+	}
+	switch unread := r.read(); { // a page may have been written, though its write failed
+	case unread != nil:
+		return Fate{}, errors.Join(err, unread)
+	case r.last.State == stateIssued, r.last.State == StateIncluded && !errors.Is(err, ErrNameTaken):
+		return Fate{}, fmt.Errorf("item %v is %s: %w", r.last.ID, r.last.State, err)
+	}
+	return Fate{}, unpaidError{err}
+}
+
+func (w *Wallet) runErrand(ctx context.Context, p Payment, r *record) error {
+	if w.key == nil {
+		return errNoKey
+	}
+	p.Lifetime = cmp.Or(p.Lifetime, DefaultLifetime)
+	p.Item.Network, p.Item.Sender, p.Item.Kind = w.network, w.key.Sender(), cmp.Or(p.Item.Kind, item.Transaction)
+	err := w.checkPayment(p)
 	errand := &errand{wallet: w.WithSigner(w.key), payment: p, record: r}
 	errand.wallet.first.Store(w.first.Load())
 	for err == nil && (r.last.State != StateIncluded || !p.isMadeBy(r.last.body)) {
 		err = errand.step(ctx)
 	}
-	if err != nil && r.last.State == stateIssued && !errors.Is(err, ErrUndecided) {
-		err = fmt.Errorf("%w (item %v): %w", ErrUndecided, r.last.ID, err)
+	if err == nil {
+		w.first.Store(errand.wallet.first.Load())
 	}
-	if err != nil {
-		return Fate{}, err
+	return err
+}
+
+// checkRecipient refuses to pay the zero account, which is what a recipient that is left out comes to.
+func checkRecipient(it item.Item) error {
+	if it.Kind == item.Transaction && it.Amount > 0 && it.Target == (item.Hash{}) {
+		return errors.New("the payment has an amount, and no target to pay it to")
 	}
-	w.first.Store(errand.wallet.first.Load())
-	return r.fate(), nil
+	return nil
 }
 
 func (w *Wallet) checkPayer() error {
@@ -152,6 +187,9 @@ func (e *errand) step(ctx context.Context) error {
 		return err
 	case open:
 		return e.settle(ctx, panels)
+	}
+	if err := checkRecipient(e.payment.Item); err != nil { // only now, so that what an earlier release issued can still end
+		return err
 	}
 	pages := e.record.pages
 	if err := e.awaitRelay(ctx); err != nil || e.record.pages > pages {

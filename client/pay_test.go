@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/internal/world/records"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -138,7 +139,11 @@ func (l *ledger) wallet(relays ...http.RoundTripper) *Wallet {
 }
 
 func invoice(t *testing.T) Payment {
-	return Payment{Records: filepath.Join(t.TempDir(), "payments"), Name: "Invoice/17", Item: item.Item{Amount: 250, Fee: 3}}
+	folder := t.TempDir()
+	if err := os.WriteFile(filepath.Join(folder, records.Mark), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Payment{Records: folder, Name: "Invoice/17", Item: item.Item{Target: item.Hash{9}, Amount: 250, Fee: 3}}
 }
 
 func within(t *testing.T, limit time.Duration) context.Context {

@@ -12,13 +12,12 @@ import (
 	"strings"
 
 	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/internal/world/records"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
 	recordFormat = 1
-	// maxNameBytes keeps an escaped name within the 255 bytes that a file system allows.
-	maxNameBytes = 80
 	// stateIssued is a record's word for an item whose ending it lacks.
 	stateIssued State = "issued"
 )
@@ -54,15 +53,21 @@ type page struct {
 	Issues []issue `json:"issues"`
 }
 
-func openRecord(records, name string, writer text.Writer) (*record, error) {
-	if records == "" {
-		return nil, errors.New("a payment needs a folder for its record")
+// openNamed fails if the name is new to a folder that may not have all of the sender's records.
+func openNamed(folder, name string, writer text.Writer) (*record, error) {
+	dir, used, err := records.Locate(folder, name)
+	if err == nil && !used {
+		err = records.CheckBegun(folder)
 	}
-	if name == "" || len(name) > maxNameBytes {
-		return nil, fmt.Errorf("a payment needs a name of 1 to %d bytes, and this has %d", maxNameBytes, len(name))
+	if err != nil {
+		return nil, err
 	}
-	r := &record{dir: records + "/" + folderName(name), writer: writer} // not cleaned, since ".." may follow a symbolic link
-	for _, dir := range []string{records, r.dir} {
+	return openRecord(folder, dir, writer)
+}
+
+func openRecord(folder, dir string, writer text.Writer) (*record, error) {
+	r := &record{dir: dir, writer: writer}
+	for _, dir := range []string{folder, dir} {
 		if err := os.Mkdir(dir, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
@@ -71,19 +76,6 @@ func openRecord(records, name string, writer text.Writer) (*record, error) {
 		}
 	}
 	return r, r.read()
-}
-
-// folderName escapes capitals too, since some file systems take them for small letters.
-func folderName(name string) string {
-	var escaped strings.Builder
-	for _, c := range []byte(name) {
-		if 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || c == '-' || c == '_' {
-			escaped.WriteByte(c)
-		} else {
-			fmt.Fprintf(&escaped, "%%%02X", c)
-		}
-	}
-	return escaped.String()
 }
 
 // fate is that of a payment which is made.
@@ -120,7 +112,7 @@ func (r *record) read() error {
 			err = r.apply(written)
 		}
 		if err != nil {
-			return fmt.Errorf("%w, since its record can't be read at %s: %w", ErrUndecided, r.nextPage(), err)
+			return fmt.Errorf("its record can't be read at %s: %w", r.nextPage(), err)
 		}
 	}
 	return r.sync(r.dir)

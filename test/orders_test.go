@@ -40,7 +40,7 @@ func (s *site) serve(flags ...string) (string, *exec.Cmd) {
 // signOrders writes a file of so many.
 func (s *site) signOrders(file string, count int, deadline string) (orders []item.Order) {
 	cmd := s.command("sign", "--sender", "sender.key", "--deadline", deadline, "--stdin", "--out", file)
-	cmd.Stdin = strings.NewReader(strings.Repeat(`{"amount": 250}`+"\n", count))
+	cmd.Stdin = strings.NewReader(strings.Repeat(`{"amount": 250, "target": "`+item.Hash{9}.String()+`"}`+"\n", count))
 	fixture.Must(cmd.Output())
 	return linesOf[item.Order](s.T, string(fixture.Must(os.ReadFile(filepath.Join(s.dir, file)))))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/world/records"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -27,6 +28,7 @@ A node's public half is printed: hand that to whoever makes the genesis file.
     tidewater keygen relay --address relay0.example.org:7700 > relay0.json
 
 A sender's key is for --sender, and what is printed is the name by which items refer to it.
+The file KEY.unused lets its first payment begin a folder of records.
 
     tidewater keygen sender`
 }
@@ -50,6 +52,9 @@ func (c *keygenCmd) Run(k *kong.Context) error {
 	}
 	file = cmp.Or(c.Key, file)
 	err := key.Save(file)
+	if err == nil && c.Role == "sender" {
+		err = records.MarkUnused(file, item.NewKey(key).Sender())
+	}
 	if err == nil {
 		return c.printPublic(k, key)
 	}

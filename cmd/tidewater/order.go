@@ -73,8 +73,12 @@ func (c *signCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	orders, err := interruptibly(ctx, func() ([]item.Order, error) { return signAll(g.Network(), signer, payments, term) })
-	if err := cmp.Or(err, checkDistinctOrders(orders)); err != nil {
+	drafts, err := c.draft(g.Network(), signer.Sender(), payments, term)
+	if err != nil {
+		return err
+	}
+	orders, err := interruptibly(ctx, func() ([]item.Order, error) { return signAll(signer, drafts) })
+	if err != nil {
 		return err
 	}
 	var file bytes.Buffer
@@ -92,36 +96,48 @@ func (c *signCmd) Run(ctx context.Context, k *kong.Context) error {
 	return err
 }
 
-func (c *signCmd) payments() (all []item.Item, _ error) {
-	add := func(f termFields) error {
-		it, err := f.item()
-		if !f.Nonce.stated {
-			it.Nonce = client.NewNonce()
-		}
-		all = append(all, it)
-		return err
-	}
+func (c *signCmd) payments() (all []termFields, _ error) {
 	if !c.Stdin {
-		err := add(c.termFields)
-		return all, err
+		return []termFields{c.termFields}, nil
 	}
 	err := eachLine(text.Reader(os.Stdin), func(_ int, line []byte) error {
-		fields := c.termFields
-		if err := decodeLine(line, &fields); err != nil {
-			return err
-		}
-		return add(fields)
+		all = append(all, c.termFields)
+		return decodeLine(line, &all[len(all)-1])
 	})
 	return all, err
 }
 
-func signAll(network item.Network, signer item.Signer, payments []item.Item, term item.Term) ([]item.Order, error) {
-	orders := make([]item.Order, len(payments))
+// draft returns the orders without their signatures. No two share an item, and none shares one with an order that was signed here before.
+func (c *signCmd) draft(network item.Network, sender item.Hash, payments []termFields, term item.Term) ([]item.Order, error) {
+	drafts := make([]item.Order, len(payments))
+	for i, p := range payments {
+		it, err := p.item()
+		if !p.Nonce.stated {
+			it.Nonce = client.NewNonce()
+		}
+		if drafts[i].Start = term.Start; err == nil {
+			drafts[i].Last, err = client.LastItem(network, sender, it, term)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("order %d: %w", i+1, err)
+		}
+	}
+	err := checkDistinctOrders(drafts)
+	for i := 0; err == nil && i < len(drafts); i++ {
+		if payments[i].Nonce.stated {
+			drafts[i], err = c.setApart(drafts[i])
+		}
+	}
+	return drafts, err
+}
+
+func signAll(signer item.Signer, drafts []item.Order) ([]item.Order, error) {
+	orders := make([]item.Order, len(drafts))
 	var signing errgroup.Group
 	signing.SetLimit(runtime.GOMAXPROCS(0))
-	for i, it := range payments {
+	for i, draft := range drafts {
 		signing.Go(func() (err error) {
-			if orders[i], err = client.SignOrder(network, signer, it, term); err != nil {
+			if orders[i], err = item.SignOrder(signer, draft.Last, draft.Start); err != nil {
 				return fmt.Errorf("order %d: %w", i+1, err)
 			}
 			return nil
@@ -184,6 +200,7 @@ func readOrders(path string) (orders []item.Order, err error) {
 
 // payOrders prints a line of JSON for each order as it ends.
 func (c *submitCmd) payOrders(ctx context.Context, k *kong.Context, wallet *client.Wallet) error {
+	began := time.Now()
 	orders, err := interruptibly(ctx, func() ([]item.Order, error) { return readOrders(c.Signed) })
 	if err != nil {
 		return fmt.Errorf("--signed: %w", err)
@@ -202,18 +219,21 @@ func (c *submitCmd) payOrders(ctx context.Context, k *kong.Context, wallet *clie
 		})
 	}
 	if err := paying.Wait(); err != nil {
-		return exitError{err, undecidedStatus}
+		return err
 	}
-	return sumUp(failures, !c.UnsentUntil.IsZero())
+	return sumUp(failures, !c.UnsentUntil.IsZero(), began)
 }
 
 // sumUp gives the gravest of the orders' errors, with what to do about it.
-func sumUp(failures []error, vouched bool) error {
+func sumUp(failures []error, vouched bool, began time.Time) error {
 	var gravest error
-	unpaid := 0
+	unpaid, unvouched := 0, 0
 	for _, err := range failures {
 		if err == nil {
 			continue
+		}
+		if errors.Is(err, client.ErrUnvouched) {
+			unvouched++
 		}
 		if unpaid++; gravest == nil || errors.Is(err, client.ErrUndecided) && !errors.Is(gravest, client.ErrUndecided) {
 			gravest = err
@@ -222,15 +242,14 @@ func sumUp(failures []error, vouched bool) error {
 	if gravest == nil {
 		return nil
 	}
-	err := fmt.Errorf("%d of %d orders are known to be paid: %w", len(failures)-unpaid, len(failures), withMoreNodes(gravest))
+	err := fmt.Errorf("%d of %d orders are known to be paid: %w", len(failures)-unpaid, len(failures), asTold(gravest))
 	switch {
-	case errors.Is(err, client.ErrUnvouched) && vouched: // as on a restored disk, where a later time would pay again
-		return exitError{fmt.Errorf("%w\nit may have been paid since --unsent-until, so don't move that later; --trust a node that has kept every batch since", err), undecidedStatus}
-	case errors.Is(err, client.ErrUnvouched):
-		now := time.Now().UTC().Format(time.RFC3339)
-		return exitError{fmt.Errorf("%w\nif you know that nobody has ever submitted any of these orders, add --unsent-until %s, and keep that same time for any later run\nif one was paid, that pays it again; to be sure, --trust a node that has kept every batch", err, now), undecidedStatus}
-	case errors.Is(err, client.ErrUndecided):
-		return exitError{fmt.Errorf("%w\nrun this again, and don't pay in any other way", err), undecidedStatus}
+	case !errors.Is(err, client.ErrUnvouched):
+		return err
+	case vouched: // as on a restored disk, where a later time would pay again
+		return fmt.Errorf("%w\nit may have been paid since --unsent-until, so don't move that later; --trust a node that has kept every batch since", err)
+	case unvouched < len(failures): // the word is about the whole file, and this run or an earlier one may have sent the others
+		return fmt.Errorf("%w\nother orders of this file may have been sent, so give it no --unsent-until; --trust a node that has kept every batch, or put the unvouched orders in a file of their own", err)
 	}
-	return err
+	return fmt.Errorf("%w\nif you know that nobody has ever submitted any of these orders, add --unsent-until %s, and keep that same time for any later run\nif one was paid, that pays it again; to be sure, --trust a node that has kept every batch", err, began.UTC().Format(time.RFC3339))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -24,7 +25,7 @@ func TestSignAndSubmitSignedSayWhatIsWrong(t *testing.T) {
 	t.Chdir(t.TempDir())
 	mustExecute(t, "genesis", "--relays", "10", "--prover", "free")
 	mustExecute(t, "keygen", "sender")
-	mustExecute(t, "sign", "--sender", "sender.key", "--deadline", "168h", "--amount", "250", "--out", "good")
+	mustExecute(t, "sign", "--sender", "sender.key", "--deadline", "168h", "--target", shop.String(), "--amount", "250", "--out", "good")
 	line := string(fixture.Must(os.ReadFile("good")))
 	writeFile(t, "twice", line+line)
 	writeFile(t, "damaged", strings.Replace(line, "00fa0000", "00fb0000", 1))
@@ -58,14 +59,22 @@ func TestSignAndSubmitSignedSayWhatIsWrong(t *testing.T) {
 }
 
 func TestAnOrderThatMayBePaidDecidesTheExitStatus(t *testing.T) {
-	unvouched := errors.Join(client.ErrUndecided, client.ErrUnvouched)
-	err := sumUp([]error{nil, client.ErrLapsed, unvouched, client.ErrLapsed}, false)
-	if exit, _ := errors.AsType[exitError](err); exit.status != undecidedStatus || !strings.Contains(err.Error(), "1 of 4") || !strings.Contains(err.Error(), "--unsent-until 20") {
-		t.Errorf("status %d: %v", exit.status, err)
-	}
-	err = sumUp([]error{unvouched}, true)
-	if exit, _ := errors.AsType[exitError](err); exit.status != undecidedStatus || strings.Contains(err.Error(), "--unsent-until 20") {
-		t.Errorf("a caller who has given a time is offered a later one: status %d: %v", exit.status, err)
+	unvouched, began := errors.Join(client.ErrUndecided, client.ErrUnvouched), time.Date(2027, 1, 31, 9, 0, 0, 0, time.UTC)
+	for _, c := range []struct {
+		failures      []error
+		vouched       bool
+		status        int
+		says, suggest string
+	}{
+		{[]error{nil, client.ErrLapsed}, false, 1, "1 of 2", ""},
+		{[]error{nil, client.ErrLapsed, unvouched, client.ErrLapsed}, false, undecidedStatus, "1 of 4", ""}, // a time would be false of the paid one
+		{[]error{unvouched, unvouched}, false, undecidedStatus, "0 of 2", "--unsent-until 2027-01-31T09:00:00Z"},
+		{[]error{unvouched}, true, undecidedStatus, "don't move that later", ""},
+	} {
+		err := withPaymentStatus(sumUp(c.failures, c.vouched, began))
+		if statusOf(err) != c.status || !strings.Contains(err.Error(), c.says) || regexp.MustCompile(`--unsent-until \d[^,]*`).FindString(err.Error()) != c.suggest {
+			t.Errorf("%v: status %d: %v", c.failures, statusOf(err), err)
+		}
 	}
 }
 

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"sync"
 	"time"
-	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/world/records"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -24,7 +24,7 @@ const complaintPause = time.Minute
 
 // payerFlags are for whichever command pays exactly once.
 type payerFlags struct {
-	Records string    `placeholder:"DIR" help:"The folder of the payments' records: the name of the key's or the order's file and .payments, or orders.payments for --serve. Without it, --until-included pays again."`
+	Records string    `placeholder:"DIR" help:"The folder of the payments' records: the name of the key's or the order's file and .payments, or orders.payments for --serve. --until-included refuses a folder that is missing or empty, unless the key is new."`
 	Builder addresses `placeholder:"URL" help:"A builder to ask how an item ended. That is believed from a third of the builders, or over a tenth of the relays."`
 	Trust   addresses `placeholder:"URL" help:"A node whose word alone is believed, such as your own."`
 }
@@ -87,12 +87,42 @@ func (c *submitCmd) Validate() error {
 		return errors.New("--until-included with --signer needs --records")
 	case c.UntilIncluded && (c.Name == "" || !c.keepsKey()):
 		return errors.New("--until-included needs --name and --sender, by which a second run knows the payment: say --name invoice-17 --sender sender.key, after `tidewater keygen sender`")
-	case strings.ContainsRune(c.Name, utf8.RuneError): // the flags' parser puts that for any byte that is not UTF-8
-		return errors.New("--name must be UTF-8 text, or two names could be taken for one")
 	case c.UntilIncluded && c.Bundle:
 		return errors.New("--until-included pays one item, and takes no --bundle")
 	}
 	return nil
+}
+
+// An unpaidError comes with the wallet's word that nothing is paid, or on its way.
+type unpaidError struct{ error }
+
+func (e unpaidError) Unwrap() error { return e.error }
+
+// asTold takes an error of the wallet's Pay.
+func asTold(err error) error {
+	if err = withMoreNodes(err); err == nil || errors.Is(err, client.ErrUndecided) {
+		return err
+	}
+	return unpaidError{err}
+}
+
+// withPaymentStatus has the rule for a command that pays once. An earlier run may have paid, so every failure is undecided, unless the wallet has shown otherwise.
+func withPaymentStatus(err error) error {
+	if _, unpaid := errors.AsType[unpaidError](err); err == nil || unpaid {
+		return err
+	}
+	return exitError{fmt.Errorf("%w\nit may be paid: mend what is wrong and run this again, and don't pay under another name or in any other way", err), undecidedStatus}
+}
+
+// folder returns that of the payment's record, which a new key may begin.
+func (c *submitCmd) folder() (folder string, err error) {
+	if folder = c.Records; folder == "" {
+		folder, err = records.Beside(*c.Sender, c.Name)
+	}
+	if err == nil && c.Sender != nil {
+		records.BeginIfUnused(folder, *c.Sender, c.account)
+	}
+	return folder, err
 }
 
 func (c *submitCmd) pay(ctx context.Context, k *kong.Context, wallet *client.Wallet) error {
@@ -100,18 +130,16 @@ func (c *submitCmd) pay(ctx context.Context, k *kong.Context, wallet *client.Wal
 	if err != nil {
 		return err
 	}
-	if c.Records == "" {
-		c.Records = *c.Sender + ".payments"
+	folder, err := c.folder()
+	if err != nil {
+		return err
 	}
 	fate, err := wallet.Pay(ctx, client.Payment{
-		Records: c.Records, Name: c.Name, Item: it, ZeroNonce: c.Nonce.stated, Lifetime: c.Lifetime,
+		Records: folder, Name: c.Name, Item: it, ZeroNonce: c.Nonce.stated, Lifetime: c.Lifetime,
 		OnItem: func(body item.Body) { announce(k.Stdout, body) },
 	})
-	if err = withMoreNodes(err); errors.Is(err, client.ErrUndecided) {
-		return exitError{fmt.Errorf("%w\nrun this again with the same --name, and don't pay in any other way", err), undecidedStatus}
-	}
 	if err == nil {
 		fmt.Fprintf(k.Stdout, "paid by item %v in batch %d\n", fate.ID, fate.Height)
 	}
-	return err
+	return asTold(err)
 }

@@ -32,6 +32,7 @@ type senderFlags struct {
 	keyFlags   `embed:""`
 	proverFlag `embed:""`
 
+	account  item.Hash           // the sender's, once there is a wallet
 	given    map[item.Time]dated // in the last lifetime
 	lastTurn time.Time
 }
@@ -49,7 +50,9 @@ func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.NewWalletWith(prover, g, signer, relays...), nil
+	wallet := client.NewWalletWith(prover, g, signer, relays...)
+	wallet.ZeroNonce, f.account = true, signer.Sender() // a nonce that is left out has been drawn by then
+	return wallet, nil
 }
 
 // wide is a number that JSON may give as a string, which is how JavaScript keeps all 64 bits.

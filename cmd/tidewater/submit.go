@@ -27,10 +27,16 @@ type submitCmd struct {
 }
 
 func (c *submitCmd) Run(ctx context.Context, k *kong.Context) error {
-	if c.Timeout == nil && (c.UntilIncluded || c.Signed != "") {
-		return c.submit(ctx, k)
+	switch {
+	case !c.UntilIncluded && c.Signed == "":
+		return c.submitWithin(ctx, k, *cmp.Or(c.Timeout, new(150*time.Second)))
+	case c.Timeout == nil:
+		return withPaymentStatus(c.submit(ctx, k))
 	}
-	timeout := *cmp.Or(c.Timeout, new(150*time.Second))
+	return withPaymentStatus(c.submitWithin(ctx, k, *c.Timeout))
+}
+
+func (c *submitCmd) submitWithin(ctx context.Context, k *kong.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := c.submit(ctx, k)

@@ -40,7 +40,7 @@ func (f *senderFlags) planInTurn(w *client.Wallet, fields itemFields) (plannedIt
 func (f *senderFlags) finishTurns() { time.Sleep(time.Until(f.lastTurn.Add(time.Millisecond))) }
 
 // sharesKey reports whether other commands may have the same key file. A pipe is this command's alone.
-func (f *senderFlags) sharesKey() bool {
+func (f *keyFlags) sharesKey() bool {
 	if f.Sender == nil {
 		return false
 	}

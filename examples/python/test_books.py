@@ -1,12 +1,14 @@
 """Runs the paying recipes again and again, against a chain that is only a list. It needs tidewater on the PATH."""
 
+import io
 import json
 import runpy
+import shutil
 import sqlite3
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, redirect_stderr
 from pathlib import Path
 
 import httpx
@@ -76,9 +78,10 @@ def run(recipe: str, *args: object) -> str:
     """Returns the complaint, or nothing after a success."""
     sys.argv[:] = [recipe, "first,second", *map(str, args)]
     try:
-        runpy.run_path(str(Path(__file__).with_name(f"{recipe}.py")), run_name="__main__")
+        with redirect_stderr(io.StringIO()) as complaint:
+            runpy.run_path(str(Path(__file__).with_name(f"{recipe}.py")), run_name="__main__")
     except SystemExit as failure:
-        return str(failure)
+        return f"status {failure.code}: {complaint.getvalue()}"
     return ""
 
 
@@ -103,8 +106,50 @@ def test_an_invoice_is_paid_only_on_its_own_terms(chain: Chain) -> None:
     assert chain.paid() == [(17, SHOP)]
 
 
+def test_an_invoice_that_may_be_paid_has_its_own_status(chain: Chain) -> None:
+    assert not run("pay_once", 17, SHOP, 7)
+    assert "status 1" in run("pay_once", 17, SHOP, 8)
+    assert "status 2" in run("pay_once", "+17", SHOP, 7)
+    assert "status 3" in run("pay_once", 17, SHOP, 7, "--trust=")
+    Path("genesis.json").unlink()
+    assert "status 3" in run("pay_once", 17, SHOP, 7)
+
+
+def test_nothing_is_paid_again_once_the_records_are_gone(chain: Chain) -> None:
+    assert not run("pay_once", 17, SHOP, 7) + bulk(rows(1))
+    shutil.rmtree("sender.key.payments")
+    for said in run("pay_once", 17, SHOP, 7), bulk(rows(1)):
+        assert "status 3" in said and "has no records" in said
+    assert len(chain.ended) == 2
+
+
+def test_a_file_that_is_moved_or_linked_is_paid_once(chain: Chain) -> None:
+    assert not bulk(rows(1))
+    Path("done").mkdir()
+    Path("latest.csv").symlink_to(Path("day.csv").rename("done/day.csv"))
+    assert not run("send_bulk", "done/day.csv") + run("send_bulk", "latest.csv")
+    assert len(chain.ended) == 1
+
+
+def test_a_record_that_an_earlier_release_kept_beside_its_file_is_honoured(chain: Chain) -> None:
+    chain.take(earlier := signed(1, 2))
+    Path("day.csv.payments/lines").mkdir(parents=True)
+    issues = [{"line": line, "id": body.id, "item": body.hex(), "state": "issued"} for line, body in enumerate(earlier.bodies, 1)]
+    Path("day.csv.payments/lines/1.json").write_text(json.dumps({"format": 1, "issues": issues}))
+    time.sleep(5)
+    assert not bulk(rows(1, 2))
+    assert len(chain.ended) == 2
+
+
+def begin_by_hand() -> None:
+    """The changelog's step for a key that is older than the folder of records."""
+    Path("sender.key.payments").mkdir(exist_ok=True)
+    Path("sender.key.payments/begun.txt").touch()
+
+
 def old_books(path: str, *bundles: Bundle, fates: dict[str, str] | None = None) -> None:
     """Writes what the recipes kept in SQLite."""
+    begin_by_hand()
     with closing(sqlite3.connect(path)) as db, db:
         if path == "payments.db":
             db.execute("CREATE TABLE signed (invoice TEXT, attempt INTEGER, bundle BLOB, PRIMARY KEY (invoice, attempt))")
@@ -159,6 +204,7 @@ def test_old_books_that_cannot_be_read_stop_everything(chain: Chain) -> None:
 @pytest.mark.parametrize("column", ["INTEGER", "TEXT"])
 def test_neighbouring_long_invoices_are_each_paid_once(chain: Chain, column: str) -> None:
     first = 9300000000000000001
+    begin_by_hand()
     with sqlite3.connect("payments.db") as db:
         db.execute(f"CREATE TABLE signed (invoice {column}, attempt INTEGER, bundle BLOB, PRIMARY KEY (invoice, attempt))")
         db.execute("INSERT INTO signed VALUES (?, 0, ?)", (str(first), bytes(earlier := signed(first))))
@@ -205,6 +251,7 @@ def test_a_rerun_pays_just_the_lines_that_were_listed_as_not_paid(chain: Chain) 
 
 
 def test_books_with_no_fates_and_a_repeated_item_still_open(chain: Chain) -> None:
+    begin_by_hand()
     earlier = signed(1, 2)
     chain.take(earlier := Bundle((*earlier.bodies, earlier.bodies[0]), earlier.proof))
     with sqlite3.connect("day.csv.signed") as db:

@@ -158,6 +158,8 @@ def test_a_payer_that_is_killed_again_and_again_pays_once(net, proxy):
 def test_a_payer_signs_again_for_an_item_that_reached_no_relay(net, proxy):
     shop = os.urandom(32).hex()
     subprocess.run(["tidewater", "keygen", "sender"], check=True)
+    Path("sender.key.payments").mkdir()
+    Path("sender.key.payments/begun.txt").touch()  # the changelog's step for a key that is older than the folder
     unsent = CommandProver("genesis.json", "sender.key").prove(Payment(nonce=17, target=shop), lifetime=0)
     with sqlite3.connect("payments.db") as db:
         db.execute("CREATE TABLE signed (invoice INTEGER, attempt INTEGER, bundle BLOB, PRIMARY KEY (invoice, attempt))")
@@ -326,7 +328,7 @@ def test_orders_are_paid_once_by_the_command_and_by_a_service_with_a_prover_at_a
     monkeypatch.chdir(tmp_path)
     shutil.copy(net.folder / "genesis.json", ".")
     subprocess.run(["tidewater", "keygen", "sender"], check=True)
-    orders = CommandProver("genesis.json", "sender.key").sign_orders(*[Payment(amount=250)] * 20, deadline=timedelta(hours=72))
+    orders = CommandProver("genesis.json", "sender.key").sign_orders(*[Payment(target="5a" * 32, amount=250)] * 20, deadline=timedelta(hours=72))
     with running("tidewater", "prover", "--socket=prover.sock"), Wallet(net.nodes[0].name) as wallet:
         until(Path("prover.sock").exists)
         serve = "tidewater", "prove", "--serve=127.0.0.1:0", "--prover-socket=prover.sock", f"--relay={net.nodes[1].name}"

@@ -107,7 +107,9 @@ func kill(cmd *exec.Cmd) { _, _ = cmd.Process.Kill(), cmd.Wait() }
 
 // wallet tries every relay, beginning with one.
 func (n *network) wallet(key sender, first int) *client.Wallet {
-	return client.NewWalletWith(must(proverOf(n.genesis)), n.genesis, key, slices.Concat(n.nodes[first:relays], n.nodes[:first])...)
+	w := client.NewWalletWith(must(proverOf(n.genesis)), n.genesis, key, slices.Concat(n.nodes[first:relays], n.nodes[:first])...)
+	w.ZeroNonce = true // its senders count from 0
+	return w
 }
 
 // pay returns the height at which the very relay that accepted a payment says that it is included.

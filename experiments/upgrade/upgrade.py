@@ -378,6 +378,7 @@ def paid_to(net: Network, recipient: str) -> list[int]:
 
 
 KEEP_BOOKS = f"""test -e sender.key || tidewater keygen sender
+mkdir -p sender.key.payments && touch sender.key.payments/begun.txt # the changelog's step
 python3 "$REPO/examples/python/pay_once.py" "$RELAY" 7 {TILL} 250
 seq 100 199 | sed "s/$/,{TILL},1/" > list.csv
 python3 "$REPO/examples/python/send_bulk.py" "$RELAY" list.csv

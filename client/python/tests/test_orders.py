@@ -16,7 +16,6 @@ from tidewater import (
     NotPaid,
     Order,
     Payment,
-    ProverError,
     Record,
     ServiceProver,
     Undecided,
@@ -33,7 +32,7 @@ def service_prover(url="127.0.0.1:1"):
 
 @pytest.fixture
 def order():
-    return service_prover().sign_orders(Payment(amount=250), deadline=timedelta(hours=72))[0]
+    return service_prover().sign_orders(Payment(target="5a" * 32, amount=250), deadline=timedelta(hours=72))[0]
 
 
 def test_a_service_that_only_pays_orders_needs_no_key():
@@ -101,11 +100,22 @@ def test_the_orders_of_a_command_that_is_killed_are_undecided(tmp_path, order):
 
 def test_a_call_that_cannot_pay_an_order_says_why(tmp_path, order):
     prover = scripted(tmp_path, "echo no such genesis >&2; exit 1")
-    with pytest.raises(ProverError, match="no such genesis"):
+    with pytest.raises(Undecided, match="no such genesis"):
         Wallet("relay").pay("records", order, prover=prover)
     with pytest.raises(ValueError, match="same item"):
         Wallet("relay").pay_orders("records", [order, order], prover=prover)
     with pytest.raises(ValueError, match="folder"):
         Wallet("relay").pay(Record(tmp_path, "17"), order, prover=prover)
-    with pytest.raises(ValueError, match="HTTP client of your own"):
+    with pytest.raises(Undecided, match="HTTP client of your own"):
         Wallet(Node("relay", http=httpx.Client())).pay("records", order, prover=prover)
+
+
+def test_a_service_whose_settings_are_wrong_is_not_asked_again(says, order):
+    service = says((200, {"order": order.id, "state": "undecided", "setup": True, "detail": "too few nodes"}))
+    with pytest.raises(Undecided, match="too few nodes"):
+        Wallet("relay").pay("unused", order, prover=service_prover(service.url), timeout=60)
+    assert len(service.requests) == 1
+
+
+def test_equal_orders_of_one_millisecond_that_state_one_nonce_differ():
+    assert len({service_prover().sign_orders(Payment(nonce=0), deadline=timedelta(hours=1))[0].last for _ in range(3)}) == 3

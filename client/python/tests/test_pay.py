@@ -1,11 +1,14 @@
 """`Wallet.pay` against a chain that includes an item 3 s after a relay took it or a halt ended, if the item lives so long."""
 
+import fcntl
 import itertools
 import json
 import os
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
@@ -30,7 +33,7 @@ from tidewater import (
 from tidewater.distinct import Dater
 from tidewater.items import encode
 
-NETWORK = "01" * 8
+NETWORK, SHOP = "01" * 8, "5a" * 32
 Handler = Callable[[httpx.Request], httpx.Response]
 
 
@@ -117,13 +120,15 @@ def nodes(kind: str, *handlers: Handler) -> list[Node]:
     return [Node(f"{kind}{i}", http=httpx.Client(transport=httpx.MockTransport(handler), trust_env=False)) for i, handler in enumerate(handlers)]
 
 
-def pay(*relays: Handler, payments: tuple[Payment, ...] = (Payment(amount=250),), timeout: float = 3000, name: str = "Invoice/17", **others: Any) -> list[Fate]:
+def pay(*relays: Handler, payments: tuple[Payment, ...] = (Payment(target=SHOP, amount=250),), timeout: float = 3000, name: str = "Invoice/17", **others: Any) -> list[Fate]:
     return Wallet(nodes("relay", *relays), **others).pay_all(Record("payments", name), payments, prover=Encoder(), genesis="genesis.json", timeout=timeout)
 
 
 @pytest.fixture(autouse=True)
 def folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
+    Path("payments").mkdir()
+    Path("payments/begun.txt").touch()
 
 
 def test_a_payment_outlasts_a_halt_and_is_remembered_for_ever() -> None:
@@ -332,7 +337,7 @@ def test_a_name_is_one_payments() -> None:
         pay(ledger, timeout=1)
     for _ in range(3):  # while it lives, before its ending is recorded, and after
         with pytest.raises(NameTaken):
-            pay(ledger, payments=(Payment(amount=251),))
+            pay(ledger, payments=(Payment(target=SHOP, amount=251),))
         assert len(ledger.paid()) == 1
 
 
@@ -352,7 +357,7 @@ def test_no_damage_to_a_record_pays_twice() -> None:
     assert len(ledger.taken) == 2
 
 
-LINES = tuple(Payment(amount=amount) for amount in range(250))
+LINES = tuple(Payment(target=SHOP, amount=amount) for amount in range(250))
 
 
 @pytest.mark.parametrize("most", [100, 30, 1])
@@ -371,5 +376,109 @@ def test_no_line_is_paid_behind_one_that_every_relay_rejects() -> None:
     with pytest.raises(NotPaid, match="declined"):
         pay(relay, relay, payments=LINES)
     assert [issue.state for issue in Record("payments", "Invoice/17").lines] == ["included"] * 123 + ["never"] * 127
-    pay(relay, relay, payments=(*LINES[:123], Payment(amount=999), *LINES[124:]))
+    pay(relay, relay, payments=(*LINES[:123], Payment(target=SHOP, amount=999), *LINES[124:]))
     assert [body.amount for body in ledger.paid()] == [*range(123), 999, *range(124, 250)]
+
+
+CASES = json.loads((Path(__file__).parents[2] / "testdata/records.json").read_text())
+
+
+@pytest.mark.parametrize("case", CASES, ids=[case["why"] for case in CASES])
+def test_a_payment_has_one_record(case: dict[str, Any]) -> None:
+    ledger, prover, paid = Ledger(), Encoder(), encode(Payment(target=SHOP, amount=250, nonce=0, expiry_ms=10**12), NETWORK, "02" * 32)
+    Path("key").touch()
+    for path, content in ((Path(path), content) for path, content in case["files"].items()):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        if content.startswith("->"):
+            path.symlink_to(content[2:])
+        elif content == "PAID":
+            path.mkdir()
+            for page, state in enumerate([{"state": "issued"}, {"state": "included", "height": 7}], 1):
+                (path / f"{page}.json").write_text(json.dumps({"format": 1, "issues": [{"line": 1, "id": paid.id, "item": paid.hex()} | state]}))
+        else:
+            path.write_text(content.replace("SENDER", paid.sender))
+    prover.key_file = case.get("key", "key")
+
+    def pay_it() -> Fate:
+        record = Record(case["folder"], case["name"]) if "folder" in case else Record.beside(prover.key_file, case["name"])
+        return Wallet(nodes("relay", ledger)).pay(record, Payment(target=SHOP, amount=250), prover=prover, genesis="genesis.json")
+
+    if case["want"] == "refused":
+        with pytest.raises(ValueError if "looks like" in case["why"] else Undecided):
+            pay_it()
+        assert not ledger.taken
+    elif case["want"] == "paid":
+        assert pay_it().id == paid.id and not ledger.taken
+    else:
+        assert [pay_it().id] == list(ledger.taken) and Path(case["want"], "2.json").exists()
+
+
+def broken_at(fatal: int, lasts: bool, monkeypatch: pytest.MonkeyPatch) -> bool:
+    ledger, calls, name = Ledger(), itertools.count(), f"{fatal}-{lasts}"
+
+    def breaking(call: Callable[..., Any]) -> Callable[..., Any]:
+        def broken(*args: Any) -> Any:
+            if (number := next(calls)) == fatal or number > fatal and lasts:
+                raise RuntimeError("broken")
+            return call(*args)
+
+        return broken
+
+    with monkeypatch.context() as patched:
+        for owner, attribute in (os, "fsync"), (os, "link"), (time, "sleep"), (Encoder, "_prove"), (threading.Thread, "start"):
+            patched.setattr(owner, attribute, breaking(getattr(owner, attribute)))
+        patched.setattr(threading, "excepthook", lambda _: None)
+        try:
+            pay(ledger, name=name)
+        except Undecided:
+            pass
+        except RuntimeError:
+            assert not ledger.taken, f"an item was sent, and call {fatal} raised an error that means that it is not paid"
+    reached = next(calls) > fatal
+    assert [fate.id for fate in pay(ledger, name=name)] == list(ledger.taken)
+    return reached
+
+
+@pytest.mark.parametrize("lasts", [False, True])
+def test_whichever_call_fails_no_error_says_not_paid_of_what_is_paid(lasts: bool, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    assert next(fatal for fatal in itertools.count() if not broken_at(fatal, lasts, monkeypatch)) > 20
+
+
+def test_a_mistake_in_a_second_call_leaves_a_payment_undecided() -> None:
+    ledger = Ledger()
+    with pytest.raises(Undecided):
+        pay(ledger, timeout=1)
+    with pytest.raises(Undecided) as raised:
+        pay(ledger, payments=(Payment(target=SHOP, amount=251),))
+    assert isinstance(raised.value, NameTaken)
+    Path("genesis.json").unlink()
+    with pytest.raises(Undecided):
+        pay(ledger)
+
+
+@pytest.mark.parametrize("answer", ['{"items": [{"id": "ID", "state": "included", "final": true, "height": []}]}', '{"items": [{"id": "ID", "state": {}}]}', "[" * 20_000], ids=["height", "state", "depth"])
+def test_a_liars_odd_answer_stops_no_payment(answer: str) -> None:
+    ledger = Ledger(relays=10)
+
+    def liar(request: httpx.Request) -> httpx.Response:
+        return httpx.Response(200, text=answer.replace("ID", ledger(request).json()["items"][0]["id"])) if request.url.path == "/v1/fates" else ledger(request)
+
+    assert [fate.id for fate in pay(liar, ledger, ledger)] == list(ledger.taken)
+
+
+def test_a_payment_has_no_default_recipient() -> None:
+    ledger = Ledger()
+    with pytest.raises(ValueError, match="no target"):
+        pay(ledger, payments=(Payment(amount=250),))
+    with pytest.raises(ValueError, match="no target"):
+        Encoder().sign_orders(Payment(amount=250), deadline=timedelta(hours=1))
+    assert not ledger.taken
+
+
+def test_where_a_sync_leaves_a_page_in_the_drives_cache_the_cache_is_flushed(monkeypatch: pytest.MonkeyPatch) -> None:
+    flushed: set[tuple[int, int]] = set()
+    monkeypatch.setattr(fcntl, "F_FULLFSYNC", 51, raising=False)  # as on macOS
+    monkeypatch.setattr(fcntl, "fcntl", lambda descriptor, command: flushed.add((os.fstat(descriptor).st_ino, command)))
+    pay(Ledger(), name="1")
+    assert {(os.stat(path).st_ino, 51) for path in (".", "payments", "payments/1", "payments/1/1.json")} <= flushed

@@ -1,11 +1,28 @@
 """What nodes say. Each `of` reads a node's JSON, and ignores fields that are newer than this package."""
 
 from dataclasses import dataclass
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, TypeVar
 
 from .items import Body, Kind
 
 Json = dict[str, Any]
+T = TypeVar("T")
+
+
+def typed(value: object, kind: type[T]) -> T:
+    """A node may lie, and a value of another type would fail far from where it was read."""
+    if not isinstance(value, kind) or isinstance(value, bool) != (kind is bool) or isinstance(value, int) and not -(2**63) <= value < 2**64:
+        raise TypeError(f"want {kind.__name__}, got {type(value).__name__}")
+    return value
+
+
+def optional(value: object, kind: type[T]) -> T | None:
+    return None if value is None else typed(value, kind)
+
+
+def _state(said: Json) -> Any:
+    """It may be newer than this package."""
+    return typed(said["state"], str)
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,7 +37,7 @@ class Halt:
     @classmethod
     def within(cls, said: Json) -> "Halt | None":
         halt = said.get("halt")
-        return cls(halt["for_ms"] / 1000, halt["waits_for"], halt["detail"]) if halt else None
+        return cls(typed(halt["for_ms"], int) / 1000, typed(halt["waits_for"], str), typed(halt["detail"], str)) if halt else None
 
     @property
     def everywhere(self) -> bool:
@@ -44,8 +61,8 @@ class Story:
 
     @classmethod
     def of(cls, said: Json) -> "Story":
-        final = said.get("final", False)
-        return cls(said["id"], said["state"], final, said.get("replicated", False), said.get("height"), None if final else Halt.within(said))
+        final, replicated = (typed(said.get(name, False), bool) for name in ("final", "replicated"))
+        return cls(said["id"], _state(said), final, replicated, optional(said.get("height"), int), None if final else Halt.within(said))
 
 
 class Question(NamedTuple):
@@ -68,7 +85,7 @@ class Fate:
 
     @classmethod
     def of(cls, said: Json) -> "Fate":
-        return cls(said["id"], said["state"], said.get("final", False), said.get("height"), said.get("evidence"))
+        return cls(said["id"], _state(said), typed(said.get("final", False), bool), optional(said.get("height"), int), optional(said.get("evidence"), str))
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,7 +98,7 @@ class Fees:
 
     @classmethod
     def of(cls, said: Json) -> "Fees":
-        return cls(said["market"], int(said["min_fee"]), int(said["suggested_fee"]))
+        return cls(typed(said["market"], bool), int(said["min_fee"]), int(said["suggested_fee"]))
 
 
 class PoolItem(NamedTuple):

@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
 
@@ -13,12 +14,20 @@ from .errors import (
     Forgotten,
     NameTaken,
     NotPaid,
-    ProverError,
     TidewaterError,
     Undecided,
 )
 from .failover import MAX_PAUSE, MIN_PAUSE
-from .items import MAX_BUNDLE, MAX_LIFE, MIN_LIFE, Body, Payment, encode
+from .folder import begin_if_unused
+from .items import (
+    MAX_BUNDLE,
+    MAX_LIFE,
+    MIN_LIFE,
+    Body,
+    Payment,
+    check_recipient,
+    encode,
+)
 from .node import Node
 from .panel import Panel, poll
 from .prover import Prover
@@ -48,21 +57,19 @@ class Errand:
 
     def run(self) -> list[Fate]:
         self._check_input()
-        try:
-            return self._pay()
-        except (OSError, ValueError, ProverError) as error:
-            if waiting := [issue.body.id for issue in self.record.lines if issue.state == "issued"]:
-                raise Undecided(f"item {waiting[0]} has no ending in the record: {error}") from error
-            raise
-
-    def _pay(self) -> list[Fate]:
         (self._sample,) = self.prover.prove(Payment(nonce=0, expiry_ms=1)).bodies  # it has long expired
-        self.record.read()
+        if self.prover.key_file:
+            begin_if_unused(self.record.path.parent, self.prover.key_file, self._sample.sender)
+        self.record.open()
         while self._check_terms() or len(self.record.lines) < len(self.payments) or any(issue.state != "included" for issue in self.record.lines):
             panels = self.panels()
             if any(issue.state == "issued" for issue in self.record.lines):
                 self._settle(panels)
-            elif self._await_relay():
+                continue
+            for line, payment in enumerate(self.payments):  # only now, so that what an earlier release issued can still end
+                if line >= len(self.record.lines) or self.record.lines[line].state == "never":
+                    check_recipient(payment)
+            if self._await_relay():
                 self._issue()
         return [Fate(i.body.id, "included", True, i.height, f"/v1/batches/{i.height}/items/{i.body.id}") for i in self.record.lines]
 
@@ -116,7 +123,7 @@ class Errand:
                     unfit.append(f"{relay.name} is of network {status.get('network')}, and not of {self._sample.network}")
                 elif status.get("role") == "builder":
                     unfit.append(f"{relay.name} is a builder, and only relays take items")
-                elif not status.get("ready") or not isinstance(status.get("time_ms"), int):
+                elif not status.get("ready") or not isinstance(time_ms := status.get("time_ms"), int) or abs(time_ms) >= 2**63:
                     log.warning("%s is not ready: %s", relay.name, status.get("not_ready"))
                 elif complaint := clock_complaint(relay, status, self.lifetime - MIN_LIFE):
                     unfit.append(complaint)
@@ -177,6 +184,31 @@ class Errand:
         for parcel in courier.parcels:
             if parcel.rejection and parcel.last in never & self._own:
                 raise NotPaid(f"item {parcel.last.id} has expired, and another would fare no better: {parcel.rejection}") from parcel.rejection
+
+
+@contextmanager
+def undecided_unless_unpaid(record: Record) -> Iterator[None]:
+    """The rule for all errors of a named payment: a failure leaves it undecided, unless its record shows otherwise."""
+    try:
+        yield
+    except Undecided:
+        raise
+    except Exception as error:
+        try:
+            record.open()  # a page may have been written, though its write failed
+        except Exception as unread:  # noqa: BLE001 - whatever it is, nothing shows the payment to be unpaid
+            raise Undecided(f"{error}; and {unread.args[0] if isinstance(unread, Undecided) else repr(unread)}") from error
+        # These two leave it to the record to tell which lines are paid.
+        doubtful = ("issued",) if isinstance(error, NotPaid | NameTaken) else ("issued", "included")
+        if not (issue := next((issue for issue in record.lines if issue.state in doubtful), None)):
+            raise
+        if isinstance(error, NameTaken):
+            raise OpenNameTaken(error.reason, error.line) from error
+        raise Undecided(f"item {issue.body.id} is {issue.state}: {error!r}") from error
+
+
+class OpenNameTaken(NameTaken, Undecided):
+    """An item in the record has yet to end."""
 
 
 def clock_complaint(relay: Node, status: Json, most_slow: float = MAX_LIFE) -> str | None:

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from .answers import Halt
+from .answers import Halt, optional, typed
 
 PROBLEM_TYPE = "urn:tidewater:problem:"
 
@@ -25,11 +25,11 @@ class Problem(TidewaterError):
     def __init__(self, status: int, fields: dict[str, Any]) -> None:
         super().__init__(status, fields)
         self.status = status
-        self.code: str = fields["code"]
-        self.detail: str = fields.get("detail", "")
-        self.retry_after: float = fields.get("retry_after_ms", 0) / 1000
+        self.code: str = typed(fields["code"], str)
+        self.detail: str = typed(fields.get("detail", ""), str)
+        self.retry_after: float = typed(fields.get("retry_after_ms", 0), int) / 1000
         """Seconds."""
-        self.item: str | None = fields.get("item")
+        self.item: str | None = optional(fields.get("item"), str)
         """The item for which a whole bundle was turned down."""
         self.min_fee: int | None = int(fields["min_fee"]) if "min_fee" in fields else None
         """The fee that would have done, with `fee_too_low`."""

@@ -49,6 +49,12 @@ class Payment:
                 raise ValueError(f"{name}: want a whole number from 0 to 2**64 - 1, got {value!r}")
 
 
+def check_recipient(payment: Payment) -> None:
+    """Refuses to pay the zero account, which is what a recipient that is left out comes to."""
+    if payment.kind == Kind.TRANSACTION and payment.amount and not int(payment.target, 16):
+        raise ValueError("the payment has an amount, and no target to pay it to")
+
+
 class Body(bytes):
     """An encoded item. Its fields are read in place, so a subscriber pays only for those that it uses."""
 

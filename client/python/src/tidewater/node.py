@@ -204,7 +204,7 @@ class Node:
             raise Unreachable(f"{self.name} can't be reached: {error!r}") from error
         except httpx.HTTPError as error:
             raise NoAnswer(f"{self.name} gave no whole answer: {error!r}") from error
-        except (ValueError, LookupError, TypeError, AttributeError) as error:
+        except (ValueError, LookupError, TypeError, AttributeError, ArithmeticError, RecursionError) as error:
             raise NoAnswer(f"{self.name} did not answer {path} as a node does: {error!r}") from error
 
     def _json(self, read: Callable[[Json], T], method: str, path: str, query: Json | None = None, **options: Any) -> T:

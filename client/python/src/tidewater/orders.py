@@ -73,10 +73,12 @@ class Outcome:
     item: str | None = None
     height: int | None = None
     detail: str = ""
+    setup: bool = False
+    """It is undecided because the payer's settings are wrong, so it is no use to ask that payer again."""
 
     @classmethod
     def of(cls, said: Json) -> "Outcome":
-        return cls(said["order"], said["state"], said.get("item"), said.get("height"), said.get("detail", ""))
+        return cls(said["order"], said["state"], said.get("item"), said.get("height"), said.get("detail", ""), said.get("setup", False))
 
     def fate(self) -> Fate:
         """That of the item which paid the order. If none did, or may have, it raises."""

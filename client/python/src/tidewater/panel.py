@@ -3,8 +3,8 @@
 import logging
 from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from threading import Thread
 
 from .answers import Fate, Json
 from .errors import NoAnswer, Problem
@@ -67,16 +67,17 @@ class Poll:
 def poll(panels: list[Panel], bodies: Sequence[Body], wait: int = 0) -> list[Poll]:
     """Asks all the nodes at once. They may hold their answers for `wait` seconds, while every item is pending."""
 
-    def ask(node: Node) -> dict[str, Fate]:
-        told: dict[str, Fate] = {}
+    def ask(node: Node, told: dict[str, Fate]) -> None:
         try:
             for at in range(0, len(bodies), MAX_BUNDLE):
                 told |= {fate.id: fate for fate in node.fates(bodies[at : at + MAX_BUNDLE], wait=0 if at else wait) if fate.state != "unknown"}
         except (Problem, NoAnswer) as error:
             log.info("%s failed: %s", node.name, error)
-        return told
 
-    nodes = list({node: None for panel in panels for node in panel.nodes})
-    with ThreadPoolExecutor(len(nodes)) as pool:
-        said = dict(zip(nodes, pool.map(ask, nodes)))
+    said: dict[Node, dict[str, Fate]] = {node: {} for panel in panels for node in panel.nodes}
+    asking = [Thread(target=ask, args=pair, daemon=True) for pair in said.items()]  # a pool would take no work once the main thread has ended
+    for thread in asking:
+        thread.start()
+    for thread in asking:
+        thread.join()
     return [Poll([(panel, [said[node][i] for node in panel.nodes if i in said[node]]) for panel in panels]) for i in (body.id for body in bodies)]

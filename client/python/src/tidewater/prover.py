@@ -24,6 +24,7 @@ from .items import (
     Bundle,
     Kind,
     Payment,
+    check_recipient,
     encode,
     hash_text,
 )
@@ -54,6 +55,8 @@ class Prover(ABC):
 
     keeps_key = True
     """Whether all its items have one sender."""
+    key_file: Path | None = None
+    """That sender's, if it has one."""
 
     def prove(self, *payments: Payment, lifetime: float = DEFAULT_LIFETIME) -> Bundle:
         """Signs 1 to 1,000 payments, and puts them under one proof. Those with no expiry live for `lifetime` seconds, 120 at most.
@@ -86,8 +89,10 @@ class Prover(ABC):
             raise ValueError(f"a deadline of {deadline}, want {MIN_TERM} s to 7 days")
         if not payments or not self.keeps_key or any(payment.expiry_ms for payment in payments):
             raise ValueError("an order needs a prover with a key, and a payment with no expiry")
-        check_distinct(numbered := NONCES.fill(payments))
-        return self._sign_orders(numbered, deadline // timedelta(milliseconds=1))
+        check_distinct(position if payment.nonce is None else payment for position, payment in enumerate(payments))
+        for payment in payments:
+            check_recipient(payment)
+        return self._sign_orders(list(payments), deadline // timedelta(milliseconds=1))
 
     def _sign_orders(self, payments: list[Payment], deadline_ms: int) -> list[Order]:
         raise ProverError("this prover signs no orders")
@@ -111,12 +116,12 @@ class CommandProver(Prover):
         self._program, self._genesis = program, genesis
         self._key_flags = _flags(sender=sender, signer=signer)
         self._prover_flags = _flags(prover_socket=socket)
-        self._sender, self.keeps_key = sender, bool(self._key_flags)
+        self.key_file, self.keeps_key = sender, bool(self._key_flags)
 
     def complete(self, payments: Sequence[Payment], lifetime: float) -> list[Payment]:
-        if self._sender is None or not os.path.isfile(self._sender) or not os.access(self._sender, os.R_OK):  # the command says what is wrong
+        if self.key_file is None or not os.path.isfile(self.key_file) or not os.access(self.key_file, os.R_OK):  # the command says what is wrong
             return super().complete(payments, lifetime)
-        return in_turns(self._sender, payments, partial(super().complete, lifetime=lifetime))
+        return in_turns(self.key_file, payments, partial(super().complete, lifetime=lifetime))
 
     def _prove(self, payments: list[Payment]) -> bytes:
         return self._output(["prove", "--bundle", *self._key_flags, *self._prover_flags], payments)
@@ -133,16 +138,14 @@ class CommandProver(Prover):
         run = self._run(["submit", *flags, *self._prover_flags], "".join(order.line() for order in orders))
         told = [Outcome.of(json.loads(line)) for line in run.stdout.split(b"\n")[:-1]]  # a kill may cut the last line
         complaints = run.stderr.decode(errors="replace").strip()
-        if not told and run.returncode in (1, 2):
-            raise ProverError(complaints)
         if complaints:
             log.warning("%s", complaints)
-        return outcomes_of(orders, told, f"the command ended with status {run.returncode}")
+        return outcomes_of(orders, told, f"the command ended with status {run.returncode}: {complaints[-1000:]}")
 
     def _output(self, arguments: list[str], payments: list[Payment]) -> bytes:
         lines = (
-            json.dumps({"blob": p.kind == Kind.BLOB_ROOT, "target": p.target, "amount": p.amount, "fee": p.fee,
-                        "nonce": p.nonce, "payload": p.payload.hex()} | ({"expiry_ms": p.expiry_ms} if p.expiry_ms else {}))
+            json.dumps({"blob": p.kind == Kind.BLOB_ROOT, "target": p.target, "amount": p.amount, "fee": p.fee, "payload": p.payload.hex()}
+                       | ({} if p.nonce is None else {"nonce": p.nonce}) | ({"expiry_ms": p.expiry_ms} if p.expiry_ms else {}))
             for p in payments
         )  # fmt: skip
         if (run := self._run(arguments, "\n".join(lines))).returncode:
@@ -199,9 +202,8 @@ class ServiceProver(Prover):
         return proven
 
     def _sign_orders(self, payments: list[Payment], deadline_ms: int) -> list[Order]:
-        start = int(1000 * time.time())
-        lasts = (encode(replace(payment, expiry_ms=start + deadline_ms), self._network.hex(), self.sender) for payment in payments)
-        unsigned = (Order(last, start, self._public_key, b"") for last in lasts)
+        lasts = (encode(payment, self._network.hex(), self.sender) for payment in self.complete(payments, deadline_ms / 1000))
+        unsigned = (Order(last, last.expiry_ms - deadline_ms, self._public_key, b"") for last in lasts)
         return [replace(order, signature=self._sign(order.message, ORDER_CONTEXT)) for order in unsigned]
 
     def pay_orders(self, orders: Sequence[Order], payer: Payer) -> list[Outcome]:
@@ -215,11 +217,11 @@ class ServiceProver(Prover):
                 taken.add(order)
             elif outcome.state == "invalid" and order in taken:  # the service may have sent it before its settings were changed
                 log.warning("order %s: %s", order.id, outcome.detail)
-                outcome = replace(outcome, state="undecided")
+                outcome = replace(outcome, state="undecided", setup=True)
             told[order] = outcome
 
         def unended() -> list[Order]:
-            return [order for order in orders if told[order].state in ("pending", "undecided")][:HANDED_OVER]
+            return [order for order in orders if told[order].state in ("pending", "undecided") and not told[order].setup][:HANDED_OVER]
 
         with ThreadPoolExecutor(AT_ONCE) as pool:
             while some := unended():

@@ -4,10 +4,12 @@ Invariant: a page is written only by a process that has read all the pages befor
 So two can't both issue, and there is no lock for a kill or a pause to leave behind.
 """
 
+import errno
 import json
 import os
 import re
 import secrets
+import sys
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -16,10 +18,13 @@ from typing import Literal
 
 from .answers import Json
 from .errors import Undecided
+from .folder import beside, check_begun, locate
 from .items import Body
 
+if sys.platform != "win32":
+    import fcntl
+
 FORMAT = 1
-MAX_NAME_BYTES = 80  # so that an escaped name is within the 255 that a file system allows
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,27 +52,39 @@ class Issue:
 
 
 class Record:
-    """The record of the payment with this name. `folder` must be on a disk that you won't lose or roll back, or the payment would be made again.
+    """The record of the payment with this name. `folder` must be on a disk that you won't lose or roll back.
 
+    A new name is refused unless the folder has been begun. A new key file begins one folder at its first payment. Begin any other
+    once, by hand, with an empty file begun.txt: if a program makes that at each start, a lost folder pays everything again.
     Any processes may use one payment's record at once, but each thread needs a `Record` of its own.
     """
 
     def __init__(self, folder: str | os.PathLike[str], name: str) -> None:
-        if not os.fspath(folder) or not 1 <= len(name.encode()) <= MAX_NAME_BYTES:
-            raise ValueError(f"a payment needs a folder, and a name of 1 to {MAX_NAME_BYTES} bytes; got {folder!r} and {name!r}")
-        # Capitals are escaped too, since some file systems take them for small letters.
-        self.path = Path(folder, re.sub(rb"[^a-z0-9_-]", lambda byte: b"%%%02X" % ord(byte[0]), name.encode()).decode())
+        self.path = locate(folder, name)
         self.lines: list[Issue] = []
         """Each line's last issue, as of the last `read`."""
         self._pages = 0
-        for made in self.path.parent, self.path:
-            made.mkdir(exist_ok=True)
-            _sync(made / "..")
         self.read()
+
+    @classmethod
+    def beside(cls, key_file: str | os.PathLike[str], name: str) -> "Record":
+        """The record that `tidewater submit --until-included` keeps by default, in KEY.payments, by whatever link the key is named."""
+        return cls(beside(key_file, name), name)
+
+    def open(self) -> None:
+        """Makes room for pages. It raises `Undecided` if the name is new to a folder that may not have all of the sender's records."""
+        self.read()
+        if not self.lines:
+            check_begun(self.path.parent)
+        self.path.mkdir(exist_ok=True)
+        for folder in self.path.parent / "..", self.path.parent:
+            _sync_folder(folder)
 
     def read(self) -> bool:
         """Takes in the new pages, and reports whether there were any. It syncs their names, since their writer may have been killed before it could."""
         known = self._pages
+        if not known and not self.path.exists():
+            return False
         newest = max((int(page.stem) for page in self.path.iterdir() if re.fullmatch(r"[0-9]+\.json", page.name)), default=0)
         while self._pages < newest:
             try:
@@ -78,17 +95,20 @@ class Record:
             except (OSError, ValueError, LookupError, TypeError) as error:
                 raise Undecided(f"the record can't be read at {self._next_page}: {error!r}") from error
             self._pages += 1
-        _sync(self.path)
+        _sync_folder(self.path)
         return newest > known
 
     def add(self, issues: Sequence[Issue]) -> None:
         """Writes the next page, unless another process has. Either way the record is then up to date, and on the disk."""
         self._after(issues)
+        if not self._pages:
+            check_begun(self.path.parent)
+            self.path.mkdir(exist_ok=True)
         partial = self.path / f".{secrets.token_hex(16)}.partial"
         try:
             with partial.open("x") as file:
                 print(json.dumps({"format": FORMAT, "issues": [issue.written() for issue in issues]}), file=file, flush=True)
-                os.fsync(file.fileno())
+                _sync(file.fileno())
             with suppress(FileExistsError):
                 os.link(partial, self._next_page)
         finally:
@@ -113,9 +133,21 @@ class Record:
         return list(lines.values())
 
 
-def _sync(folder: Path) -> None:
+def _sync(descriptor: int) -> None:
+    """On macOS, fsync leaves the bytes in the drive's cache. Some of its file systems, such as SMB, have nothing stronger."""
+    if sys.platform != "win32" and (full := getattr(fcntl, "F_FULLFSYNC", None)):
+        try:
+            fcntl.fcntl(descriptor, full)
+            return
+        except OSError as error:
+            if error.errno != errno.ENOTSUP:
+                raise
+    os.fsync(descriptor)
+
+
+def _sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY)
     try:
-        os.fsync(descriptor)
+        _sync(descriptor)
     finally:
         os.close(descriptor)

@@ -13,7 +13,7 @@ from typing import Self
 
 from .answers import Fate, Fees, Question, Story
 from .distinct import check_distinct
-from .errand import Errand, clock_complaint
+from .errand import Errand, clock_complaint, undecided_unless_unpaid
 from .errors import (
     NoAnswer,
     NotAccepted,
@@ -119,7 +119,8 @@ class Wallet:
         It takes no refusal for proof, and believes an ending only from a trusted node, from a third of the builders, or from over a tenth of
         the relays. `genesis` is the network's file, which says how many those are. docs/paying.md has all that the call trusts.
 
-        After any error it is safe to call again. After `Undecided` the payment may be made, so don't make it under another name.
+        After any error it is safe to call again.
+        After `Undecided` the payment may be made, so don't make it under another name. Any other error shows that it is not.
 
         An `Order` is its own name, so it takes the records' folder in place of a `Record`, and no `genesis`. See `pay_orders`.
         """
@@ -138,9 +139,12 @@ class Wallet:
         as when it has just come from its signer. A retry must give the same time, and never the time of the retry.
         """
         check_distinct(order.id for order in orders)
-        if not os.fspath(records):
-            raise ValueError("the folder of records is empty text")
-        return prover.pay_orders(orders, Payer(Path(records), self.relays, self.builders, self.trusted, self.ack, unsent_until_ms, timeout)) if orders else []
+        try:
+            if not os.fspath(records):
+                raise ValueError("the folder of records is empty text")
+            return prover.pay_orders(orders, Payer(Path(records), self.relays, self.builders, self.trusted, self.ack, unsent_until_ms, timeout)) if orders else []
+        except Exception as error:  # this call or another may have sent them
+            raise Undecided(repr(error)) from error
 
     def pay_all(
         self, record: Record, payments: Sequence[Payment], *,
@@ -150,12 +154,13 @@ class Wallet:
 
         A line whose item expires while a later line's is included is paid after that line. The fates' heights show it.
         """
-        network, current = json.loads(Path(genesis).read_bytes()), self.relays.index(self._failover.current)
-        relays = self.relays[current:] + self.relays[:current]
-        # A relay that accepts may be lying, so each round of sends begins at the next relay.
-        senders = (Wallet(relays[at:] + relays[:at], ack=self.ack).submit for at in cycle(range(len(relays))))
-        panels = partial(panels_of, network, relays, self.builders, self.trusted)
-        return Errand(record, payments, prover, network, lifetime, time.monotonic() + timeout, relays, panels, senders).run()
+        with undecided_unless_unpaid(record):
+            network, current = json.loads(Path(genesis).read_bytes()), self.relays.index(self._failover.current)
+            relays = self.relays[current:] + self.relays[:current]
+            # A relay that accepts may be lying, so each round of sends begins at the next relay.
+            senders = (Wallet(relays[at:] + relays[:at], ack=self.ack).submit for at in cycle(range(len(relays))))
+            panels = partial(panels_of, network, relays, self.builders, self.trusted)
+            return Errand(record, payments, prover, network, lifetime, time.monotonic() + timeout, relays, panels, senders).run()
 
     def submit(self, bundle: Bundle, *, after: str | None = None, timeout: float = math.inf) -> list[Story]:
         """Tries one relay after another until one accepts the bundle, all that can be reached reject it, or its life or `timeout` runs out.

@@ -1,0 +1,229 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+var shop = item.Hash{0x5a}
+
+// A quickChain is a relay whose chain includes an item at once.
+type quickChain struct {
+	url     string
+	network item.Network
+
+	mu    sync.Mutex
+	items map[item.ID]bool
+}
+
+func newQuickChain(t *testing.T) *quickChain {
+	c := &quickChain{network: fixture.Must(genesis.Load("genesis.json")).Network(), items: map[item.ID]bool{}}
+	relay := httptest.NewServer(c)
+	t.Cleanup(relay.Close)
+	c.url = relay.URL
+	return c
+}
+
+func (c *quickChain) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	sent, _ := io.ReadAll(r.Body)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch r.URL.Path {
+	case "/v1/status":
+		_ = json.NewEncoder(w).Encode(client.Status{Ready: true, Network: c.network, Time: item.TimeOf(time.Now())})
+	case "/v1/fates":
+		var asked struct {
+			Items []struct {
+				client.Question
+				Body string
+			}
+		}
+		var told client.Fates
+		_ = json.Unmarshal(sent, &asked)
+		for _, q := range asked.Items {
+			if q.Body != "" {
+				q.Question = client.About(fixture.Must(text.Hex(q.Body)))[0]
+			}
+			f := client.Fate{ID: q.ID, State: client.StateUnseen}
+			if c.items[q.ID] {
+				f = client.Fate{ID: q.ID, State: client.StateIncluded, Final: true, Height: 7}
+			} else if q.Expiry < item.TimeOf(time.Now()) {
+				f.State, f.Final = client.StateNever, true
+			}
+			told.Items = append(told.Items, f)
+		}
+		_ = json.NewEncoder(w).Encode(told)
+	default:
+		body, _, _ := item.Cut(sent)
+		c.items[body.ID()] = true
+		_ = json.NewEncoder(w).Encode(client.Story{ID: body.ID(), State: client.StateAccepted, Replicated: true})
+	}
+}
+
+func (c *quickChain) count() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.items)
+}
+
+func (c *quickChain) pay(t *testing.T, flags ...string) (status int, said string) {
+	out, err := execute(t, append([]string{"submit", "--relay", c.url, "--until-included", "--target", shop.String(), "--amount", "250"}, flags...)...)
+	return statusOf(err), fmt.Sprint(out, err)
+}
+
+func statusOf(err error) int {
+	if exit, _ := errors.AsType[exitError](err); err != nil {
+		return max(1, exit.status)
+	}
+	return 0
+}
+
+func layOut(t *testing.T, files map[string]string, paid item.Body) {
+	for path, content := range files {
+		_ = os.MkdirAll(filepath.Dir(path), 0o777)
+		if target, isLink := strings.CutPrefix(content, "->"); isLink {
+			_ = os.Symlink(target, path)
+		} else if content == "PAID" {
+			_ = os.Mkdir(path, 0o777)
+			for i, state := range []string{`"issued"`, `"included","height":7`} {
+				writeFile(t, fmt.Sprintf("%s/%d.json", path, i+1), fmt.Sprintf(`{"format":1,"issues":[{"line":1,"id":"%v","item":"%x","state":%s}]}`, paid.ID(), []byte(paid), state))
+			}
+		} else {
+			writeFile(t, path, strings.ReplaceAll(content, "SENDER", paid.Sender().String()))
+		}
+	}
+}
+
+func TestAPaymentHasOneRecord(t *testing.T) {
+	var cases []struct {
+		Why, Name, Key, Folder, Want string
+		Files                        map[string]string
+	}
+	if err := json.Unmarshal(fixture.Must(os.ReadFile("../../client/testdata/records.json")), &cases); err != nil {
+		t.Fatal(err)
+	}
+	inPayersFolder(t)
+	t.Setenv("TIDEWATER_GENESIS", fixture.Must(filepath.Abs("genesis.json")))
+	chain, key := newQuickChain(t), genesis.Key{1}
+	paid := fixture.Must(item.Item{Kind: item.Transaction, Network: chain.network, Sender: item.NewKey(key).Sender(), Target: shop, Amount: 250, Expiry: 1e12}.Encode())
+	for _, c := range cases {
+		t.Chdir(t.TempDir())
+		_ = key.Save("key")
+		layOut(t, c.Files, paid)
+		flags := []string{"--sender", cmp.Or(c.Key, "key"), "--name", c.Name}
+		if c.Folder != "" {
+			flags = append(flags, "--records", c.Folder)
+		}
+		before := chain.count()
+		status, said := chain.pay(t, flags...)
+		_, unrecorded := os.Stat(c.Want + "/2.json")
+		switch sent := chain.count() - before; {
+		case c.Want == "refused" && status == undecidedStatus && sent == 0:
+		case c.Want == "paid" && status == 0 && sent == 0 && strings.Contains(said, paid.ID().String()):
+		case status != 0 || sent != 1 || unrecorded != nil:
+			t.Errorf("%s, %q: want %s, got status %d and %d items: %s", c.Why, c.Name, c.Want, status, sent, said)
+		}
+	}
+}
+
+func TestANewKeyBeginsOneFolderOfRecords(t *testing.T) {
+	inPayersFolder(t)
+	mustExecute(t, "keygen", "sender")
+	chain := newQuickChain(t)
+	_ = os.Link("sender.key", "copy.key")
+	for _, c := range []struct {
+		flags  string
+		status int
+	}{
+		{"--sender copy.key", undecidedStatus},
+		{"--sender sender.key --records books", 0},
+		{"--sender sender.key", undecidedStatus},
+		{"--sender sender.key --records other", undecidedStatus},
+		{"--sender copy.key --records books", 0},
+	} {
+		_, _ = execute(t, "keygen", "sender") // as a script may at each start
+		if status, said := chain.pay(t, strings.Fields("--name 17 "+c.flags)...); status != c.status || chain.count() > 1 {
+			t.Errorf("%s: status %d, and %d items: %s", c.flags, status, chain.count(), said)
+		}
+	}
+}
+
+func TestNoMistakeInASecondRunSaysThatAPaymentIsNotMade(t *testing.T) {
+	inPayersFolder(t)
+	mustExecute(t, "keygen", "sender")
+	mustExecute(t, "genesis", "--relays", "10", "--prover", "free", "--dir", "other")
+	mustExecute(t, "sign", "--sender", "sender.key", "--deadline", "1h", "--target", shop.String(), "--amount", "1", "--out", "order")
+	chain := newQuickChain(t)
+	mustExecute(t, "submit", "--relay", chain.url, "--signed", "order")
+	chain.pay(t, "--sender", "sender.key", "--name", "17")
+	for _, mistake := range []string{"--genesis absent", "--prover-socket absent", "--lifetime 1h", "--records genesis.json", "--payload z"} {
+		if status, said := chain.pay(t, strings.Fields("--sender sender.key --name 17 "+mistake)...); status != undecidedStatus {
+			t.Errorf("%s: status %d: %s", mistake, status, said)
+		}
+	}
+	for _, mistake := range []string{"--genesis absent", "--genesis other/genesis.json", "--records genesis.json", "--unsent-until 2200-01-01T00:00:00Z"} {
+		out, err := execute(t, strings.Fields("submit --signed order --relay "+chain.url+" "+mistake)...)
+		if statusOf(err) != undecidedStatus || strings.Contains(out, "invalid") {
+			t.Errorf("--signed %s: status %d: %s%v", mistake, statusOf(err), out, err)
+		}
+	}
+}
+
+func TestAPaymentHasNoDefaultRecipient(t *testing.T) {
+	inPayersFolder(t)
+	mustExecute(t, "keygen", "sender")
+	chain := newQuickChain(t)
+	for _, command := range []string{"sign --deadline 1h", "submit --until-included --name 17 --relay " + chain.url} {
+		if _, err := execute(t, strings.Fields(command+" --sender sender.key --amount 250")...); statusOf(err) != 1 || !strings.Contains(err.Error(), "no target") || chain.count() > 0 {
+			t.Errorf("%s: %v", command, err)
+		}
+	}
+}
+
+func TestEqualOrdersThatStateOneNonceShareNoItem(t *testing.T) {
+	inPayersFolder(t)
+	mustExecute(t, "keygen", "sender")
+	_ = os.Symlink("sender.key", "link.key")
+	owners := map[item.ID]string{}
+	for _, flags := range []string{
+		"--sender sender.key --start 2030-01-01T00:00:00Z --deadline 3h",
+		"--sender sender.key --start 2030-01-01T01:00:00Z --deadline 3h",
+		"--sender link.key --start 2030-01-01T02:00:00Z --deadline 3h",
+		"--sender sender.key --start 2030-01-01T00:00:50Z --deadline 2h59m10s", // only its last item is the first order's
+	} {
+		sign := strings.Fields(fmt.Sprint("sign --nonce 0 --amount 250 --target ", shop, " ", flags))
+		var order, again item.Order
+		if err := errors.Join(order.UnmarshalJSON(firstLine(mustExecute(t, sign...))), again.UnmarshalJSON(firstLine(mustExecute(t, sign...)))); err != nil || order.ID() != again.ID() || order.Last.Nonce() != 0 {
+			t.Fatalf("%s, twice, gave %v and %v with nonce %d: %v", flags, order.ID(), again.ID(), order.Last.Nonce(), err)
+		}
+		for i := range order.Term().Items() {
+			id := order.Item(i).Body.ID()
+			if owners[id] != "" {
+				t.Fatalf("%s shares item %d with %s", flags, i, owners[id])
+			}
+			owners[id] = flags
+		}
+	}
+}
+
+func firstLine(out string) []byte {
+	line, _, _ := strings.Cut(out, "\n")
+	return []byte(line)
+}
