@@ -10,7 +10,7 @@ import (
 )
 
 // Protocol is the one version of the protocol between peers that this build speaks. docs/protocol/links.md says when it must rise.
-const Protocol = 9
+const Protocol = 10
 
 // stamp is the commit as '.ci/run build' gives it to the linker. The toolchain's own
 // record is missing in a linked worktree, and wherever -buildvcs is off.

@@ -103,6 +103,8 @@ func Check(records []*record.Record) (*Result, error) {
 	if !result.Passed() && slices.ContainsFunc(spells, unasked) { // a run that passes with nothing apart is never void
 		if whole := a.judge(records, machines, slices.DeleteFunc(slices.Clone(spells), unasked)); whole.Passed() {
 			result = whole
+		} else {
+			result.ShortMachines.Violations = whole.Violations
 		}
 	}
 	for _, s := range spells {
@@ -126,6 +128,7 @@ func (a audit) judge(records []*record.Record, machines []machine, spells []spel
 	a.checkBatches()
 	a.checkChainGoesOn()
 	a.checkBatchesAreServed()
+	a.checkRecoveries()
 	a.checkAmendments()
 	a.checkAnswers()
 	a.checkReplicated()
@@ -146,6 +149,7 @@ func (a audit) judge(records []*record.Record, machines []machine, spells []spel
 	a.checkBudget()
 	a.checkStandstills(machines)
 	a.listAims()
+	a.tellHistory()
 
 	a.result.conclude(a.found)
 	return a.result

@@ -232,7 +232,7 @@ func (r *run) check() *Result {
 		r.t.Fatal(err)
 	}
 	if !r.wholeChain {
-		result.conclude(slices.DeleteFunc(result.Violations, func(v Violation) bool { return strings.HasPrefix(v.What, stoodStill) }))
+		result.conclude(slices.DeleteFunc(result.Violations, func(v Violation) bool { return strings.HasPrefix(v.What, stoodStill) || v.Subject == Recovery }))
 	}
 	return result
 }

@@ -78,7 +78,7 @@ func TestTheChainGoesOnWhileUnderAThirdAreAway(t *testing.T) {
 	gap := func(until record.Time, tables ...string) *run {
 		r := ofFour(t, "2s", 1, tables...)
 		r.wholeChain = true
-		for i, at := range []record.Time{5 * second, 10 * second, until, 34 * second} {
+		for i, at := range []record.Time{5 * second, 10 * second, until, 34 * second, 47 * second} {
 			r.sealDue(uint64(i+1), at)
 		}
 		return r

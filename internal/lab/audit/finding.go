@@ -16,13 +16,14 @@ const (
 	OneProof     Subject = "promise 4: one proof per peer per tick"
 	NeverDrop    Subject = "promise 5: refuse, never drop"
 	Inclusion    Subject = "inclusion: once, and told truly"
+	Recovery     Subject = "recovery: the chain comes back after a fault"
 	Bounds       Subject = "bounds: time, bytes, links and cost"
 	Expectations Subject = "the scenario's expectations"
 	Soundness    Subject = "the run itself: no crash, nothing unobserved"
 )
 
 // Subjects lists every subject, in the order of a report.
-var Subjects = []Subject{OnlyProven, Durable, SixTicks, OneProof, NeverDrop, Inclusion, Bounds, Expectations, Soundness}
+var Subjects = []Subject{OnlyProven, Durable, SixTicks, OneProof, NeverDrop, Inclusion, Recovery, Bounds, Expectations, Soundness}
 
 // Violation is every failure of one kind.
 type Violation struct {

@@ -32,6 +32,8 @@ var (
 		missedTwoBlocks,
 		stoodStill,
 		keptBack,
+		newBatchLate,
+		backlogLate,
 	}
 	ofLoss = []string{
 		neverCovered,
@@ -39,6 +41,9 @@ var (
 		"a relay forgot an item that it had accepted",
 		replicasLost,
 		passedOver,
+		loggedPassedOver,
+		chainStayedDown,
+		backlogExpired,
 		"max_expired",
 	}
 )

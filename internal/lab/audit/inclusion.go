@@ -15,6 +15,8 @@ const (
 	missedTwoBlocks = "an item was not included within two blocks of its deadline"
 	// passedOver rests on what proposers were seen to hold, and on no deadline. So it fails a run on any machines.
 	passedOver = "a replicated item expired although two honest blocks followed its delivery"
+	// loggedPassedOver is the same for an item that was only `logged` or `unconfirmed`.
+	loggedPassedOver = "a logged item expired although two honest blocks followed its delivery"
 )
 
 // inclusionAudit checks that no honest item is given up. A block counts against an
@@ -36,7 +38,9 @@ func (a *audit) checkNothingGivenUp(chain []*record.Batch) {
 			if b := in.lastChanceMissed(e, &s, in.owes); b != nil {
 				what := missedTwoBlocks
 				if in.lastChanceMissed(e, &s, in.passesOver) != nil {
-					what = passedOver
+					if what = passedOver; !s.replicated() {
+						what = loggedPassedOver
+					}
 				} else if a.expired(e) {
 					what += andExpired
 				}
@@ -91,11 +95,13 @@ func (in inclusionAudit) honestlyProposed(b *record.Batch) bool {
 	return in.world.nodes[b.Proposer].hostile > max(b.Timestamp, min(b.Sealed, b.Seen))
 }
 
-// passesOver reports whether an honest proposer had held, for as long as promise 3 allows, a replicated item that then expired.
+// passesOver reports whether an honest proposer had held, for as long as promise 3 allows, an item that then expired.
+// Of an item that is not replicated, the copy must be one that only an honest relay can have sent.
 func (in inclusionAudit) passesOver(b *record.Batch, e *entry, s *send) bool {
 	sealed, proposer := min(b.Sealed, b.Timestamp), &in.world.nodes[b.Proposer]
 	covered := proposer.covered(s.item, sealed)
-	return s.replicated() && in.expired(e) && in.world.nodes[s.relay].hostile > e.expiry && in.honestlyProposed(b) &&
+	toAHostileRelay := func(other send) bool { return in.world.nodes[other.relay].hostile <= e.expiry }
+	return in.expired(e) && !toAHostileRelay(*s) && (s.replicated() || !slices.ContainsFunc(in.ledger.sendsOf(e), toAHostileRelay)) && in.honestlyProposed(b) &&
 		after(covered, in.world.termsOf(s, b.Proposer).within) <= sealed && proposer.serving(covered, sealed)
 }
 

@@ -43,3 +43,11 @@ func TestAHostileRelaysCopyMakesNoLostItemOwed(t *testing.T) {
 	lost(1).passes()
 	lost(second).breaks(Inclusion, missedTwoBlocks) // its later items got out, and so it did
 }
+
+func TestALoggedItemThatTwoHonestProposersPassedOverIsALoss(t *testing.T) {
+	r := flawlessOn(t, unorderedNetwork, "2s")
+	result := r.blocks(2*second, 46*second, r.accepted(1, 6*second)).check()
+	if v := result.Violations; len(v) != 1 || v[0].What != loggedPassedOver || !failsAVoidRun(v[0]) {
+		t.Errorf("got %v", v)
+	}
+}

@@ -111,7 +111,7 @@ func (l *ledger) enter(r *record.Record) {
 		l.items[f.Item].heard = min(l.items[f.Item].heard, f.Heard)
 	}
 	firstSeen := firstSeenFinal(r.Batches)
-	witnessed := earliestFinal(r.Batches, func(b record.Batch) record.Time { return max(b.Seen, b.Listed, b.Witnessed) })
+	witnessed := firstWitnessed(r.Batches)
 	for _, b := range r.Batches {
 		if !b.Final {
 			continue
@@ -127,6 +127,11 @@ func (l *ledger) enter(r *record.Record) {
 // firstSeenFinal gives, by height, when any builder first announced a finalized batch.
 func firstSeenFinal(batches []record.Batch) map[uint64]record.Time {
 	return earliestFinal(batches, func(b record.Batch) record.Time { return b.Seen })
+}
+
+// firstWitnessed gives, by height, when a batch was first seen to be final for clients.
+func firstWitnessed(batches []record.Batch) map[uint64]record.Time {
+	return earliestFinal(batches, func(b record.Batch) record.Time { return max(b.Seen, b.Listed, b.Witnessed) })
 }
 
 // earliestFinal gives, by height, the earliest of some time of the finalized batches.

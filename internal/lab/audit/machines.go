@@ -36,6 +36,8 @@ type ShortMachines struct {
 	AnswersLate   int `json:"answers_apart_late"`
 	// P99Ticks is the wait's p99 with nothing apart for this reason.
 	P99Ticks float64 `json:"p99_ticks_nothing_apart"`
+	// Violations are those of the second judgement, in which no machine that was short unasked excuses anything.
+	Violations []Violation `json:"violations_nothing_apart,omitempty"`
 	// Void says why the run can't count, if that is so.
 	Void string `json:"void,omitempty"`
 }

@@ -237,7 +237,7 @@ func TestNoHonestItemIsGivenUp(t *testing.T) {
 	at := []record.Time{8 * second, 10 * second, 12 * second}
 	leftOut(1, at).passes()
 	leftOut(2, at).breaks(Inclusion, what)
-	leftOut(3, at, hostile("flood", "3", "0s")).inject(3, 1, 0, 10).breaks(Inclusion, what)
+	leftOut(3, append(at, 14*second), hostile("flood", "3", "0s")).inject(3, 1, 0, 10).breaks(Inclusion, what)
 	leftOut(2, []record.Time{8*second - 1, 10 * second, 12 * second}).passes()
 	leftOut(2, []record.Time{8 * second, 36 * second}).passes() // it has expired
 	leftOut(2, at, fault("partition", "5s", "1s", `relays = "1"`)).passes()

@@ -110,6 +110,9 @@ type Result struct {
 	FinalUnheard  int     `json:"final_unheard,omitzero"`
 	FinalStages   []Stage `json:"-"` // for the details
 
+	Recoveries []Recovered `json:"recoveries,omitempty"`
+	History    History     `json:"-"` // for the details
+
 	// Consensus is what builders spent on the chain. Aims are the fourth target's, for a healthy run under `fast`.
 	Consensus Consensus `json:"consensus,omitzero"`
 	Aims      []Aim     `json:"aims,omitempty"`

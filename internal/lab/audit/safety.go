@@ -18,6 +18,8 @@ var (
 		"an item proof went to a peer",
 		"an answer was neither success, a rejection nor a retryable refusal",
 		"a valid item was rejected as bad input",
+		chainStayedDown,
+		backlogExpired,
 	}
 	alsoTiming = []string{
 		"a batch's timestamp was more than 2 ticks from true time",

@@ -26,6 +26,8 @@ func WriteDetails(w io.Writer, result *audit.Result, records []*record.Record) e
 	writeComplaints(table, records)
 	writeSlowest(table, result, at)
 	writeFinalStages(table, result)
+	writeHistory(table, result.History)
+	writeReturns(table, result, records)
 	writeBuilders(table, result, at)
 	writeMachines(table, records)
 	writeShares(table, result, records)

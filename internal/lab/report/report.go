@@ -101,6 +101,9 @@ func promiseRows(r *audit.Result) []promiseRow {
 	}
 	var rows []promiseRow
 	for _, subject := range audit.Subjects {
+		if subject == audit.Recovery && !slices.ContainsFunc(r.Recoveries, func(f audit.Recovered) bool { return f.Unjudged == "" }) {
+			continue
+		}
 		row := promiseRow{Subject: subject, State: "kept", Evidence: evidence[subject]}
 		if r.SafetyOnly && subject.OfSafety() && !slices.Contains(r.InDoubt, subject) {
 			row.State = "safe"
@@ -133,7 +136,7 @@ func figures(r *audit.Result) []figure {
 		{"links", fmt.Sprintf("at most %d relays and %d builders a relay", links.RelayToRelays, links.RelayToBuilders)},
 		{"sets", fmt.Sprintf("at most %.1f KB a link and tick%s", float64(r.SetBytesMax)/1000, wholeSets(r))},
 	}
-	list = append(list, chainFigures(r)...)
+	list = slices.Concat(list, chainFigures(r), recoveryFigures(r))
 	for _, told := range slices.Backward(audit.Told) {
 		if counts := r.Expiries[told]; len(counts) > 0 {
 			list = append(list, figure{"expired", breakdown(told+": ", counts)})
@@ -161,6 +164,9 @@ func figures(r *audit.Result) []figure {
 	if s := r.ShortMachines; len(s.Machines) > 0 {
 		list = append(list, figure{"short", fmt.Sprintf("%s; apart for that: %s pairs, %s of them late, and %s refusals; p99 with nothing apart %s ticks",
 			plural(len(s.Machines), "machine"), count(s.PairsApart), count(s.PairsLate), count(s.RefusalsApart), ticks(s.P99Ticks))})
+	}
+	for _, v := range r.ShortMachines.Violations {
+		list = append(list, figure{"", fmt.Sprintf("with nothing apart: %s (%s)", v.What, count(v.Count))})
 	}
 	if r.ExtraWorkMax > 0 {
 		list = append(list, figure{"extra work", fmt.Sprintf("at most %.0f%% at a node that was not slowed", 100*r.ExtraWorkMax)})

@@ -37,10 +37,13 @@ func (s *session) profile(ctx context.Context) {
 	gateways := s.Plan.Gateways()
 	for i, n := range s.here.Nodes {
 		if s.Plan.IsBuilder(n) || gateways[n] > 0 || s.Index == 0 && (i == 0 || i == relays-1) {
-			take(s.fileName(n)+".pprof", func(w io.Writer) error {
-				seconds := max(1, (s.Plan.End()-s.clock.Elapsed()).Round(time.Second)/time.Second)
-				return s.profileNode(ctx, n, fmt.Sprintf("profile?seconds=%d", seconds), w)
-			})
+			for name, p := range s.periods() {
+				take(s.fileName(n)+name+".pprof", func(w io.Writer) error {
+					s.clock.SleepUntil(ctx, p.from)
+					seconds := max(1, (p.until-s.clock.Elapsed()).Round(time.Second)/time.Second)
+					return s.profileNode(ctx, n, fmt.Sprintf("profile?seconds=%d", seconds), w)
+				})
+			}
 			take(s.fileName(n)+".heap", func(w io.Writer) error {
 				s.clock.SleepUntil(ctx, s.Plan.End()*3/4)
 				return s.profileNode(ctx, n, "heap", w)
@@ -50,6 +53,22 @@ func (s *session) profile(ctx context.Context) {
 	if s.Index == 0 {
 		take("lab.pprof", func(w io.Writer) error { return s.profileLab(ctx, w) })
 	}
+}
+
+type period struct{ from, until time.Duration }
+
+// periods gives the recovery from the last fault a profile of its own, which the nodes that return then have too.
+func (s *session) periods() map[string]period {
+	const (
+		pause    = 2 * time.Second // for one profile to end, and for a node to listen
+		recovery = 30 * time.Second
+	)
+	for _, step := range slices.Backward(s.Plan.Steps()) {
+		if step.Undo && step.At+pause < s.Plan.End() {
+			return map[string]period{"": {0, step.At}, "-recovering": {step.At + pause, min(step.At+recovery, s.Plan.End())}}
+		}
+	}
+	return map[string]period{"": {0, s.Plan.End()}}
 }
 
 func (s *session) profileNode(ctx context.Context, n genesis.Node, profile string, w io.Writer) error {
