@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -20,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/node"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/spool"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -47,7 +50,7 @@ type Gateway = api.Gateway
 // Limits has the settings max_connections, max_streams, upload_timeout and idle_timeout.
 type Limits = api.Limits
 
-// Config describes one node. The first four fields are required, and a builder needs a KeyFile to launch a chain.
+// Config describes one node. The first four fields are required.
 type Config struct {
 	Genesis *genesis.Genesis
 	// Key finds the node's seat in Genesis, and so whether it is a relay or a builder.
@@ -65,9 +68,7 @@ type Config struct {
 	// Engine takes the place of CometBFT. Every node needs it if Genesis names one, and none may have it otherwise.
 	Engine Engine
 
-	// KeyFile is a path outside Dir, such as that of the key. It is not read: a builder makes an empty file beside it once a batch is final.
-	// A builder that has none can't tell a launch from the loss of every node's Dir, so it launches only on a renewed Checkpoint.
-	// So does any builder that starts over an hour after Genesis.TimeMs, or with none.
+	// Deprecated: KeyFile has no effect. A new chain needs [Launch].
 	KeyFile string
 	// Listen is the host:port for peers, if not the one in Genesis.
 	Listen string
@@ -93,6 +94,10 @@ type Config struct {
 	Log *slog.Logger
 }
 
+// Launch gives the operator's word that the network is new to the builder of a Dir, which may be running. Without it, builders on
+// empty folders wait, since they may have lost a chain. Call it when the network is made, and never at each start.
+func Launch(dir string) error { return store.GiveLaunch(vfs.Default, dir) }
+
 // Run runs a node until ctx ends, and then drains it. It returns early if the node can't start, or its Engine's Run returns.
 func Run(ctx context.Context, c Config) error {
 	if c.Genesis == nil || c.Dir == "" || c.API == "" {
@@ -108,7 +113,7 @@ func Run(ctx context.Context, c Config) error {
 	defer log.Close()
 	opts := node.Options{
 		Genesis: c.Genesis, Key: c.Key, Dir: c.Dir, API: c.API, Address: c.Listen, Token: c.Token, Origins: c.Origins,
-		Join: c.Join, Checkpoint: c.Checkpoint, KeyFile: c.KeyFile, Absent: c.GiveUpOn, AbsentRelays: c.GiveUpOnRelays,
+		Join: c.Join, Checkpoint: c.Checkpoint, Absent: c.GiveUpOn, AbsentRelays: c.GiveUpOnRelays,
 		Gateway: c.Gateway, Limits: c.Limits, KeepBatches: c.KeepBatches, Log: log.Logger(), Seams: node.Seams{Prover: c.Prover},
 	}
 	if opts.Certificate = c.GetCertificate; c.Certificate != nil {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,6 +30,7 @@ const relays = 2
 
 // A network is embedded nodes in this process, with an engine and a prover of their own.
 type network struct {
+	started []genesis.Node
 	*testing.T
 	ctx       context.Context
 	genesis   *genesis.Genesis
@@ -74,7 +75,7 @@ func newNetwork(t *testing.T, builders int) *network {
 
 func (n *network) config(node genesis.Node) embed.Config {
 	return embed.Config{
-		Genesis: n.genesis, Key: fixture.Key(node), KeyFile: filepath.Join(n.TempDir(), "node.key"), Dir: n.TempDir(), API: fmt.Sprint("127.0.0.1:", n.port+2*node),
+		Genesis: n.genesis, Key: fixture.Key(node), Dir: n.TempDir(), API: fmt.Sprint("127.0.0.1:", n.port+2*node),
 		Checker: n, Orderer: n, Prover: n.prover, Engine: n, Log: slog.New(slog.NewTextHandler(n.Output(), nil)),
 	}
 }
@@ -86,6 +87,10 @@ func (n *network) start(node genesis.Node) (api *client.Node, stop func()) {
 	if n.configure != nil {
 		n.configure(&config)
 	}
+	if !n.genesis.IsRelay(node) && !slices.Contains(n.started, node) {
+		fixture.Must(0, embed.Launch(config.Dir))
+	}
+	n.started = append(n.started, node)
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := embed.Run(ctx, config); err != nil {

@@ -60,3 +60,16 @@ Real processes, 4 relays and 4 builders, one run each. After a final item every 
 
 The example rollup, with 3 relays, a sequencer and no `time_ms`, one run each. With every folder and mark deleted, it used to begin a second chain. It now waits, even with the word of its launch still in its settings.
 `tidewater devnet` and `tidewater forks` made their own genesis with no date, and now date it. A devnet that stopped before its first block, and resumes over an hour later, waits for a word like any network.
+
+## The word for a launch
+
+The first of those three choices was taken in the end, so the sections on the hour and the marks describe code that is gone. What was left to choose is the word's form.
+
+| option | |
+| --- | --- |
+| `checkpoint --renew` for every launch | It needs no new code, and still works. But every launch would start its builders, wait, and restart them, on 160 machines too. |
+| A flag, or a file beside the key | It stays in the settings or in the safe, and serves the next loss too. |
+| An empty file in the builder's folder | It is lost with the chain. But `cp -r` of a folder from before the launch brings it back. |
+| **That file, with its own date of birth in it** | Chosen. No tool that copies can set that date. `genesis --relays` can write it, since it makes the keys and names the folders, so scripts that use its settings need no change. |
+
+The builder deletes the file at its first final batch, and when `chain/signed` has been deleted from a folder on which it has run. What is left is the gap of the other word: a snapshot from before the launch that doesn't show, restored at over a third of the builders while every other disk is lost.

@@ -175,6 +175,10 @@ func TestTheManifestsLaunchAndLetRestartedBuildersFindEachOther(t *testing.T) {
 			}
 		}
 	}
+	for _, p := range pods[4:] { // as the guide has it done in each pod
+		check(t, os.MkdirAll(p.root+"/data/node", 0o700))
+		s.must("launch", "--dir", p.root+"/data/node")
+	}
 	reconcile(s, pods)
 	s.must("submit", "--relay", s.api(0), "--wait")
 
@@ -187,9 +191,8 @@ func TestTheManifestsLaunchAndLetRestartedBuildersFindEachOther(t *testing.T) {
 	s.must("submit", "--relay", s.api(1), "--wait")
 
 	for _, p := range pods[4:] { // root can write to any folder, so the test looks at what was written
-		besideKey, marks := fixture.Must(os.ReadDir(p.root+"/key")), fixture.Must(filepath.Glob(p.root+"/launch/*.launched"))
-		if len(besideKey) != 1 || len(marks) != 1 {
-			t.Errorf("%s has %v in its read-only mount, and the marks %q", p.name, besideKey, marks)
+		if besideKey := fixture.Must(os.ReadDir(p.root + "/key")); len(besideKey) != 1 {
+			t.Errorf("%s has %v in its read-only mount", p.name, besideKey)
 		}
 	}
 }

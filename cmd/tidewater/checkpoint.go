@@ -24,7 +24,7 @@ type checkpointCmd struct {
 	API string `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"The node's API address (${default})."`
 	// Renew lets a chain start again after a whole trusting period; there is no gain to measure. It is off since no node can
 	// check that word. Give it only once the operators agree that no block was made. See journal/light-client.md.
-	Renew bool `help:"Vouch yourself that the chain has made no block since the node's last. This is for a network that has stood still for a whole trusting period, has lost or restored most of its disks, or launches over an hour after genesis was made. It counts only for the builders that have started by now."`
+	Renew bool `help:"Vouch yourself that the chain has made no block since the node's last. This is for a network that has stood still for a whole trusting period, or has lost or restored most of its disks. It counts only for the builders that have started by now."`
 }
 
 func (checkpointCmd) Help() string {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -23,6 +24,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -133,6 +135,9 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	describeShape(k.Stdout, g)
 	warnOfFewBuilders(k, g)
 	if keys == nil {
+		if g.BlockInterval() > 0 {
+			fmt.Fprintln(k.Stdout, "Once the nodes have started, run `tidewater launch` at each builder.")
+		}
 		return printSeats(k.Stdout, g, files)
 	}
 	for n, command := range commands {
@@ -280,7 +285,13 @@ func (c *genesisCmd) writeLocal(n int, key genesis.Key, written *[]string) (stri
 	if err := key.Save(keyFile); err != nil {
 		return "", err
 	}
-	if *written = append(*written, keyFile); c.Engine != "" { // the settings would be of no use to another program
+	*written = append(*written, keyFile)
+	if role == "builder" && c.BlockInterval > 0 { // no chain can have begun with a key that is made here
+		if err := store.GiveLaunch(vfs.Default, filepath.Join(c.Dir, name)); err != nil {
+			return "", err
+		}
+	}
+	if c.Engine != "" { // the settings would be of no use to another program
 		return keyFile, nil
 	}
 	if err := text.OnDisk().Create(config, settings, 0o644); err != nil {

@@ -33,6 +33,7 @@ type cli struct {
 	// Operators.
 	Keygen     keygenCmd     `cmd:"" group:"Operating a network" help:"Make a node's or a sender's secret key, and print its public half."`
 	Genesis    genesisCmd    `cmd:"" group:"Operating a network" help:"Make a network's genesis file."`
+	Launch     launchCmd     `cmd:"" group:"Operating a network" help:"Tell a builder that the network is new, so that it begins the chain."`
 	Roster     rosterCmd     `cmd:"" group:"Operating a network" help:"Show the members, or add, move, re-key or remove one."`
 	Status     statusCmd     `cmd:"" group:"Operating a network" help:"Show how running nodes are doing."`
 	Checkpoint checkpointCmd `cmd:"" group:"Operating a network" help:"Print what a node that you trust believes of the chain, for --checkpoint."`

@@ -82,7 +82,7 @@ func (f *nodeFlags) options(role string, log *slog.Logger) (node.Options, error)
 	if err != nil {
 		return opts, err
 	}
-	opts.Role, opts.KeyFile, opts.Join, opts.Address, opts.AppSocket = role, f.Key, f.Join, f.Listen, f.AppSocket
+	opts.Role, opts.Join, opts.Address, opts.AppSocket = role, f.Join, f.Listen, f.AppSocket
 	opts.ProverFollowsRaises, opts.Cores, opts.Uplink = f.ProverFollowsRaises, f.Cores, f.UplinkMbit*1e6/8
 	if opts.Key, err = genesis.LoadKey(f.Key); err != nil {
 		return opts, fmt.Errorf("--key: %w", err)
@@ -276,7 +276,7 @@ type builderCmd struct {
 	nodeFlags
 	KeepBatches uint32 `env:"TIDEWATER_KEEP_BATCHES" default:"1000" placeholder:"N" help:"How many of the newest batches to keep, or 0 for all (${default}). Those of the last 130 s, or 790 s with a chain, are kept whatever this says. They take 6 MB a second at 20,000 items a second."`
 	MaxStreams  uint32 `env:"TIDEWATER_MAX_STREAMS" placeholder:"N" help:"How many clients may follow the stream (1024)."`
-	LaunchDir   string `env:"TIDEWATER_LAUNCH_DIR" placeholder:"DIR" help:"Where to note that the network has launched, if the key's folder is read-only. It must outlive --dir."`
+	LaunchDir   string `env:"TIDEWATER_LAUNCH_DIR" hidden:"" help:"It has no effect, and is taken so that older settings still start a node."`
 	// GiveUpOn ends a halt in which a builder waits for one that never answers; the time saved was not measured. It is off since
 	// a batch that only the absent one has could be replaced. Set it when that one is gone for good. See journal/lost-batches.md.
 	GiveUpOn []int `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt, or launching without them: see docs/operations.md."`
@@ -309,22 +309,6 @@ func (c *builderCmd) Run(ctx context.Context, k *kong.Context) error {
 	return c.run(ctx, k, "builder", c.addTo)
 }
 
-// checkLaunchDir wants a folder that would outlive the builder's own.
-func (c *builderCmd) checkLaunchDir() error {
-	if c.LaunchDir == "" {
-		return nil
-	}
-	if info, err := os.Stat(c.LaunchDir); err != nil || !info.IsDir() {
-		return fmt.Errorf("--launch-dir: there is no folder %s", c.LaunchDir)
-	}
-	launch, _ := filepath.Abs(c.LaunchDir)
-	own, _ := filepath.Abs(c.Dir)
-	if within, err := filepath.Rel(own, launch); err == nil && filepath.IsLocal(within) {
-		return fmt.Errorf("--launch-dir: %s would be lost with --dir", c.LaunchDir)
-	}
-	return nil
-}
-
 func (c *builderCmd) addTo(opts *node.Options) (err error) {
 	for _, builder := range c.GiveUpOn {
 		if seats := len(opts.Genesis.Builders); builder < 0 || builder >= seats {
@@ -339,13 +323,10 @@ func (c *builderCmd) addTo(opts *node.Options) (err error) {
 	if c.AppSocket != "" && opts.Genesis.BlockInterval() == 0 {
 		return errors.New("--app-socket: this network has no chain, and so no blocks to order")
 	}
-	if err := c.checkLaunchDir(); err != nil {
-		return err
-	}
 	if opts.Dial, err = redirected(c.Redirect); err != nil {
 		return err
 	}
 	opts.KeepBatches, opts.Absent, opts.AbsentRelays = int(c.KeepBatches), c.GiveUpOn, c.GiveUpOnRelays
-	opts.Limits.Streams, opts.LaunchDir = int(c.MaxStreams), c.LaunchDir
+	opts.Limits.Streams = int(c.MaxStreams)
 	return nil
 }

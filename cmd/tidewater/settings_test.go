@@ -47,14 +47,11 @@ func TestSettingsThatCannotBeMeantAreNamed(t *testing.T) {
 	t.Chdir(t.TempDir())
 	mustExecute(t, "genesis", "--relays", "1")
 	writeFile(t, "quoted", "\"secret\"\n")
-	if err := os.MkdirAll("data/within", 0o755); err != nil {
-		t.Fatal(err)
-	}
 	for _, setting := range []string{
 		`dir = ""`, `dir = 5`, `dir = ["a"]`, `dir = "genesis.json"`, `keep_batches = "0100"`, `give_up_on = "00"`, `cores = 500`,
 		`uplink_mbit = inf`, `uplink_mbit = 25e6`, `listen = "127.0.0.1:7400"`, `join = "a:1 b:2"`, `join = ["ftp://a"]`, `join = "a:1,,b:2"`,
 		`allow_origin = ["https://a.example:443"]`, `trusted_proxy = ["0.0.0.0"]`, `redirect = ["builder1=127.0.0.1:1"]`, `token_file = "quoted"`,
-		`prover_socket = "127.0.0.1:9000"`, `app_socket = "/` + strings.Repeat("a", 110) + `"`, `launch_dir = "absent"`, `launch_dir = "data/within"`,
+		`prover_socket = "127.0.0.1:9000"`, `app_socket = "/` + strings.Repeat("a", 110) + `"`,
 	} {
 		writeFile(t, "node.toml", "key = \"builder0.key\"\n"+setting)
 		name, _, _ := strings.Cut(strings.ReplaceAll(setting, "_", "-"), " ")

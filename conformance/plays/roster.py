@@ -283,13 +283,12 @@ async def checkpoint_from_an_empty_disk(n):
 
 async def another_history(n):
     """The founders run the same genesis for a few blocks, and keep those to themselves."""
+    n.launch()
     n.start(n.nodes)
     n.rivals = [await fetch(n.builders[0], f"/v1/batches/{height}") for height in (1, 3, 6)]
     await n.kill(n.nodes)
     for builder in n.builders:
         shutil.copytree(builder.disk, builder.disk.with_suffix(".rival"))
-        for mark in builder.key.parent.glob(f"{builder.key.name}.*.launched"):
-            mark.unlink()
     await n.wipe(n.nodes)
     n.record.lives.clear()
     for node in n.nodes:

@@ -62,6 +62,7 @@ class _Run:
         provers = [await Prover.start(self.net.binary, self.net.folder / "genesis.json") for _ in range(PROVERS)]
         self.clients = Clients(self.record, self.net.relays, provers)
         founders = [node for node in self.nodes if node.number not in self.net.play.vacant]
+        self.net.launch()
         self.net.start(founders)
         try:
             async with asyncio.TaskGroup() as self.background:

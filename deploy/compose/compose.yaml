@@ -1,6 +1,7 @@
 # Four relays and four builders, with a follower, traffic, Prometheus and Grafana. For trying things out: all the keys share a volume.
 #
 #   docker compose up --build        relay0 is at :7400, builder0 at :7401, the follower at :7402, Prometheus at :9090, Grafana at :3000
+#   for i in 0 1 2 3; do docker compose exec builder$i tidewater launch; done    once, to begin the chain
 #   docker compose kill builder3     the chain goes on
 #   docker compose down --volumes
 name: tidewater
@@ -17,7 +18,6 @@ x-node: &node
 # A builder is healthy once it has all its batches. Wipe or replace one only while the others are.
 x-builder: &builder
   <<: *node
-  volumes: ["network:/etc/tidewater", /data] # it notes the launch beside its key
   healthcheck:
     test: [CMD, wget, -qO, /dev/null, "http://127.0.0.1:7400/syncz"]
     interval: 5s

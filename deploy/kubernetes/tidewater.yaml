@@ -142,7 +142,6 @@ spec:
             - {name: TIDEWATER_GENESIS, value: /genesis/genesis.json}
             - {name: TIDEWATER_KEY, value: /key/node.key}
             - {name: TIDEWATER_DIR, value: /data/node}
-            - {name: TIDEWATER_LAUNCH_DIR, value: /launch}
             - {name: TIDEWATER_API, value: ":7400"}
             - {name: TIDEWATER_LISTEN, value: ":7700"}
             - {name: TIDEWATER_LOG_FORMAT, value: json}
@@ -174,15 +173,12 @@ spec:
             - {name: genesis, mountPath: /genesis, readOnly: true}
             - {name: keys, mountPath: /key/node.key, subPathExpr: $(POD).key, readOnly: true}
             - {name: data, mountPath: /data}
-            - {name: launch, mountPath: /launch}
       volumes:
         - {name: genesis, configMap: {name: tidewater-genesis}}
         - {name: keys, secret: {secretName: tidewater-keys, defaultMode: 288}} # 0440
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 20Gi}}}
-    - metadata: {name: launch} # it tells a launch from the loss of every disk, so keep it when you delete data
-      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -86,7 +86,7 @@ func run(ctx context.Context) error {
 	}
 	accounts := newLedger(bank, client.NewNode(*api, nil), client.NewNode(*source, nil))
 	node := embed.Config{
-		Genesis: g, Key: key, KeyFile: *keyFile, Dir: *dir, API: *api,
+		Genesis: g, Key: key, Dir: *dir, API: *api,
 		Checkpoint: checkpoint, GiveUpOn: goneBuilders, GiveUpOnRelays: goneRelays,
 		Checker: accounts, Orderer: accounts, Prover: system, Engine: sequencer{g, key},
 	}

@@ -88,6 +88,7 @@ func newNetwork(t *testing.T) *network {
 		n.nodes, n.balances = append(n.nodes, client.NewNode(addresses[1], nil)), append(n.balances, addresses[2])
 	}
 	must(0, n.genesis.Save(filepath.Join(n.dir, "genesis.json")))
+	must(0, embed.Launch(filepath.Join(n.dir, fmt.Sprint(theSequencer))))
 	for i := range n.nodes {
 		n.start(i)
 	}

@@ -15,22 +15,21 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
-// A launching is of two relays and four builders, which can write beside their keys.
+// A launching is of two relays and four builders, whose genesis was made just now.
 type launching struct {
 	*network
-	keys  string
 	apis  [6]*client.Node
 	stops [6]func()
 }
 
 const launchRelays = 2
 
-func newLaunch(t *testing.T, genesisAge time.Duration) *launching {
-	l := &launching{network: networkOf(t, fixture.NewChain(launchRelays, 4, 200*time.Millisecond)), keys: t.TempDir()}
-	l.Network = l.With(func(g *genesis.Genesis) { g.TimeMs = time.Now().Add(-genesisAge).UnixMilli() })
+func newLaunch(t *testing.T) *launching {
+	l := &launching{network: networkOf(t, fixture.NewChain(launchRelays, 4, 200*time.Millisecond))}
+	l.Network = l.With(func(g *genesis.Genesis) { g.TimeMs = time.Now().UnixMilli() })
 	l.restartAll()
 	return l
 }
@@ -39,7 +38,7 @@ func (l *launching) restart(n int, changes ...func(*Options)) {
 	if l.stops[n] != nil {
 		l.stops[n]()
 	}
-	l.apis[n], l.stops[n] = l.start(n, vfs.Default, append(changes, func(o *Options) { o.KeyFile = filepath.Join(l.keys, l.Genesis.Describe(n)) })...)
+	l.apis[n], l.stops[n] = l.start(n, vfs.Default, append(changes, func(o *Options) { o.Disposable = false })...)
 }
 
 func (l *launching) restartAll(changes ...func(*Options)) {
@@ -61,7 +60,6 @@ func (l *launching) loseAll() {
 		stop()
 		fixture.Must(0, os.RemoveAll(l.folder(n)))
 	}
-	l.keys = l.t.TempDir()
 }
 
 // voters counts the builders that need no word.
@@ -87,12 +85,12 @@ func (l *launching) renewAt(n int) chain.Checkpoint {
 	return renew(l.awaitStatus("the builders' starts", l.apis[n], func(s client.Status) bool { return s.Ticks >= began+6 }))
 }
 
-func TestAnOldGenesisLaunchesOnlyOnAWordForThoseStarts(t *testing.T) {
+func TestARenewedCheckpointLaunchesOnlyTheStartsThatItNames(t *testing.T) {
 	for name, at := range map[string]int{"a relay's": 0, "a builder's": launchRelays} {
 		t.Run(name, func(t *testing.T) {
-			l := newLaunch(t, launchWindow+time.Minute)
+			l := newLaunch(t)
 			word := l.word(at)
-			if why := l.awaitStatus("its reason", l.apis[launchRelays], votesOrAsksForAWord).Chain.NotVoting; !strings.Contains(why, "an hour after genesis") {
+			if why := l.awaitStatus("its reason", l.apis[launchRelays], votesOrAsksForAWord).Chain.NotVoting; !strings.Contains(why, "tidewater launch") {
 				t.Errorf("it says %q", why)
 			}
 			l.give(word)
@@ -105,7 +103,7 @@ func TestAnOldGenesisLaunchesOnlyOnAWordForThoseStarts(t *testing.T) {
 }
 
 func TestAWordFromAFastClockExcusesNoLaterLoss(t *testing.T) {
-	l := newLaunch(t, 2*launchWindow)
+	l := newLaunch(t)
 	fast := l.word(0)
 	fast.AsOf = fast.AsOf.Add(24 * time.Hour)
 	l.give(fast)
@@ -120,7 +118,7 @@ func TestAWordFromAFastClockExcusesNoLaterLoss(t *testing.T) {
 
 // Such a snapshot has the starts that the word names. It shows only by the deletions that the guide asks for.
 func TestAWordExcusesNoRestoreOfASnapshotFromBeforeItsUse(t *testing.T) {
-	l, snapshots := newLaunch(t, 2*launchWindow), t.TempDir()
+	l, snapshots := newLaunch(t), t.TempDir()
 	word := l.word(0)
 	snapshot := func(n int) string { return filepath.Join(snapshots, l.Genesis.Describe(n)) }
 	for n, stop := range l.stops {
@@ -151,7 +149,7 @@ func rollBack(folder, snapshot string) error {
 }
 
 func TestAWordOutlastsRestartsAndMayBeGivenAgain(t *testing.T) {
-	l := newLaunch(t, 2*launchWindow)
+	l := newLaunch(t)
 	first := l.word(0)
 	l.restartAll()
 	l.word(0)
@@ -165,29 +163,80 @@ func TestAWordOutlastsRestartsAndMayBeGivenAgain(t *testing.T) {
 	}
 }
 
-// Machines with no battery start in the past, until their clocks are set.
-func TestSlowClocksMakeNoOldGenesisNew(t *testing.T) {
-	l := newLaunch(t, 2*launchWindow)
-	setAt := time.Now().Add(20 * time.Second)
-	for n := launchRelays; n < len(l.apis); n++ {
-		l.restart(n, func(o *Options) {
-			o.Wall = func() time.Time {
-				if now := time.Now(); now.Before(setAt) {
-					return now.Add(-time.Duration(n) * launchWindow)
-				}
-				return time.Now()
+// launch does what `tidewater launch` does, at some builders.
+func (l *launching) launch(builders ...int) {
+	for _, b := range builders {
+		fixture.Must(0, store.GiveLaunch(vfs.Default, l.folder(launchRelays+b)))
+	}
+}
+
+func TestEveryLaunchNeedsAWordThatServesOnce(t *testing.T) {
+	l := newLaunch(t)
+	for range 2 {
+		if voters := l.voters(); voters > 0 {
+			t.Fatalf("%d builders vote with no word", voters)
+		}
+		l.launch(0, 1, 2, 3)
+		l.awaitLaunch(l.apis[:]...)
+		for n := launchRelays; n < len(l.apis); n++ {
+			l.awaitStatus("the word's end", l.apis[n], func(client.Status) bool { return !store.HasLaunch(vfs.Default, l.folder(n)) })
+		}
+		l.loseAll()
+		l.restartAll()
+	}
+}
+
+func TestAWordForALaunchOutlastsRestartsBeforeIt(t *testing.T) {
+	l := newLaunch(t)
+	l.stops[0]()
+	l.launch(0, 1, 2, 3)
+	for n := 1; n < len(l.apis); n++ {
+		l.restart(n)
+	}
+	l.restartAll()
+	l.awaitLaunch(l.apis[:]...)
+}
+
+// One builder's word makes no launch, so one that never started can't begin a second chain for the others.
+func TestOneBuildersWordLaunchesNothing(t *testing.T) {
+	l := newLaunch(t)
+	l.launch(0)
+	time.Sleep(10 * time.Second)
+	if voters := l.voters(); voters != 1 {
+		t.Fatalf("%d builders vote, and one has the word", voters)
+	}
+}
+
+func TestNoBackupFromBeforeALaunchBringsItsWordBack(t *testing.T) {
+	for name, restore := range map[string]func(folder, backup string) error{
+		"a copy": restoreAnew,
+		"a snapshot that shows only by the guide's deletions": func(folder, backup string) error {
+			return errors.Join(rollBack(folder, backup), os.RemoveAll(filepath.Join(folder, "chain", "signed")), store.GiveLaunch(vfs.Default, folder))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, backups := newLaunch(t), t.TempDir()
+			backup := func(n int) string { return filepath.Join(backups, l.Genesis.Describe(n)) }
+			l.voters()
+			for _, stop := range l.stops {
+				stop()
+			}
+			l.launch(0, 1, 2, 3)
+			for n := range l.stops {
+				fixture.Must(0, os.CopyFS(backup(n), os.DirFS(l.folder(n))))
+			}
+			l.restartAll()
+			l.awaitLaunch(l.apis[:]...)
+			for n, stop := range l.stops {
+				stop()
+				fixture.Must(0, restore(l.folder(n), backup(n)))
+			}
+			l.restartAll()
+			if voters, copiesShow := l.voters(), store.Birth(vfs.Default, backups) != 0; voters > 0 && copiesShow {
+				t.Fatalf("%d builders begin the chain again", voters)
 			}
 		})
 	}
-	time.Sleep(time.Until(setAt.Add(30 * time.Second)))
-	l.word(0)
-}
-
-func TestANewGenesisLaunchesWithNoWord(t *testing.T) {
-	l := newLaunch(t, launchWindow-5*time.Minute)
-	l.loseAll()
-	l.restartAll()
-	knownbug.Expect(t, 987, l.voters() > 0, "within the hour, with no mark and empty folders, they begin the chain again")
 }
 
 // The file is as 5d0383a8 writes it, while a builder waits for a word.

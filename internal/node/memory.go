@@ -9,9 +9,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -29,6 +26,8 @@ type memoryFile struct {
 	writer  sync.WaitGroup
 	writing atomic.Bool
 	saved   atomic.Pointer[origin]
+	// mayLaunch says that the folder has the operator's word for a launch, and looking that it is being read.
+	mayLaunch, looking atomic.Bool
 
 	// These belong to the loop.
 	found     origin
@@ -36,8 +35,7 @@ type memoryFile struct {
 	voteless  bool // it started with no record of votes, and none of a witnessed batch
 	shownCopy bool // it is copied, and not just an older release's
 	vouched   bool // its checkpoint names one of found.starts
-	launched  bool // see launchMark
-	unmarked  bool // it has no such mark, and could make none
+	launched  bool // it has seen a final batch, and ended any word for a launch
 }
 
 // An origin is the folder in which a builder last saw the chain go on, and its starts since then in the folder that it has now.
@@ -50,9 +48,6 @@ type origin struct {
 
 // startsKept lets a word outlast a few restarts, before or after it is put in the settings.
 const startsKept = 16
-
-// launchWindow is how long a new genesis stands for its operators' word to launch. A launch mark can be lost with its disk.
-const launchWindow = time.Hour
 
 // Older releases keep a start's date after startedIn. They take this for none, and read no further.
 const noDate = 0
@@ -78,7 +73,7 @@ func parseOrigin(text string) (o origin, err error) {
 const (
 	unknownBirth  = 1
 	unnotedBirth  = 2 // an older release had the folder, and nothing shows it to be a copy
-	unmarkedBirth = 3 // the folder was empty when the key could have no launch mark, so a key's folder that is writable since shows nothing
+	unmarkedBirth = 3 // an older release found the folder empty
 )
 
 // forgetRestoredStarts voids every earlier word if the record of votes has been deleted, as the guide asks after a restore: a
@@ -94,6 +89,11 @@ func (n *node) forgetRestoredStarts() (err error) {
 	}
 	defer func() { err = errors.Join(err, cell.Close()) }()
 	text, _ := cell.Load()
+	if text != nil {
+		if err := store.EndLaunch(n.opts.FS, n.opts.Dir); err != nil {
+			return err
+		}
+	}
 	found, err := parseOrigin(string(text))
 	if err != nil || cell.Restored() { // openMemory then takes no start from it, and must still see why
 		return nil
@@ -136,17 +136,7 @@ func openMemory(n *node, signed *store.Cell, notices *store.Batches, life uint64
 	if f.shownCopy = f.copied() && f.found.sureIn != unnotedBirth; f.shownCopy {
 		n.log.Warn("this builder's folder may be a copy, so it may have forgotten final batches")
 	}
-	if f.unmarked = !n.opts.Disposable; n.opts.KeyFile != "" {
-		for _, mark := range []string{f.launchMark(), f.markBesideKey()} {
-			_, err := n.opts.FS.Stat(mark)
-			f.launched = f.launched || !errors.Is(err, fs.ErrNotExist)
-		}
-		f.unmarked = !f.launched && !f.canMark()
-	}
-	if f.unmarked && f.voteless && !f.copied() {
-		f.found.sureIn = unmarkedBirth
-	}
-	f.unmarked = f.unmarked || f.found.sureIn == unmarkedBirth
+	f.mayLaunch.Store(n.opts.Disposable || store.HasLaunch(n.opts.FS, n.opts.Dir))
 	return f, nil
 }
 
@@ -154,31 +144,12 @@ func (f *memoryFile) copied() bool {
 	return f.birth != 0 && f.found.sureIn != 0 && f.found.sureIn != unmarkedBirth && f.found.sureIn != f.birth
 }
 
-// launchMark is an empty file that says that the network has had a final batch. It lies where it outlives the folder.
-func (f *memoryFile) launchMark() string {
-	if f.opts.LaunchDir != "" {
-		return filepath.Join(f.opts.LaunchDir, fmt.Sprintf("%v.launched", f.owner.Network))
-	}
-	return f.markBesideKey()
-}
-
-func (f *memoryFile) markBesideKey() string {
-	return fmt.Sprintf("%s.%v.launched", f.opts.KeyFile, f.owner.Network)
-}
-
-// canMark reports whether the builder can make that file. If it can't, the lack of a mark shows nothing.
-func (f *memoryFile) canMark() bool {
-	trial := f.launchMark() + ".trial"
-	file, err := f.opts.FS.Create(trial, vfs.WriteCategoryUnspecified)
-	return err == nil && errors.Join(file.Close(), f.opts.FS.Remove(trial)) == nil
-}
-
 // review is called on the loop, again and again, and starts the writes that are due. It is told whether the chain has gone on
-// since the builder's start, whether the engine doubts its record of votes, and the latest that a quorum's time lets that start be, or 0.
-func (f *memoryFile) review(outlived, doubted bool, startedBy item.Time) witness.Memory {
-	if !f.launched && f.opts.KeyFile != "" && f.firm.saved.Load().Height > 0 {
+// since the builder's start, and whether the engine doubts its record of votes.
+func (f *memoryFile) review(outlived, doubted bool) witness.Memory {
+	if !f.launched && f.firm.saved.Load().Height > 0 {
 		f.launched = true
-		f.writer.Go(f.markLaunch)
+		f.writer.Go(f.endLaunch)
 	}
 	if outlived {
 		f.save(origin{sureIn: f.birth, term: f.term})
@@ -191,19 +162,16 @@ func (f *memoryFile) review(outlived, doubted bool, startedBy item.Time) witness
 		return witness.Copied
 	case !f.voteless && (!doubted || f.found.term != f.term): // the engine doubts the last key's record too
 		return witness.Intact
-	case f.launched:
-		return witness.Wiped
-	case f.unmarked:
-		return witness.Unmarked
-	case f.opts.Disposable && f.opts.KeyFile == "":
-	case f.opts.Genesis.TimeMs == 0:
-		return witness.Late
-	case startedBy == 0:
-		return witness.Undated
-	case startedBy.Sub(item.Time(f.opts.Genesis.TimeMs)) > launchWindow:
-		return witness.Late
+	case f.mayLaunch.Load():
+		return witness.Launching
 	}
-	return witness.Empty
+	if !f.launched && !f.looking.Swap(true) {
+		f.writer.Go(func() {
+			defer f.looking.Store(false)
+			f.mayLaunch.Store(store.HasLaunch(f.opts.FS, f.opts.Dir))
+		})
+	}
+	return witness.Wiped
 }
 
 func (f *memoryFile) save(o origin) {
@@ -217,19 +185,9 @@ func (f *memoryFile) save(o origin) {
 	}
 }
 
-func (f *memoryFile) markLaunch() {
-	synced := func(file vfs.File, err error) error {
-		if err != nil {
-			return err
-		}
-		return errors.Join(file.Sync(), file.Close())
-	}
-	err := synced(f.opts.FS.Create(f.launchMark(), vfs.WriteCategoryUnspecified))
-	if err == nil {
-		err = synced(f.opts.FS.OpenDir(filepath.Dir(f.launchMark())))
-	}
-	if err != nil {
-		f.log.Warn("cannot note the launch beside the key; make this empty file if the key's folder may become writable, or the loss of every node's folder would then pass for a launch", "file", f.launchMark(), "err", err.Error())
+func (f *memoryFile) endLaunch() {
+	if err := store.EndLaunch(f.opts.FS, f.opts.Dir); err != nil {
+		f.log.Warn("cannot delete the operator's word for the launch, so the next start will", "err", err.Error())
 	}
 }
 

@@ -12,15 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/client"
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
-
-// madeNow dates a genesis, so that its age is no reason to ask for a word.
-func madeNow(g *genesis.Genesis) { g.TimeMs = time.Now().UnixMilli() }
 
 func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *testing.T) {
 	for name, lose := range map[string]func(folder, backup string) error{
@@ -29,12 +25,13 @@ func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *tes
 		"each is restored in place": restoreInPlace,
 	} {
 		t.Run(name, func(t *testing.T) {
-			j, keyFile := newJury(t, madeNow), filepath.Join(t.TempDir(), "node.key")
+			j := newJury(t)
 			var word chain.Checkpoint
 			startBuilder := func() {
-				j.apis[juryBuilder], j.stops[juryBuilder] = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, word })
+				j.apis[juryBuilder], j.stops[juryBuilder] = j.start(juryBuilder, vfs.Default, func(o *Options) { o.Disposable, o.Checkpoint = false, word })
 			}
 			j.down(juryBuilder)
+			fixture.Must(0, store.GiveLaunch(vfs.Default, j.folder(juryBuilder)))
 			for range 2 {
 				startBuilder()
 				j.awaitFile(j.apis[juryBuilder], j.awaitTicks(juryBuilder, 8).Height+3)
@@ -52,80 +49,6 @@ func TestAfterEveryDiskIsLostTheChainWaitsForAnOperatorsWordThatWorksOnce(t *tes
 				j.down(juryBuilder)
 			}
 		})
-	}
-}
-
-func TestABuilderThatCannotNoteALaunchTakesNoLossForOne(t *testing.T) {
-	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "no such folder", "node.key")
-	j.stopAfterCheckpoint()
-	for n := range j.apis {
-		j.wipe(n)
-	}
-	j.up(0, 1, 2)
-	var word chain.Checkpoint
-	settings := func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, word }
-	builder, stop := j.start(juryBuilder, vfs.Default, settings)
-	s := j.awaitStatus("the survey", builder, votesOrAsksForAWord)
-	if !strings.Contains(s.Chain.NotVoting, "beside its key") {
-		t.Fatalf("it begins the chain again, or doesn't say why not: %+v", s.Chain)
-	}
-	word = renew(s)
-	stop()
-	builder, _ = j.start(juryBuilder, vfs.Default, settings)
-	j.awaitFile(builder, 1)
-}
-
-func TestAKeysFolderThatBecomesWritableIsNoOperatorsWord(t *testing.T) {
-	waitsThoughItsKeysFolderBecomesWritable(t, newJury(t, madeNow))
-}
-
-func TestAGenesisWithNoDateLaunchesOnlyOnAWord(t *testing.T) {
-	j := newJury(t)
-	votes := waitsThoughItsKeysFolderBecomesWritable(t, j)
-	if j.wipe(juryBuilder); votes() {
-		t.Fatal("with no mark and an empty folder, it begins the chain again")
-	}
-	keyFile := filepath.Join(t.TempDir(), "node.key")
-	builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile = keyFile })
-	s := j.awaitStatus("the survey", builder, votesOrAsksForAWord)
-	if stop(); !strings.Contains(s.Chain.NotVoting, "time_ms") {
-		t.Errorf("it says %q", s.Chain.NotVoting)
-	}
-	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, renew(s) })
-	j.awaitFile(builder, 1)
-}
-
-// It wipes every node first, and returns a start of the builder.
-func waitsThoughItsKeysFolderBecomesWritable(t *testing.T, j *jury) (votes func() bool) {
-	keyFile := filepath.Join(t.TempDir(), "not yet", "node.key")
-	j.stopAfterCheckpoint()
-	for n := range j.apis {
-		j.wipe(n)
-	}
-	j.up(0, 1, 2)
-	votes = func() bool {
-		builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile = keyFile })
-		defer stop()
-		return j.awaitStatus("the survey", builder, votesOrAsksForAWord).Chain.NotVoting == ""
-	}
-	before := votes()
-	fixture.Must(0, os.Mkdir(filepath.Dir(keyFile), 0o700))
-	if before || votes() {
-		t.Fatal("it begins the chain again")
-	}
-	return votes
-}
-
-func TestABuilderThatIsGivenNoKeyFileTakesNoLossForALaunch(t *testing.T) {
-	j := newJury(t)
-	j.stopAfterCheckpoint()
-	for n := range j.apis {
-		j.wipe(n)
-	}
-	j.up(0, 1, 2)
-	builder, _ := j.start(juryBuilder, vfs.Default, func(o *Options) { o.Disposable = false })
-	if s := j.awaitStatus("the survey", builder, votesOrAsksForAWord); !strings.Contains(s.Chain.NotVoting, "KeyFile") {
-		t.Fatalf("it begins the chain again, or doesn't say why not: %+v", s.Chain)
 	}
 }
 
@@ -154,7 +77,7 @@ func TestABackupFromBeforeTheUpgradeIsACopyEvenWithoutItsVotes(t *testing.T) {
 }
 
 func TestASlowClockMakesNoOldCheckpointAnOperatorsWord(t *testing.T) {
-	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "node.key")
+	j := newJury(t)
 	var old chain.Checkpoint
 	j.awaitFile(j.apis[juryBuilder], 3)
 	fixture.Must(0, old.UnmarshalText([]byte(j.awaitTicks(juryBuilder, 8).Chain.Checkpoint)))
@@ -164,7 +87,7 @@ func TestASlowClockMakesNoOldCheckpointAnOperatorsWord(t *testing.T) {
 	}
 	j.up(0, 1, 2)
 	old.AsOf = old.AsOf.Add(time.Hour) // the only builder's clock is a quorum's, so the checkpoint is moved instead
-	builder, _ := j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, old })
+	builder, _ := j.start(juryBuilder, vfs.Default, func(o *Options) { o.Disposable, o.Checkpoint = false, old })
 	s := j.awaitStatus("the survey", builder, votesOrAsksForAWord)
 	if copiesShow := store.Birth(vfs.Default, j.dir) != 0; copiesShow && s.Chain.NotVoting == "" {
 		t.Fatalf("every folder is a copy, and it votes after height %d", s.Height)
@@ -172,7 +95,7 @@ func TestASlowClockMakesNoOldCheckpointAnOperatorsWord(t *testing.T) {
 }
 
 func TestASlowFirstStartMakesNoOldCheckpointAWordAtTheNext(t *testing.T) {
-	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "node.key")
+	j := newJury(t)
 	if store.Birth(vfs.Default, j.dir) == 0 {
 		t.Skip("this file system shows no copies")
 	}
@@ -191,25 +114,25 @@ func TestASlowFirstStartMakesNoOldCheckpointAWordAtTheNext(t *testing.T) {
 	}
 	restored := note()
 	builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) {
-		o.KeyFile, o.Wall = keyFile, func() time.Time { return time.Now().Add(-10 * time.Minute) }
+		o.Disposable, o.Wall = false, func() time.Time { return time.Now().Add(-10 * time.Minute) }
 	})
 	j.awaitStatus("its note", builder, func(s client.Status) bool { return note() != restored && s.Ticks >= 8 })
 	stop()
-	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, old })
+	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.Disposable, o.Checkpoint = false, old })
 	if s := j.awaitStatus("the survey", builder, votesOrAsksForAWord); s.Chain.NotVoting == "" {
 		t.Fatalf("every folder is a copy, and it votes after height %d", s.Height)
 	}
 }
 
 func TestASlowFirstStartMakesNoEarlierWordWorkAgain(t *testing.T) {
-	j, keyFile := newJury(t), filepath.Join(t.TempDir(), "no such folder", "node.key")
+	j := newJury(t)
 	launch := chain.Checkpoint{AsOf: item.TimeOf(time.Now())}
 	j.stopAfterCheckpoint()
 	for n := range j.apis {
 		j.wipe(n)
 	}
 	builder, stop := j.start(juryBuilder, vfs.Default, func(o *Options) {
-		o.KeyFile, o.Wall = keyFile, func() time.Time { return time.Now().Add(-10 * time.Minute) }
+		o.Disposable, o.Wall = false, func() time.Time { return time.Now().Add(-10 * time.Minute) }
 	})
 	j.awaitStatus("its note", builder, func(client.Status) bool {
 		_, err := os.Stat(filepath.Join(j.folder(juryBuilder), "chain", "origin", "value"))
@@ -217,7 +140,7 @@ func TestASlowFirstStartMakesNoEarlierWordWorkAgain(t *testing.T) {
 	})
 	stop()
 	j.up(0, 1, 2)
-	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.KeyFile, o.Checkpoint = keyFile, launch })
+	builder, _ = j.start(juryBuilder, vfs.Default, func(o *Options) { o.Disposable, o.Checkpoint = false, launch })
 	if j.awaitStatus("the survey", builder, votesOrAsksForAWord).Chain.NotVoting == "" {
 		t.Fatal("it begins the chain again, on the word for the launch")
 	}

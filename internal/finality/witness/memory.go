@@ -18,18 +18,12 @@ type Memory int
 const (
 	// Intact is a disk that shows no loss, or one for which the operator has vouched.
 	Intact Memory = iota
-	// Empty has no record of votes, as at a launch.
-	Empty
-	// Wiped is Empty, of a builder that is known to have seen a final batch.
+	// Launching has no record of votes, and its operator has said that the chain has yet to begin.
+	Launching
+	// Wiped has no record of votes, and no such word.
 	Wiped
 	// Copied is a copy of a folder, of any age.
 	Copied
-	// Unmarked is Empty, of a builder that would have had nowhere to note a final batch.
-	Unmarked
-	// Late is Empty, of a builder that started so long after genesis, or after one with no date, that the chain may well have launched.
-	Late
-	// Undated is Empty or Late: no quorum of the builders has yet agreed on the time.
-	Undated
 )
 
 // NoteMemory says what a builder's disk is worth, until the chain has gone on since its start.
@@ -38,7 +32,7 @@ func (t *Tally) NoteMemory(m Memory) { t.memory = m }
 // unvouched says why the answers of all the nodes do not end a survey, or returns "". So many jurors are not blank, or are given up.
 func (t *Tally) unvouched(jurors int) string {
 	tip := t.chain.Tip().Height()
-	if t.surveyEnded || t.memory == Intact || t.memory == Empty && tip == 0 {
+	if t.surveyEnded || t.memory == Intact || t.memory == Launching && tip == 0 {
 		return ""
 	}
 	builders := 0
@@ -51,20 +45,14 @@ func (t *Tally) unvouched(jurors int) string {
 	if jurors >= inEveryQuorum(len(t.latest.relays)) || builders > len(t.builders())-t.quorumOfBuilders() {
 		return ""
 	}
-	loss := "its folder has lost its record of votes"
-	switch {
-	case t.memory == Copied:
+	loss, launch := "its folder has no record of votes", ""
+	if t.memory == Copied {
 		loss = "its folder is a copy"
-	case tip > 0:
-	case t.memory == Unmarked:
-		loss = "it can't write beside its key or in a --launch-dir, or is embedded with no KeyFile, so it can't tell a launch from the loss of its folder"
-	case t.memory == Late:
-		loss = "it started over an hour after genesis was made, or genesis has no time_ms, so it can't tell a launch from the loss of its folder"
-	case t.memory == Undated:
-		return "it launches only once a quorum of the builders agree on the time"
+	} else if tip == 0 {
+		launch = "if the network has never launched, run `tidewater launch` on each builder's folder; otherwise "
 	}
-	return fmt.Sprintf("%s, and too few nodes have their own disks to rule out a final batch above %d; start a node that has the later batches, "+
-		"or if there are none, restart the builders with the --checkpoint that `tidewater checkpoint --renew` now prints", loss, tip)
+	return fmt.Sprintf("%s, and too few nodes have their own disks to rule out a final batch above %d; %sstart a node that has the later batches, "+
+		"or if there are none, restart the builders with the --checkpoint that `tidewater checkpoint --renew` now prints", loss, tip, launch)
 }
 
 // Life is the random number by which this start of the node is known.

@@ -31,22 +31,20 @@ func (l loss) survey() string {
 
 func TestNodesThatMayAllHaveForgottenWaitForAnOperator(t *testing.T) {
 	for l, waits := range map[loss]bool{
-		{memory: witness.Empty}:                       false, // a launch
-		{memory: witness.Wiped}:                       true,
-		{memory: witness.Wiped, builders: 1}:          true, // which takes it for a launch
-		{memory: witness.Empty, tip: 1}:               true,
-		{memory: witness.Empty, tip: 1, builders: 1}:  true, // the other three may have decided more
-		{memory: witness.Empty, tip: 1, builders: 2}:  false,
-		{memory: witness.Wiped, tip: 1, relays: 2}:    false,
-		{memory: witness.Unmarked}:                    true,
-		{memory: witness.Unmarked, tip: 1, relays: 2}: false,
-		{memory: witness.Copied}:                      true,
-		{memory: witness.Copied, tip: 1}:              true,
-		{memory: witness.Copied, tip: 1, relays: 1}:   true, // the other three may have witnessed more
-		{memory: witness.Copied, tip: 1, relays: 2}:   false,
-		{memory: witness.Copied, tip: 1, builders: 1}: true,
-		{memory: witness.Copied, tip: 1, builders: 2}: false,
-		{memory: witness.Intact, tip: 1}:              false,
+		{memory: witness.Launching}:                      false, // a launch
+		{memory: witness.Wiped}:                          true,
+		{memory: witness.Wiped, builders: 1}:             true, // which takes it for a launch
+		{memory: witness.Launching, tip: 1}:              true,
+		{memory: witness.Launching, tip: 1, builders: 1}: true, // the other three may have decided more
+		{memory: witness.Launching, tip: 1, builders: 2}: false,
+		{memory: witness.Wiped, tip: 1, relays: 2}:       false,
+		{memory: witness.Copied}:                         true,
+		{memory: witness.Copied, tip: 1}:                 true,
+		{memory: witness.Copied, tip: 1, relays: 1}:      true, // the other three may have witnessed more
+		{memory: witness.Copied, tip: 1, relays: 2}:      false,
+		{memory: witness.Copied, tip: 1, builders: 1}:    true,
+		{memory: witness.Copied, tip: 1, builders: 2}:    false,
+		{memory: witness.Intact, tip: 1}:                 false,
 	} {
 		if why := l.survey(); waits && !strings.Contains(why, "--renew") || !waits && why != "" {
 			t.Errorf("%+v: it says %q", l, why)

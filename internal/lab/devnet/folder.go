@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
 // open takes the folder, the ports and the page's address, and only then writes: a new network, if the folder has none.
@@ -113,7 +114,7 @@ func (d *devnet) found() error {
 	rand.Read(secret[:])
 	described := scenario.Scenario{Name: networkName, Seed: 1, Network: d.Network}
 	g, keys, err := described.Genesis(secret, func(n genesis.Node) string { return d.address(2*n + 1) })
-	if err == nil && g.BlockInterval() > 0 { // or its builders would wait for an operator
+	if err == nil && g.BlockInterval() > 0 {
 		g.TimeMs = time.Now().UnixMilli()
 	}
 	if err == nil {
@@ -127,6 +128,9 @@ func (d *devnet) found() error {
 	}
 	for n := 0; err == nil && n < len(keys); n++ {
 		err = keys[n].Save(d.base(g.Describe(n)) + ".key")
+		if err == nil && !g.IsRelay(n) && g.BlockInterval() > 0 {
+			err = store.GiveLaunch(vfs.Default, d.base(g.Describe(n)))
+		}
 	}
 	if d.genesis = g; err != nil {
 		return err

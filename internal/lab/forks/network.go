@@ -14,11 +14,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -71,7 +74,7 @@ func newNetwork(program, dir string, c cast, port int) (*network, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.TimeMs = time.Now().UnixMilli() // or its builders would wait for an operator
+	g.TimeMs = time.Now().UnixMilli()
 	c.feedTwins(g)
 	// A process is a node, on one side. Only twins can't reach the other.
 	process := func(id genesis.Node, side int, suffix string) *node {
@@ -88,6 +91,9 @@ func newNetwork(program, dir string, c cast, port int) (*network, error) {
 		})
 		view.TimeMs = g.TimeMs
 		err = errors.Join(err, viewErr, view.Save(own+".json"), keys[id].Save(own+".key"))
+		if !g.IsRelay(id) {
+			err = errors.Join(err, store.GiveLaunch(vfs.Default, own))
+		}
 		n := &node{name: g.Describe(id) + suffix, dir: own, hostile: c.twinned(id), api: client.NewNode(api, nil), command: []string{
 			program, role, "--genesis", own + ".json", "--key", own + ".key", "--dir", own, "--api", api, "--cores", "1",
 		}}

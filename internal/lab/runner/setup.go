@@ -12,12 +12,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fleet"
 	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
 	"github.com/tidewater-chain/tidewater/internal/lab/place"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -88,6 +91,13 @@ func (m *machine) makeFolder() error {
 	for _, dir := range []string{m.folder, m.Logs, cmp.Or(m.Profiles, m.folder)} {
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
+		}
+	}
+	for _, n := range m.here.Nodes {
+		if m.Plan.IsBuilder(n) && m.Plan.Network.HasChain() && !m.Resume && !m.Plan.Joins(n) {
+			if err := store.GiveLaunch(vfs.Default, filepath.Join(m.folder, m.fileName(n))); err != nil {
+				return err
+			}
 		}
 	}
 	return m.genesis.Save(m.genesisFile())
