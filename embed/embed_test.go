@@ -335,6 +335,7 @@ func TestANodeNeedsTheEngineThatGenesisNames(t *testing.T) {
 	} {
 		config := n.config(relays)
 		change(&config)
+		fixture.Must(0, embed.Launch(config.Dir))
 		if err := embed.Run(n.ctx, config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
