@@ -8,13 +8,16 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 type rosterRaiseCmd struct {
-	Rating int       `arg:"" help:"Items a second that the whole network is to carry."`
-	From   time.Time `placeholder:"TIME" help:"When that begins, as 2030-01-31T12:00:00Z. By default, and at the soonest, it is 12 ticks after the block that grants it."`
+	Rating     int       `arg:"" help:"Items a second that the whole network is to carry."`
+	From       time.Time `placeholder:"TIME" help:"When that begins, as 2030-01-31T12:00:00Z. By default, and at the soonest, it is 12 ticks after the block that grants it."`
+	RiskExpiry bool      `help:"Raise it even if hostile builders' turns, and the backlog that they leave, could then outlast an item."`
 	rosterSource
 }
 
@@ -26,8 +29,21 @@ func (c *rosterRaiseCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	return c.draftRequest(ctx, k, func(r *roster.Roster, q *roster.Request) error {
 		q.Changes, q.Raise = []roster.Change{}, roster.Raise{ItemsPerS: c.Rating, From: r.Genesis().Tick().At(item.TimeOf(c.From)-1) + 1}
-		return nil
+		if c.RiskExpiry || c.Rating > r.Genesis().MostRating() || c.Rating <= r.Highest().RatedItemsPerS { // the roster has its own word on those ratings
+			return nil
+		}
+		return checkWait(r.Genesis(), c.Rating)
 	})
+}
+
+// checkWait counts the spare seats too, as genesis does, since a rating can't be lowered when they are filled.
+func checkWait(g *genesis.Genesis, rating int) error {
+	seats := len(g.Builders)
+	if seats == chain.Quorum(seats) || chain.WaitWithBacklog(g.Raised(rating), seats) <= chain.OutlivesHalts {
+		return nil
+	}
+	return fmt.Errorf("at %d items a second, the turns of under a third of the %d builders' seats, and the backlog that those leave, could keep an item out for over the %v that it lives: go no higher than %d, or give --risk-expiry",
+		rating, seats, chain.OutlivesHalts, chain.MostTimelyRating(g, seats))
 }
 
 // describeRaise is for those who are asked to sign it.
@@ -42,7 +58,7 @@ func describeRaise(out io.Writer, r *roster.Roster, raise roster.Raise) {
 func describeRating(out io.Writer, r *roster.Roster, now item.Time) {
 	g := r.Genesis()
 	rating := r.Rated(g.Tick().At(now)).RatedItemsPerS
-	fmt.Fprintf(out, "It is rated for %d items a second, and can be for up to %d.\n", rating, g.MostRating())
+	fmt.Fprintf(out, "It is rated for %d items a second, and can be for up to %d.\n", rating, max(rating, g.MostRating()))
 	for _, raise := range r.Raises() {
 		if raise.ItemsPerS > rating {
 			fmt.Fprintf(out, "The rating rises to %d at %s.\n", raise.ItemsPerS, utc(g.Tick().Start(raise.From)))

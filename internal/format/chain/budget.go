@@ -18,8 +18,6 @@ const (
 	votingTime = 700 * time.Millisecond
 	// spareRounds of the least length may be spent on longer rounds, however many builders there are. A streak's first round is thus never cut short.
 	spareRounds = 2
-	// proposingPerItem is what a round allows for each item of a backlog: to apply the last block, and to choose, fold, draft and send the next, on busy cores.
-	proposingPerItem = 12 * time.Microsecond
 )
 
 // A Budget is the time that a builder allows a streak of turns, which may all be hostile builders'. Such a builder can look just like
@@ -32,6 +30,7 @@ type Budget struct {
 	g        *genesis.Genesis
 	minority int
 	slack    time.Duration // of a streak
+	reserved time.Duration // of that, for its backlog
 
 	streak streak        // the heights before this one
 	turns  []turn        // this height's; the last is under way
@@ -53,7 +52,7 @@ func minorityOf(builders int) int { return builders - Quorum(builders) }
 
 // left is the slack that the present round may use.
 func (b *Budget) left() time.Duration {
-	left := b.slack - b.streak.debt() - b.spent
+	left := b.slack - b.reserved - b.streak.debt() - b.spent
 	if b.repeat {
 		left -= leastRound(b.g)
 	}
@@ -77,6 +76,11 @@ func (b *Budget) Allowance(round, steps int) int {
 	return max(0, b.Growth(round, steps+b.extra)-steps)
 }
 
+// Reserve keeps back from the slack the time that the streak's backlog will take at a rating, as far as the spare rounds allow. See [WaitWithBacklog].
+func (b *Budget) Reserve(itemsPerS int) {
+	b.reserved = min(drainTime(b.g.Raised(itemsPerS)), b.slack-spareRounds*leastRound(b.g))
+}
+
 // Skips reports whether a round is not worth waiting for: its proposer has had a turn in this streak, and the slack can't pay for another.
 func (b *Budget) Skips(round int) bool { return b.repeat && round <= b.minority && b.left() < 0 }
 
@@ -93,7 +97,7 @@ func (b Budget) Next(builders int, decided Head, round int, took, age time.Durat
 		last.unused = max(0, leastRound(b.g)-took)
 	}
 	next := NewBudget(b.g, builders)
-	next.streak = b.streak.with(b.g, last, next.minority)
+	next.streak, next.reserved = b.streak.with(b.g, last, next.minority), b.reserved
 	next.tight = runsOut(next)
 	return next
 }
@@ -117,7 +121,7 @@ func (b Budget) MayRest(height uint64, pause time.Duration) bool {
 // Clear begins a new streak at the date of a block, once all that it owed is in some block.
 func (b *Budget) Clear(height uint64) {
 	if cleared, changed := b.streak.since(b.g, height); changed {
-		fresh := Budget{g: b.g, minority: b.minority, slack: b.slack, streak: cleared}
+		fresh := Budget{g: b.g, minority: b.minority, slack: b.slack, reserved: b.reserved, streak: cleared}
 		b.streak, b.tight, b.repeat = cleared, runsOut(fresh), b.repeat && cleared.has(b.turns[len(b.turns)-1].builder)
 	}
 }
@@ -143,8 +147,13 @@ func LongestHalt(g *genesis.Genesis, builders int) time.Duration {
 
 // LongestWait is the same if they also let blocks through that lack the item.
 func LongestWait(g *genesis.Genesis, builders int) time.Duration {
+	return max(OutlivesHalts, leastWait(g, builders))
+}
+
+// leastWait is what a streak costs if it has no more slack than it must.
+func leastWait(g *genesis.Genesis, builders int) time.Duration {
 	f := time.Duration(minorityOf(builders))
-	return max(OutlivesHalts, besideRounds(g)+(f+spareRounds)*leastRound(g)+f*aftermath(g))
+	return besideRounds(g) + (f+spareRounds)*leastRound(g) + f*aftermath(g)
 }
 
 // MostBuilders is how many a network can have before its [LongestWait] outlasts an item. Of three, none may be hostile.

@@ -29,9 +29,10 @@ func (s *Sizer) Drafted(items int, took time.Duration) {
 // PerItem is what drafting an item has lately cost.
 func (s *Sizer) PerItem() time.Duration { return s.perItem }
 
-// Room is how many items a proposer has time for, and at least 1.
-func (s *Sizer) Room(l Limits, left time.Duration) int {
-	return max(1, min(s.ceiling(l), int(left/max(1, draftsInATurn*s.perItem))))
+// Room is how many items a proposer has time for, and at least 1. For the sake of a [LeastBlock] it gives up half of its margin, and heeds no late round.
+func (s *Sizer) Room(l Limits, least int, left time.Duration) int {
+	timely := int(min(left, OutlivesHalts) / max(1, draftsInATurn*s.perItem))
+	return max(1, min(s.ceiling(l), timely), min(l.Items, least, 2*timely))
 }
 
 func (s *Sizer) ceiling(l Limits) int {

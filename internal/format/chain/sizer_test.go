@@ -16,11 +16,11 @@ func TestBlocksSettleAtWhatATurnHasTimeFor(t *testing.T) {
 	var s chain.Sizer
 	for _, perItem := range []time.Duration{20 * time.Microsecond, 5 * time.Microsecond, time.Microsecond} {
 		for range 6 {
-			items := s.Room(fullSize, turn)
+			items := s.Room(fullSize, 0, turn)
 			s.Drafted(items, fixed+time.Duration(items)*perItem)
 			s.Decided(fullSize)
 		}
-		items := s.Room(fullSize, turn)
+		items := s.Room(fullSize, 0, turn)
 		if took := time.Duration(items) * perItem; took > turn/3 || took < turn/4 && items < fullSize.Items {
 			t.Errorf("at %v an item, a block has %d and its draft takes %v", perItem, items, took)
 		}
@@ -30,12 +30,12 @@ func TestBlocksSettleAtWhatATurnHasTimeFor(t *testing.T) {
 func TestEmptyBlocksHardlyChangeTheSizeOfTheNext(t *testing.T) {
 	var s chain.Sizer
 	s.Drafted(400_000, 2*time.Second)
-	before := s.Room(fullSize, time.Second)
+	before := s.Room(fullSize, 0, time.Second)
 	for range 13 {
 		s.Drafted(0, time.Millisecond)
 		s.Decided(fullSize)
 	}
-	if after := s.Room(fullSize, time.Second); after < before || after > 2*before {
+	if after := s.Room(fullSize, 0, time.Second); after < before || after > 2*before {
 		t.Errorf("a block had room for %d items, and has for %d", before, after)
 	}
 }
@@ -44,7 +44,7 @@ func TestLateRoundsShrinkBlocksOnlySoFarAndGoodOnesRestoreThem(t *testing.T) {
 	var s chain.Sizer
 	want := func(when string, items int) {
 		t.Helper()
-		if got := s.Room(fullSize, time.Minute); got != items {
+		if got := s.Room(fullSize, 0, time.Minute); got != items {
 			t.Errorf("%s a block has room for %d items, want %d", when, got, items)
 		}
 	}
@@ -65,24 +65,15 @@ func TestLateRoundsShrinkBlocksOnlySoFarAndGoodOnesRestoreThem(t *testing.T) {
 	}
 }
 
-// Every hostile round takes all that it may.
-func TestTheTimeForABacklogComesOutOfTheSlack(t *testing.T) {
-	g := fixture.NewChain(2, 4, time.Second).Genesis
-	for _, builders := range []int{4, 40, chain.MostBuilders(g)} {
-		b, waited := chain.NewBudget(g, builders), time.Duration(0)
-		for round := range builders - chain.Quorum(builders) {
-			b.Begin(round)
-			b.Expect(1_000_000)
-			took, _ := b.Limit(round)
-			timeout := chain.ProposeTimeout(g, b.Allowance(round, 0))
-			if timeout > took || round == 0 && builders <= 40 && timeout < 4*time.Second {
-				t.Errorf("of %d builders, round %d waits %v for a proposal, and may take %v", builders, round, timeout, took)
-			}
-			b.Spend(round, took+2*chain.Voting)
-			waited += took + 2*chain.Voting
-		}
-		if waited > chain.LongestWait(g, builders) {
-			t.Errorf("a minority of %d builders held the chain for %v", builders, waited)
-		}
+func TestOnlyItsOwnSlownessKeepsAProposerUnderTheRatedLoad(t *testing.T) {
+	least := chain.LeastBlock(fixture.NewChain(2, 4, time.Second).Genesis)
+	var s chain.Sizer
+	s.Drafted(400_000, 4*time.Second)
+	s.Overran(1000)
+	if room := s.Room(fullSize, least, time.Second); room != least || least < 40_000 {
+		t.Errorf("a block has room for %d items, and the load needs %d", room, least)
+	}
+	if room := s.Room(fullSize, least, 300*time.Millisecond); time.Duration(room)*s.PerItem() > 200*time.Millisecond {
+		t.Errorf("with 300 ms left it takes %d items, at %v each", room, s.PerItem())
 	}
 }

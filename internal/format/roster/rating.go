@@ -35,7 +35,7 @@ func (r *Roster) raisingsAfter(a *Amendment) []raising {
 	}
 	for _, g := range a.Grants {
 		if g.Raise != (Raise{}) {
-			raisings = append(raisings, raising{g.Raise, a, max(g.Raise.From, a.From), r.g.Raised(min(g.Raise.ItemsPerS, r.g.MostRating()))})
+			raisings = append(raisings, raising{g.Raise, a, max(g.Raise.From, a.From), r.g.Raised(min(g.Raise.ItemsPerS, r.g.MostGranted()))})
 		}
 	}
 	return raisings

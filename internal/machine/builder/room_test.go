@@ -14,15 +14,15 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-func TestABlockIsCutToItsRoomButHoldsTwoIntervalsOfTheRating(t *testing.T) {
-	const rows, items, rating = 60, 1000, 10_000
-	s := stage.New(fixture.NewChain(relays, 1, time.Second).With(func(g *genesis.Genesis) { g.RatedItemsPerS = rating }))
+func TestABlockIsCutToItsRoomButHoldsAnySegment(t *testing.T) {
+	const rows, items = 60, 1000
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
 	s.Ticks(6)
 	for age := range set.Tick(rows) {
 		segment := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - 10 - age}, 0, slices.Repeat(s.Body(0), items)))
 		showColumn(s, s.Time(), segment)
 	}
-	for _, c := range []struct{ room, want int }{{0, rows * items}, {30_000, 30_000}, {1, 2 * rating}} {
+	for _, c := range []struct{ room, want int }{{0, rows * items}, {30_000, 30_000}, {1, 16_000}} {
 		if got := items * countSegments(proposal(t, s, builder, core.Propose{Room: c.room}).Set); got != c.want {
 			t.Errorf("with room for %d items it proposed %d, want %d", c.room, got, c.want)
 		}

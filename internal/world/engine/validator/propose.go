@@ -34,12 +34,10 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 	for errors.Is(err, errLateDraft) && ctx.Err() == nil {
 		c, err = v.attempt(ctx, ledger, lead, newStopwatch())
 	}
-	if err == nil {
-		err = v.hold(ctx, c.Head.Date().Add(-lead))
-	}
 	if err != nil {
 		return nil, err
 	}
+	_ = v.hold(ctx, c.Head.Date().Add(-lead)) // if the turn ends first, voters may yet take the block early
 	v.proposals.remember(c)
 	return &c.Block, nil
 }
@@ -68,7 +66,8 @@ func (v *Validator) attempt(ctx context.Context, ledger *chain.Ledger, lead time
 		Unavailable: int(v.proposals.unavailable.Load()), Lead: max(lead, overrun),
 		Had: func(name set.Name, least set.Term) bool { return ledger.Had(name, least, v.Tick) },
 	}
-	v.proposals.size(func(s *chain.Sizer) { e.Room, e.PerItem = s.Room(v.Limits, timeLeft(ctx)), s.PerItem() })
+	least := chain.LeastBlock(v.Roster.Current().Rated(v.Tick.At(v.Now())))
+	v.proposals.size(func(s *chain.Sizer) { e.Room, e.PerItem = s.Room(v.Limits, least, timeLeft(ctx)), s.PerItem() })
 	aggregate, err := v.Pool.Aggregate(ctx, e)
 	if errors.Is(err, context.DeadlineExceeded) {
 		v.proposals.size(func(s *chain.Sizer) { s.Overran(e.Room) })

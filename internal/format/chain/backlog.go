@@ -1,0 +1,46 @@
+package chain
+
+import (
+	"sort"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+)
+
+// Hostile turns leave a backlog. A full block is shared among the relays, so the item that has waited longest may be in the last block of that backlog.
+// The functions here take a genesis at the rating of the moment. Timeouts go by the first rating.
+
+// proposingPerItem is what a round allows for each item of a backlog: to apply the last block, and to choose, fold, draft and send the next, on busy cores.
+const proposingPerItem = 12 * time.Microsecond
+
+// LeastBlock is the rated load of two intervals, or of two timeouts. A proposer that can draft so much in its turn leaves room for it,
+// so no hostile round can make blocks too small for the load.
+func LeastBlock(rated *genesis.Genesis) int {
+	return int(2 * max(rated.BlockInterval(), ProposeTimeout(rated.Founding(), 0)).Seconds() * float64(rated.RatedItemsPerS))
+}
+
+// drainTime is how long the largest backlog takes beyond its first block, in rounds of the least length, while the rated load goes on. It is at most OutlivesHalts.
+func drainTime(rated *genesis.Genesis) time.Duration {
+	timeout, rating := ProposeTimeout(rated.Founding(), 0), float64(rated.RatedItemsPerS)
+	block := float64(min(rated.BlockItems(), max(LeastBlock(rated), int(timeout/proposingPerItem))))
+	backlog := 1.25 * rating * (30*time.Second + 2*rated.BlockInterval()).Seconds() // what admission allows before relays are behind
+	gain := block/(timeout+votingTime).Seconds() - rating
+	if backlog <= block {
+		return 0
+	}
+	if backlog-block >= gain*OutlivesHalts.Seconds() {
+		return OutlivesHalts
+	}
+	return time.Duration((backlog - block) / gain * float64(time.Second))
+}
+
+// WaitWithBacklog is [LongestWait] for an item that must also wait for the backlog of the hostile turns.
+func WaitWithBacklog(rated *genesis.Genesis, builders int) time.Duration {
+	return max(OutlivesHalts, leastWait(rated.Founding(), builders)+drainTime(rated))
+}
+
+// MostTimelyRating is the highest to which so many builders can raise the rating before their [WaitWithBacklog] outlasts an item. It may be the first rating.
+func MostTimelyRating(g *genesis.Genesis, builders int) int {
+	first := g.Founding().RatedItemsPerS
+	return first + sort.Search(g.MostRating()-first, func(i int) bool { return WaitWithBacklog(g.Raised(first+1+i), builders) > OutlivesHalts })
+}
