@@ -2,13 +2,16 @@ package builder
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/mempool/pool"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 func TestEntriesAreSortedHoweverTheirKeysFall(t *testing.T) {
@@ -67,19 +70,41 @@ func TestAFilterPassesItsKeysAndFewOthers(t *testing.T) {
 	}
 }
 
-// BenchmarkAQuestionOfEveryTable looks for an item in the tables of a minute at the rated load.
-func BenchmarkAQuestionOfEveryTable(b *testing.B) {
-	x := index{}
-	for range 600 {
-		entries := make([]entry, 2000)
-		for i := range entries {
-			entries[i].key = rand.Uint64()
+// Each segment comes by itself, as when questions keep coming. The tasks end late, and blocks take the older half and every third.
+func TestASearchPassesFewRunsHoweverManySegmentsWait(t *testing.T) {
+	const origins, ticks = 20, 100
+	n := fixture.NewNetwork(origins, "free")
+	x := index{pool: pool.New(n.Genesis)}
+	x.pool.Advance(fixture.Tick + ticks)
+	var all []*set.Segment
+	var tasks []core.Task
+	for tick := range set.Tick(ticks) {
+		for origin := range origins {
+			s := n.Segment(fixture.Tick+tick, origin, len(all))
+			x.pool.Row(s.Name().Row()).Prove(s)
+			x.add([]*set.Segment{s})
+			x.find(item.ID{})
+			all = append(all, s)
 		}
-		x.tables = append(x.tables, &table{sorted: sorted{entries: byKey(entries), filter: filterOf(entries)}})
+		if tick == ticks*3/4 {
+			x.pool.DropAll(func(s *set.Segment) bool { return s.Name().Tick < fixture.Tick+ticks/2 || s.Name().Origin%3 == 0 })
+		}
+		x.prune()
+		for _, task := range tasks {
+			x.merged(task.Run(nil).(merged))
+		}
+		tasks = nil
+		if x.flush(func(e core.Effect) { tasks = append(tasks, e.(core.Task)) }); len(x.runs) > mostRuns+2*origins {
+			t.Fatalf("%d segments are in %d runs", len(all), len(x.runs))
+		}
 	}
-	var id item.ID
-	for b.Loop() {
-		binary.BigEndian.PutUint64(id[:], rand.Uint64())
-		x.find(id)
+	for _, s := range all {
+		if _, found := x.find(s.Item(0).ID()); found != x.pool.Live(s.Name()) {
+			t.Fatalf("the item of %v is found in %v", s.Name(), found)
+		}
+	}
+	x.pool.DropAll(func(*set.Segment) bool { return true })
+	if x.prune(); len(x.runs)+len(x.tables) > 0 {
+		t.Errorf("an empty pool has %d runs and %d tables", len(x.runs), len(x.tables))
 	}
 }

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -167,35 +168,56 @@ type head struct {
 	set.Name
 	later []wire.Cells
 	taken int
+	turn  int64 // its source's
+	order int   // among those of one turn
+}
+
+// heads is a heap, since an ask takes few of thousands.
+type heads []*head
+
+func (h heads) Len() int { return len(h) }
+func (h heads) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].turn, h[j].turn), h[i].order-h[j].order) < 0
+}
+func (h heads) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *heads) Push(x any)   { *h = append(*h, x.(*head)) }
+
+func (h *heads) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
 }
 
 // inTurns takes, again and again, the oldest cell of the origin that has had the least weight.
 func (c *choice) inTurns(due []wire.Cells) {
-	byTurn := func(x, y head) int { return cmp.Compare(c.sources.of(x.Name).turn, c.sources.of(y.Name).turn) }
-	heads := c.heads(due)
-	slices.SortStableFunc(heads, byTurn)
-	for len(heads) > 0 && !c.full() {
-		h := heads[0]
-		if heads = heads[1:]; !c.take(h.Name) {
+	for waiting := c.heads(due); len(waiting) > 0 && !c.full(); {
+		h := heap.Pop(&waiting).(*head)
+		if !c.take(h.Name) {
 			continue
 		}
 		c.sources.charge(h.Name)
 		i := slices.IndexFunc(h.later, func(row wire.Cells) bool { return row.Shard == h.Shard && row.Origins.Has(h.Origin) })
 		if h.taken++; i >= 0 && (h.taken < blindCells || c.sources.of(h.Name).weight > 0) {
-			h.Name, h.later = h.later[i].Cell(h.Origin), h.later[i+1:]
-			place, _ := slices.BinarySearchFunc(heads, h, byTurn)
-			heads = slices.Insert(heads, place, h)
+			h.Name, h.later, h.turn, h.order = h.later[i].Cell(h.Origin), h.later[i+1:], c.sources.of(h.Name).turn, -c.cells
+			heap.Push(&waiting, h)
 		}
 	}
 }
 
-func (c *choice) heads(due []wire.Cells) (heads []head) {
+func (c *choice) heads(due []wire.Cells) heads {
+	var all []head
 	seen := make([]set.Bitmap, c.g.ShardCount())
 	for i, row := range due {
 		for origin := range row.Origins.Minus(seen[row.Shard]).All() {
-			heads = append(heads, head{Name: row.Cell(origin), later: due[i+1:]})
+			name := row.Cell(origin)
+			all = append(all, head{Name: name, later: due[i+1:], turn: c.sources.of(name).turn, order: len(all)})
 			seen[row.Shard].Add(origin)
 		}
 	}
-	return heads
+	waiting := make(heads, len(all))
+	for i := range all {
+		waiting[i] = &all[i]
+	}
+	heap.Init(&waiting)
+	return waiting
 }

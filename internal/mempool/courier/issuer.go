@@ -60,8 +60,7 @@ func newIssuer(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c *Courier, comi
 }
 
 // vouch sends vouchers unasked only for a fresh segment. Most old ones come after a restart, and their relays have long had enough.
-func (is *issuer) vouch(s *set.Segment) {
-	name := s.Name()
+func (is *issuer) vouch(name set.Name, s *set.Segment) {
 	origins := is.synced[name.Row()]
 	origins.Add(name.Origin)
 	if is.synced[name.Row()] = origins; !is.mesh.Pool().Fresh(name.Row()) {

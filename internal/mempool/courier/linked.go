@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -19,8 +20,8 @@ const (
 	strandedTicks, judgedEvery = 20, 4
 	// A tick looks at each relay's oldest waiter, and at about reviewedInTick others, since links lapse and batches settle what they name.
 	reviewedInTick = 4096
-	// A step goes through about releasedInStep waiters, which takes 3 ms if all are released. The next step goes on.
-	releasedInStep = 16 << 10
+	// A step goes through about releasedInStep waiters, which takes a few milliseconds if all are released. The next step goes on.
+	releasedInStep = 8 << 10
 )
 
 // unready is the synced segments that have no voucher yet.
@@ -38,11 +39,17 @@ type line struct {
 	freed   tickMask // those that wait for one of these ticks may have to wait no more
 }
 
+// A waiter has all that it takes to tell whether it still waits, since a look at the segment itself would miss the cache.
 type waiter struct {
-	*set.Segment
-	tick, awaited set.Tick
-	since         uint64 // in ticks
+	segment *set.Segment
+	tick    set.Tick
+	until   item.Time // when the link by which it waits lapses
+	since   uint32    // in ticks
+	back    uint8     // how many ticks that link reaches
+	last    bool      // it is the segment's last link
 }
+
+func (w waiter) awaited() set.Tick { return w.tick - set.Tick(w.back) }
 
 // A tickMask has a bit for each tick that a link can reach.
 type tickMask [(set.MaxLinkTicks + 1) / 64]uint64
@@ -64,50 +71,55 @@ func (c *Courier) Stranded(id set.RowID) set.Bitmap {
 
 // Waits reports whether a segment's links keep its voucher back.
 func (c *Courier) Waits(s *set.Segment) bool {
-	_, waits := c.issuer.awaited(s)
+	_, waits := c.issuer.waiterOf(s)
 	return waits
 }
 
-// awaited returns a name that a segment must wait for, unless each is synced or has left the pool.
-func (is *issuer) awaited(s *set.Segment) (set.Name, bool) {
-	for _, link := range s.Links() {
-		name, until := link.Target(s.Name(), is.cfg.Genesis.Tick())
-		if !is.mesh.Pool().Gone(name) && is.mesh.Time() < until && !is.synced[name.Row()].Has(name.Origin) {
-			return name, true
+// waiterOf returns the first link that keeps a segment waiting, if any does.
+func (is *issuer) waiterOf(s *set.Segment) (waiter, bool) {
+	links, from := s.Links(), s.Name()
+	for i, link := range links {
+		if to, until := link.Target(from, is.cfg.Genesis.Tick()); is.binds(to, until) {
+			return waiter{s, from.Tick, until, uint32(is.mesh.Ticks()), uint8(from.Tick - to.Tick), i == len(links)-1}, true
 		}
 	}
-	return set.Name{}, false
+	return waiter{}, false
+}
+
+// binds reports whether a link has yet to lapse, and what it names has had no voucher and has not left the pool.
+func (is *issuer) binds(to set.Name, until item.Time) bool {
+	return is.mesh.Time() < until && !is.synced[to.Row()].Has(to.Origin) && !is.mesh.Pool().Gone(to)
+}
+
+func nameAt(seat genesis.Seat, tick set.Tick) set.Name {
+	return set.Name{Tick: tick, Shard: seat.Shard, Origin: seat.Origin}
 }
 
 // add takes a segment that has been synced.
 func (is *issuer) add(s *set.Segment) {
 	name, u := s.Name(), &is.unready
-	if !is.unvouched(s) {
+	live := is.mesh.Live(name)
+	if live == nil || live != s && live.Digest() != s.Digest() || is.synced[name.Row()].Has(name.Origin) {
 		return
 	}
-	earlier, waits := is.awaited(s)
 	relay := is.cfg.Genesis.RelayAt(genesis.SeatOf(name))
+	w, waits := is.waiterOf(live)
 	if !waits {
-		is.vouch(s)
+		is.vouch(name, live)
 		u.free(relay, name.Tick)
 		return
 	}
-	l, w := &u.lines[relay], waiter{s, name.Tick, earlier.Tick, is.mesh.Ticks()}
-	if i, found := slices.BinarySearchFunc(l.waiters, w.tick, func(w waiter, t set.Tick) int { return cmp.Compare(w.tick, t) }); !found {
+	l := &u.lines[relay]
+	if n := len(l.waiters); n == 0 || l.waiters[n-1].tick < w.tick {
+		l.waiters = append(l.waiters, w)
+	} else if i, found := slices.BinarySearchFunc(l.waiters, w.tick, func(w waiter, t set.Tick) int { return cmp.Compare(w.tick, t) }); !found {
 		l.waiters = slices.Insert(l.waiters, i, w)
-	} else if l.waiters[i].Digest() != s.Digest() {
+	} else if l.waiters[i].segment != live {
 		l.waiters[i] = w
 	}
 	origins := u.cells[name.Row()]
 	origins.Add(name.Origin)
 	u.cells[name.Row()] = origins
-}
-
-// unvouched reports whether a segment is live, and has had no voucher.
-func (is *issuer) unvouched(s *set.Segment) bool {
-	name := s.Name()
-	live := is.mesh.Live(name)
-	return (live == s || live != nil && live.Digest() == s.Digest()) && !is.synced[name.Row()].Has(name.Origin)
 }
 
 // free has those of a relay's segments looked at again that wait for its segment of some tick.
@@ -124,12 +136,15 @@ func (u *unready) free(relay genesis.Node, tick set.Tick) {
 func (is *issuer) release() {
 	u := &is.unready
 	for room := releasedInStep; room > 0 && len(u.due) > 0; u.due = u.due[1:] {
-		l := &u.lines[u.due[0]]
+		l, seat := &u.lines[u.due[0]], is.cfg.Genesis.Seat(u.due[0])
 		room -= len(l.waiters)
 		left := l.waiters[:0]
 		for _, w := range l.waiters {
-			if !l.freed.has(w.awaited) || is.stillWaits(l, &w) {
+			if !l.freed.has(w.awaited()) || is.stillWaits(seat, &w) {
 				left = append(left, w)
+			} else {
+				l.freed.add(w.tick)
+				u.cells[nameAt(seat, w.tick).Row()].Remove(seat.Origin)
 			}
 		}
 		clear(l.waiters[len(left):])
@@ -140,16 +155,21 @@ func (is *issuer) release() {
 }
 
 // stillWaits vouches for a waiter if it can.
-func (is *issuer) stillWaits(l *line, w *waiter) bool {
-	if is.unvouched(w.Segment) {
-		if earlier, waits := is.awaited(w.Segment); waits {
-			w.awaited = earlier.Tick
+func (is *issuer) stillWaits(seat genesis.Seat, w *waiter) bool {
+	name := nameAt(seat, w.tick)
+	switch {
+	case is.mesh.Live(name) != w.segment || is.synced[name.Row()].Has(name.Origin):
+		return false
+	case is.binds(nameAt(seat, w.awaited()), w.until):
+		return true
+	case !w.last:
+		if next, waits := is.waiterOf(w.segment); waits {
+			next.since = w.since
+			*w = next
 			return true
 		}
-		is.vouch(w.Segment)
 	}
-	l.freed.add(w.tick)
-	is.unready.cells[w.Name().Row()].Remove(w.Name().Origin)
+	is.vouch(name, w.segment)
 	return false
 }
 
@@ -163,11 +183,10 @@ func (is *issuer) review() {
 	for i, room := 0, reviewedInTick; i < len(u.lines) && room > 0; i++ {
 		u.reviewed = (u.reviewed + 1) % len(u.lines)
 		for _, w := range u.lines[u.reviewed].waiters {
-			u.free(u.reviewed, w.awaited)
+			u.free(u.reviewed, w.awaited())
 			room--
 		}
 	}
-	is.release()
 }
 
 func (is *issuer) reviewOldest(relay genesis.Node) {
@@ -177,12 +196,11 @@ func (is *issuer) reviewOldest(relay genesis.Node) {
 		return
 	}
 	w := u.lines[relay].waiters[0]
-	earlier, waits := is.awaited(w.Segment)
-	switch {
-	case !waits || !is.unvouched(w.Segment):
-		u.free(relay, w.awaited)
+	switch earlier := nameAt(seat, w.awaited()); {
+	case !is.binds(earlier, w.until) || is.mesh.Pool().Gone(nameAt(seat, w.tick)):
+		u.free(relay, earlier.Tick)
 	case (is.mesh.Ticks()+uint64(relay))%judgedEvery != 0:
-	case w.since+strandedTicks < is.mesh.Ticks() && !is.coming(earlier):
+	case uint32(is.mesh.Ticks())-w.since > strandedTicks && !is.coming(earlier):
 		u.stranded[seat.Shard].Add(seat.Origin)
 	default:
 		u.stranded[seat.Shard].Remove(seat.Origin)

@@ -84,6 +84,8 @@ type Offence struct {
 type Fetcher struct {
 	// Unhurried says that no item waits for the mesh, so that honest peers pass rows on more slowly. See Judge.
 	Unhurried bool
+	// OldestFirst has every pull of old rows begin at some origin's oldest, since the next blocks need those.
+	OldestFirst bool
 
 	g     *genesis.Genesis
 	pool  *pool.Pool

@@ -125,7 +125,7 @@ func (f *Fetcher) ask(s *source, fresh bool, cells int) bool {
 		room -= wire.SetBudget(f.g) / 16 // for the fresh pulls that are still to come
 	}
 	taken, rows := 0, slices.Backward(s.view.incomplete)
-	if !fresh && !s.askedOldest {
+	if !fresh && (!s.askedOldest || f.OldestFirst) {
 		rows = slices.All(s.view.incomplete[f.nextOldest(s, p.firm):])
 	}
 	for _, vr := range rows {

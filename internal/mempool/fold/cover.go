@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -36,7 +37,16 @@ type cover struct {
 	peer   genesis.Node
 	cells  []wire.Cells // in order
 	keptAt uint64
+	number uint64 // in the order that they came
 }
+
+// A coveredRow is the covers that are kept for cells of one row. A backlog has thousands of covers, so no step looks into them all.
+type coveredRow struct {
+	covers []*cover
+	cells  set.Bitmap // all of theirs, at least
+}
+
+func byNumber(a, b *cover) int { return cmp.Compare(a.number, b.number) }
 
 // Keeps reports whether a claim is a cover, or could become one.
 func (f *Folder) Keeps(c Claim) bool {
@@ -46,18 +56,31 @@ func (f *Folder) Keeps(c Claim) bool {
 // Keep holds on to a claim until the segments that it has made live are folded or dropped.
 func (f *Folder) Keep(c Claim, proven []*set.Segment) {
 	k := f.byClaim[c]
-	if k == nil {
-		k = &cover{Claim: c, peer: c.Peer(), keptAt: f.ticks}
-		f.covers, f.byClaim[c] = append(f.covers, k), k
-		f.kept[k.peer] = append(f.kept[k.peer], k)
+	if k == nil && len(proven) > 0 {
+		f.numbered++
+		k = &cover{Claim: c, peer: c.Peer(), keptAt: f.ticks, number: f.numbered}
+		f.byClaim[c], f.kept[k.peer] = k, append(f.kept[k.peer], k)
 	}
-	var origins *set.Bitmap
-	for i, s := range proven { // they come in runs of one row
-		if id := s.Name().Row(); i == 0 || id != proven[i-1].Name().Row() {
-			origins = k.row(id)
+	for len(proven) > 0 { // they come in runs of one row
+		id := proven[0].Name().Row()
+		origins, row := k.row(id), f.byRow[id]
+		if origins.Empty() {
+			row.covers = append(row.covers, k)
 		}
-		origins.Add(s.Name().Origin)
+		for ; len(proven) > 0 && proven[0].Name().Row() == id; proven = proven[1:] {
+			origins.Add(proven[0].Name().Origin)
+			row.cells.Add(proven[0].Name().Origin)
+		}
+		f.byRow[id] = row
 	}
+}
+
+// origins returns the cells of a row for which the cover is kept.
+func (k *cover) origins(id set.RowID) set.Bitmap {
+	if i, found := k.find(id); found {
+		return k.cells[i].Origins
+	}
+	return nil
 }
 
 func (k *cover) find(id set.RowID) (int, bool) {
@@ -88,13 +111,14 @@ func (f *Folder) weight(k *cover, most int) (weight int) {
 
 // Supersede keeps a proof that the node has made of live segments, in place of the covers that it was made from.
 func (f *Folder) Supersede(w *Whole, madeFrom []Claim) {
+	superseded := map[*cover]bool{}
 	for _, c := range madeFrom {
-		if k := f.byClaim[c]; k != nil {
-			k.narrow(func(cells wire.Cells) set.Bitmap { return cells.Origins.Minus(w.Origins(cells.RowID)) })
-		}
+		superseded[f.byClaim[c]] = true
 	}
 	f.Keep(w, slices.Collect(w.Aggregate.Set.Segments()))
-	f.release()
+	for _, r := range w.Aggregate.Set.Rows() {
+		f.narrowRow(r.ID(), func(k *cover) bool { return superseded[k] }, func(origins set.Bitmap) set.Bitmap { return origins.Minus(r.Origins()) })
+	}
 }
 
 // Leftovers returns the cells for which a peer's covers of some age are still kept, in order, and how many covers
@@ -116,24 +140,25 @@ func (f *Folder) Leftovers(peer genesis.Node, age uint64, most int) (_ []wire.Ce
 // Recap keeps an export in place of its builder's earlier ones, for the cells that it has too. It takes over their wait for a fold.
 func (f *Folder) Recap(w *Whole) {
 	again, since := []*set.Segment(nil), f.ticks
-	for _, k := range f.kept[w.From] {
-		if k.Claim == w {
-			continue
+	for _, r := range w.Aggregate.Set.Rows() {
+		var keptAt uint64
+		earlier := func(k *cover) bool {
+			keptAt = k.keptAt
+			return k.peer == w.From && k.Claim != w
 		}
-		k.narrow(func(cells wire.Cells) set.Bitmap {
-			for _, s := range w.Open(cells.RowID).Pick(cells.Origins) {
+		f.narrowRow(r.ID(), earlier, func(origins set.Bitmap) set.Bitmap {
+			for _, s := range r.Pick(origins) {
 				if live := f.pool.Live(s.Name()); live != nil && live.Digest() == s.Digest() {
-					again, since = append(again, s), min(since, k.keptAt)
-					cells.Origins.Remove(s.Name().Origin)
+					again, since = append(again, s), min(since, keptAt)
+					origins.Remove(s.Name().Origin)
 				}
 			}
-			return cells.Origins
+			return origins
 		})
 	}
 	if again != nil {
 		f.Keep(w, again)
 		f.byClaim[w].keptAt = since
-		f.release()
 	}
 }
 
@@ -173,33 +198,42 @@ func (f *Folder) Tick() {
 // narrow lets go of the covers that have nothing live beyond the aggregate.
 func (f *Folder) narrow() {
 	f.narrowedAt = f.ticks
-	for _, k := range f.covers {
-		k.narrow(func(cells wire.Cells) set.Bitmap {
-			needed := cells.Origins.Minus(f.aggregate.Set.Row(cells.RowID).Origins())
-			if live := f.pool.Find(cells.RowID).Live; !needed.Within(live) {
-				return needed.And(live)
+	for id, row := range f.byRow {
+		live, folded := f.pool.Find(id).Live, f.aggregate.Set.Row(id).Origins()
+		if row.cells.Within(live) && row.cells.Common(folded) == 0 {
+			continue
+		}
+		needed := live.Minus(folded)
+		f.byRow[id] = coveredRow{row.covers, row.cells.And(needed)}
+		f.narrowRow(id, func(*cover) bool { return true }, func(origins set.Bitmap) set.Bitmap {
+			if origins.Within(needed) {
+				return origins
 			}
-			return needed
+			return origins.And(needed)
 		})
 	}
-	f.release()
 }
 
-func (k *cover) narrow(needed func(wire.Cells) set.Bitmap) {
-	for i, cells := range k.cells {
-		k.cells[i].Origins = needed(cells)
-	}
-	k.cells = slices.DeleteFunc(k.cells, func(cells wire.Cells) bool { return cells.Origins.Empty() })
-}
-
-func (f *Folder) release() {
-	f.covers = slices.DeleteFunc(f.covers, func(k *cover) bool {
-		if len(k.cells) == 0 {
+// narrowRow leaves some of a row's covers only the cells that are still needed of theirs. A cover that then has none in any row is let go.
+func (f *Folder) narrowRow(id set.RowID, picks func(*cover) bool, needed func(set.Bitmap) set.Bitmap) {
+	row := f.byRow[id]
+	row.covers = slices.DeleteFunc(row.covers, func(k *cover) bool {
+		if !picks(k) {
+			return false
+		}
+		i, _ := k.find(id)
+		if k.cells[i].Origins = needed(k.cells[i].Origins); !k.cells[i].Origins.Empty() {
+			return false
+		}
+		if k.cells = slices.Delete(k.cells, i, i+1); len(k.cells) == 0 {
 			delete(f.byClaim, k.Claim)
 			f.kept[k.peer] = slices.DeleteFunc(f.kept[k.peer], func(other *cover) bool { return other == k })
 		}
-		return len(k.cells) == 0
+		return true
 	})
+	if f.byRow[id] = row; len(row.covers) == 0 {
+		delete(f.byRow, id)
+	}
 }
 
 // Coverage returns the evidence that a live segment is under a verified proof.
@@ -208,11 +242,9 @@ func (f *Folder) Coverage(s *set.Segment) (*batch.Coverage, bool) {
 	if a := f.aggregate; a.Set.Segment(name) == s {
 		return &batch.Coverage{Proof: a.Proof, Cutoff: a.Cutoff, Heads: a.Set.Heads(), Row: a.Set.Row(name.Row()), Segment: s}, true
 	}
-	for _, k := range f.covers {
-		if slices.ContainsFunc(k.cells, func(cells wire.Cells) bool { return cells.RowID == name.Row() && cells.Origins.Has(name.Origin) }) {
-			in := k.Input()
-			return &batch.Coverage{Proof: in.Proof, Cutoff: in.Cutoff, Heads: in.Heads, Row: k.Open(name.Row()), Segment: s}, true
-		}
+	if k := f.coverOf(s); k != nil {
+		in := k.Input()
+		return &batch.Coverage{Proof: in.Proof, Cutoff: in.Cutoff, Heads: in.Heads, Row: k.Open(name.Row()), Segment: s}, true
 	}
 	return nil, false
 }

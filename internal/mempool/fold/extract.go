@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
@@ -64,13 +63,27 @@ func (f *Folder) ByUrgency(wanted []wire.Cells, enough int) (segments []*set.Seg
 	for _, cells := range wanted {
 		add(cells, false)
 	}
-	turns, had := map[*set.Segment]int{}, map[genesis.Seat]int{}
-	for _, s := range segments[fresh:] {
-		seat := genesis.SeatOf(s.Name())
-		turns[s], had[seat] = had[seat], had[seat]+wire.Weight(s)
-	}
-	slices.SortStableFunc(segments[fresh:], func(s, t *set.Segment) int { return cmp.Compare(turns[s], turns[t]) })
+	inTurns(segments[fresh:])
 	return segments
+}
+
+// inTurns sorts segments by the weight of those of their origin that are ahead of them.
+func inTurns(segments []*set.Segment) {
+	const placeBits = 24 // no pool has more segments
+	var had [][]int      // by shard and origin
+	keys := make([]uint64, len(segments))
+	for i, s := range segments {
+		name := s.Name()
+		had = append(had, make([][]int, max(0, name.Shard+1-len(had)))...)
+		had[name.Shard] = append(had[name.Shard], make([]int, max(0, name.Origin+1-len(had[name.Shard])))...)
+		keys[i] = uint64(had[name.Shard][name.Origin])<<placeBits | uint64(i)
+		had[name.Shard][name.Origin] += wire.Weight(s)
+	}
+	slices.Sort(keys)
+	listed := slices.Clone(segments)
+	for i, key := range keys {
+		segments[i] = listed[key%(1<<placeBits)]
+	}
 }
 
 // Join adds another proof's worth of segments.

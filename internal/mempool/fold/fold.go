@@ -34,9 +34,10 @@ type Folder struct {
 
 	aggregate  proof.Aggregate
 	input      proof.Input // the same, for a fold
-	covers     []*cover    // oldest first
 	byClaim    map[Claim]*cover
-	kept       map[genesis.Node][]*cover // the same, by peer
+	kept       map[genesis.Node][]*cover // the same, by peer, oldest first
+	byRow      map[set.RowID]coveredRow
+	numbered   uint64 // covers
 	narrowedAt uint64
 	turns      turns
 	waiting    map[set.RowID]uint64
@@ -60,7 +61,10 @@ type Folded struct {
 
 // New returns a folder that has proven nothing yet, and plans its folds to take no longer than allowed.
 func New(p *pool.Pool, guess proof.Profile, allowed time.Duration) *Folder {
-	return &Folder{pool: p, allowed: allowed, pace: newPace(guess), byClaim: map[Claim]*cover{}, kept: map[genesis.Node][]*cover{}, turns: turns{}}
+	return &Folder{
+		pool: p, allowed: allowed, pace: newPace(guess), turns: turns{},
+		byClaim: map[Claim]*cover{}, kept: map[genesis.Node][]*cover{}, byRow: map[set.RowID]coveredRow{},
+	}
 }
 
 // Aggregate is the node's own latest. Its proof is nil before the first fold.

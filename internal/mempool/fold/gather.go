@@ -180,28 +180,38 @@ func (f *Folder) candidates(g *Gathering, claims []Claim) (candidates []*candida
 		}
 	}
 	firstCover, queues := len(candidates), map[genesis.Node]*queue{}
-	for _, k := range f.covers {
-		found := candidate{Claim: k.Claim}
-		for _, cells := range k.cells {
-			found.add(g.byRow[cells.RowID], cells.Origins)
-		}
-		if found.gain == 0 {
-			continue
-		}
-		c := found // only these are allocated
+	offering := f.offering(g)
+	for _, k := range slices.SortedFunc(maps.Keys(offering), byNumber) {
+		c := offering[k]
 		if !listed[k.Claim] {
-			candidates = append(candidates, &c)
+			candidates = append(candidates, c)
 		}
 		if f.ticks-k.keptAt >= overdueTicks {
 			if queues[k.peer] == nil {
 				queues[k.peer] = &queue{peer: k.peer}
 				overdue = append(overdue, queues[k.peer])
 			}
-			queues[k.peer].covers = append(queues[k.peer].covers, &c)
+			queues[k.peer].covers = append(queues[k.peer].covers, c)
 		}
 	}
 	slices.Reverse(candidates[firstCover:]) // among equals, the newest
 	return candidates, overdue
+}
+
+// offering returns the covers that have anything lacking.
+func (f *Folder) offering(g *Gathering) map[*cover]*candidate {
+	offering := map[*cover]*candidate{}
+	for _, l := range g.lacks {
+		for _, k := range f.byRow[l.row.ID].covers {
+			if has := k.origins(l.row.ID); has.Common(l.origins) > 0 {
+				if offering[k] == nil {
+					offering[k] = &candidate{Claim: k.Claim}
+				}
+				offering[k].add(l, has)
+			}
+		}
+	}
+	return offering
 }
 
 // next returns a lacking segment of the oldest overdue cover of the peer whose turn
