@@ -14,14 +14,23 @@ import (
 // announced remembers the segments that a builder's stream has had, until a batch settles them or they expire.
 // A batch can have others: the builder was away, or first saw them in the block.
 type announced struct {
-	mu       sync.Mutex
-	segments []announcement
-	sweptAt  item.Time
-	lapsed   lapsed
+	mu     sync.Mutex
+	pages  []*page // the longest unswept first
+	open   *page   // that is being added to, or nil
+	lapsed lapsed
 }
 
-// sweepEvery bounds how long a halt keeps a segment in memory after it has expired.
-const sweepEvery = 5 * time.Second
+// A page is up to pageSize announcements. The loop sweeps or copies no more than that at a time, whatever is waiting.
+type page struct {
+	segments []announcement
+	sweptAt  item.Time
+}
+
+const (
+	pageSize = 4096
+	// sweepEvery is how long a halt keeps a segment in memory after it has expired.
+	sweepEvery = 5 * time.Second
+)
 
 // lapsed is the announced items that have expired by a clock or a date, and that wait for a batch to close their expiries.
 type lapsed struct {
@@ -66,13 +75,7 @@ func (s *announcement) lapse(by item.Time, to *lapsed) {
 func (a *announced) note(at item.Time, segments []*set.Segment) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if at.Sub(a.sweptAt).Abs() >= sweepEvery {
-		for i := range a.segments {
-			a.segments[i].lapse(at, &a.lapsed)
-		}
-		a.segments = slices.DeleteFunc(a.segments, func(s announcement) bool { return s.expiry.Add(item.MaxLifetime/4) < at }) // a block is dated before it is decided
-		a.sweptAt = at
-	}
+	a.sweep(at)
 	for _, s := range segments {
 		told := announcement{name: s.Name(), digest: s.Digest(), expiry: s.Expiry(), segment: s, soonest: s.Expiry()}
 		for _, body := range s.Items() {
@@ -85,7 +88,26 @@ func (a *announced) note(at item.Time, segments []*set.Segment) {
 		if told.expiry <= at {
 			told.segment = nil
 		}
-		a.segments = append(a.segments, told)
+		if a.open == nil || len(a.open.segments) == pageSize {
+			a.open = &page{sweptAt: at}
+			a.pages = append(a.pages, a.open)
+		}
+		a.open.segments = append(a.open.segments, told)
+	}
+}
+
+// sweep goes through the pages that are due, until it has seen a page's worth.
+func (a *announced) sweep(at item.Time) {
+	for seen := 0; seen < pageSize && len(a.pages) > 0 && at.Sub(a.pages[0].sweptAt).Abs() >= sweepEvery; {
+		p := a.pages[0]
+		for i := range p.segments {
+			p.segments[i].lapse(at, &a.lapsed)
+		}
+		seen += len(p.segments)
+		p.segments = slices.DeleteFunc(p.segments, func(s announcement) bool { return s.expiry.Add(item.MaxLifetime/4) < at }) // a block is dated before it is decided
+		if a.pages, p.sweptAt = a.pages[1:], at; len(p.segments) > 0 || p == a.open {
+			a.pages = append(a.pages, p)
+		}
 	}
 }
 
@@ -93,16 +115,12 @@ func (a *announced) note(at item.Time, segments []*set.Segment) {
 // The loop calls note, so the lock is not held while a block's worth is hashed. Only one call of settle runs at a time.
 func (a *announced) settle(n *chain.Notice) (missed int) {
 	a.mu.Lock()
-	earlier := a.segments
-	a.segments = nil
+	earlier := a.pages
+	a.pages, a.open = nil, nil
 	a.mu.Unlock()
-
 	var lapsing lapsed
-	for i := range earlier {
-		earlier[i].lapse(max(n.Head.Date(), n.Head.Cleared()), &lapsing)
-	}
 	whole, missed := map[set.RowID]set.Bitmap{}, n.Settlement.Len()
-	earlier = slices.DeleteFunc(earlier, func(s announcement) bool {
+	settled := func(s announcement) bool {
 		if !n.Settlement.HasDigest(s.name, s.digest) {
 			return false
 		}
@@ -111,11 +129,20 @@ func (a *announced) settle(n *chain.Notice) (missed int) {
 			whole[s.name.Row()], missed = origins, missed-1
 		}
 		return !n.Settlement.Defers(s.name)
+	}
+	earlier = slices.DeleteFunc(earlier, func(p *page) bool {
+		for i := range p.segments {
+			p.segments[i].lapse(max(n.Head.Date(), n.Head.Cleared()), &lapsing)
+		}
+		if p.segments = slices.DeleteFunc(p.segments, settled); len(p.segments) < cap(p.segments)/4 {
+			p.segments = slices.Clone(p.segments)
+		}
+		return len(p.segments) == 0
 	})
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.segments = append(earlier, a.segments...)
+	a.pages = append(earlier, a.pages...)
 	a.lapsed.add(lapsing.bodies...)
 	a.lapsed.incomplete = a.lapsed.incomplete || lapsing.incomplete
 	if n.Head.Items == 0 {

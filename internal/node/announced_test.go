@@ -119,3 +119,15 @@ func TestBuildersAndFollowersPushTheEndingOfEachItem(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnnouncementSweepsOnePageOfABacklog(t *testing.T) {
+	const pages = 3
+	s := fixture.NewNetwork(1, "free").Segment(fixture.Tick, 0, 0)
+	var a announced
+	a.note(fixture.Now, slices.Repeat([]*set.Segment{s}, pages*pageSize))
+	for swept := 1; swept <= pages; swept++ {
+		if a.note(s.Expiry(), nil); len(a.lapsed.bodies) != swept*pageSize {
+			t.Fatalf("after %d announcements, %d items have lapsed", swept, len(a.lapsed.bodies))
+		}
+	}
+}

@@ -40,7 +40,7 @@ func (b *Builder) tendOrphans() {
 	}
 	orphans, lapsed := b.orphans.Estate()
 	b.resubmitter.Tick(lapsed, b.mesh.Roster(), b.mesh.Time())
-	b.will.Tick(append(b.estate(orphans), b.probes()...), b.mesh.Roster())
+	b.will.Tick(b.estate(orphans), b.mesh.Roster())
 	b.replicas.Covered(b.will.Released())
 	if b.mesh.Chain().Exists() { // or else no voucher is withheld
 		b.survey.Tick(b.inReach)
@@ -82,33 +82,31 @@ func (b *Builder) coming(name set.Name) bool {
 
 // estate is the builder's orphans, and the live segments that other builders may lack. Once its key has left the roster, that is all of them.
 // Until then it is those of equivocators, since others can fill the room that a block has for what no quorum is known to hold; and the stranded.
+//
+// It ends with the probes: the live segments of exposed origins, and those whose vouchers wait. The builder must learn who else holds them.
 func (b *Builder) estate(orphans []bequest.Asset) []bequest.Asset {
-	var live []*set.Segment
+	exposed := b.orphans.Exposed()
+	live := b.pick(rivalsPortion, func(r *pool.Row) set.Bitmap { return b.mesh.Pool().Shard(r.ID.Shard).Equivocators })
+	probes := append(b.sample(), b.pick(questionsPortion, func(r *pool.Row) set.Bitmap { return b.will.Withheld(r.ID) })...)
+	for _, s := range b.pick(questionsPortion, func(r *pool.Row) set.Bitmap { return b.courier.WithStranded(r.ID, exposed[r.ID.Shard]) }) {
+		if b.courier.Stranded(s.Name()) {
+			live = append(live, s)
+		} else {
+			probes = append(probes, s)
+		}
+	}
 	if b.mesh.Removed() { // it has nothing else to do
 		live = b.mesh.Page(set.Name{}, math.MaxInt)
-	} else {
-		live = append(
-			b.pick(rivalsPortion, func(r *pool.Row) set.Bitmap { return b.mesh.Pool().Shard(r.ID.Shard).Equivocators }),
-			b.pick(questionsPortion, func(r *pool.Row) set.Bitmap { return b.courier.Stranded(r.ID) })...)
 	}
 	estate := b.assets(orphans, live)
 	for i := len(orphans); i < len(estate); i++ {
 		estate[i].Waits = b.courier.Waits(estate[i].Segment)
 	}
-	return estate
-}
-
-// probes is the live segments of exposed origins, and those whose vouchers wait. The builder must learn who else holds them.
-func (b *Builder) probes() []bequest.Asset {
-	exposed := b.orphans.Exposed()
-	probes := b.assets(nil, slices.Concat(
-		b.pick(questionsPortion, func(r *pool.Row) set.Bitmap { return b.will.Withheld(r.ID) }),
-		b.pick(questionsPortion, func(r *pool.Row) set.Bitmap { return exposed[r.ID.Shard] }),
-		b.sample()))
-	for i := range probes {
-		probes[i].Probe = true
+	for _, a := range b.assets(nil, probes) {
+		a.Probe = true
+		estate = append(estate, a)
 	}
-	return probes
+	return estate
 }
 
 func (b *Builder) pick(size portion, of func(*pool.Row) set.Bitmap) []*set.Segment {

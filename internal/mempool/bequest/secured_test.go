@@ -86,3 +86,22 @@ func TestAskingAgainSendsNoBequestBeforeItsTurn(t *testing.T) {
 		t.Errorf("in %d ticks the heir had %d calls, and %d bequests", ticks, calls, bequests)
 	}
 }
+
+// Others would otherwise take the builder to have vouched, and count it towards their own vouchers.
+func TestABuilderIsStillAskingAboutAWithheldSegmentThatItsEstateHasNoRoomFor(t *testing.T) {
+	n := fixture.NewChain(1, 4, 4*set.DefaultTick)
+	will := bequest.NewWill(core.Config{Genesis: n.Genesis, Self: 1}, func(core.Effect) {})
+	excess, no := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick}, set.ExcessFlag, n.Body(0))), func(genesis.Seat) bool { return false }
+	asks := func() bool {
+		will.Tick(nil, roster.New(n.Genesis))
+		answer := bequest.Answer{Room: first}
+		will.Tell(&answer, []bequest.Listed{{Stub: excess}}, func(*set.Segment) bool { return false })
+		return answer.Asking.Has(0)
+	}
+	if will.Vouchable([]*set.Segment{excess}, no, no); !asks() || !will.Withheld(excess.Name().Row()).Has(0) {
+		t.Error("it has forgotten the segment")
+	}
+	if will.Dropped([]*set.Segment{excess}); asks() || will.Withheld(excess.Name().Row()) != nil {
+		t.Error("it keeps the segment after a batch has taken it")
+	}
+}

@@ -61,16 +61,25 @@ func newUnready(g *genesis.Genesis) unready {
 	return unready{lines: make([]line, len(g.Relays)), cells: map[set.RowID]set.Bitmap{}, stranded: make([]set.Bitmap, g.ShardCount())}
 }
 
-// Stranded returns a row's cells that wait for a segment which may never come. No block will show whether they have rivals, so the builder must.
-func (c *Courier) Stranded(id set.RowID) set.Bitmap {
-	if u := &c.issuer.unready; !u.stranded[id.Shard].Empty() {
-		return u.cells[id].And(u.stranded[id.Shard])
+// Stranded reports whether a cell waits for a segment which may never come. No block will show whether it has a rival, so the builder must.
+func (c *Courier) Stranded(name set.Name) bool {
+	u := &c.issuer.unready
+	return u.stranded[name.Shard].Has(name.Origin) && u.cells[name.Row()].Has(name.Origin)
+}
+
+// WithStranded returns some origins, and those whose cells in a row are stranded.
+func (c *Courier) WithStranded(id set.RowID, origins set.Bitmap) set.Bitmap {
+	if u := &c.issuer.unready; !u.stranded[id.Shard].Within(origins) {
+		return u.cells[id].And(u.stranded[id.Shard]).Or(origins)
 	}
-	return nil
+	return origins
 }
 
 // Waits reports whether a segment's links keep its voucher back.
 func (c *Courier) Waits(s *set.Segment) bool {
+	if c.Stranded(s.Name()) {
+		return true
+	}
 	_, waits := c.issuer.waiterOf(s)
 	return waits
 }

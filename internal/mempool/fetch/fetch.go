@@ -84,7 +84,7 @@ type Offence struct {
 type Fetcher struct {
 	// Unhurried says that no item waits for the mesh, so that honest peers pass rows on more slowly. See Judge.
 	Unhurried bool
-	// OldestFirst has every pull of old rows begin at some origin's oldest, since the next blocks need those.
+	// OldestFirst has every pull of old rows begin at some origin's oldest, and the shards take turns. The next blocks need the oldest rows of them all.
 	OldestFirst bool
 
 	g     *genesis.Genesis
@@ -362,6 +362,7 @@ func (f *Fetcher) Chase() {
 		return 1 + s.strikes
 	}
 	slices.SortStableFunc(f.sources, func(a, b *source) int { return cmp.Or(standing(a)-standing(b), a.asked-b.asked) })
+	f.pullInTurns()
 	for _, s := range f.sources {
 		f.work(s, true)
 	}

@@ -277,6 +277,7 @@ func (f *Fetcher) Segments(peer genesis.Node, answer *wire.Segments) error {
 			vr.asked = vr.asked.Minus(row.Stubs)
 		}
 	}
+	f.pullInTurns()
 	f.workAll(s, p.shared)
 	return nil
 }

@@ -23,6 +23,8 @@ const (
 	FreshTicks = 8
 	// lingerTicks is how long a dropped segment is kept: peers' rows need its digest until they drop it too.
 	lingerTicks = 4
+	// expiredInTick is several times what the rating brings. More expire together only after a pause, or by design; the next ticks go on with those.
+	expiredInTick = 32 << 10
 	// slotTicks is more than a set has rows, so that nearly every row is found without a search.
 	slotTicks = 512
 )
@@ -196,7 +198,7 @@ func (p *Pool) Expire(now item.Time, trusted bool) (dropped []*set.Segment) {
 		if r.ID.Tick < oldest {
 			dropped = r.expire(math.MaxInt64, dropped)
 			*p.slot(r.ID) = nil
-		} else if r.firstExpiry <= now {
+		} else if r.firstExpiry <= now && len(dropped) < expiredInTick {
 			dropped = r.expire(now, dropped)
 		}
 	}
