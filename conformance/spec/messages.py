@@ -29,7 +29,7 @@ def skip_news(reader):
     for _ in range(reader.uint()):
         reader.uint(), reader.uint(), skip_mark(reader), reader.uint(), reader.uint()
         flags = reader.uint()
-        require(flags < 16, "a pledge with unknown flags")
+        require(flags < 32, "a pledge with unknown flags")
         require(not flags & 2 or reader.uint(), "a pledge that is unsure, with no height")
         if flags & 4:
             require(reader.uint() and reader.uint() <= 1 << 42, "a pledge that dates no life, or too long a one")

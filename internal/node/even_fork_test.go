@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // An evenNetwork has four relays and four builders. Those with even numbers are one half of each.
@@ -35,6 +34,7 @@ func (e *evenNetwork) runTo(height uint64) {
 	e.up(0, 1, 2, 3, 4, 5, 6, 7)
 	e.awaitLaunch(e.apis[:]...)
 	for _, api := range e.apis {
+		e.awaitFarHeight(api, height)
 		e.awaitStatus("some batches", api, func(s client.Status) bool { return witnessedBy(s) >= height })
 	}
 	for _, stop := range e.stops {
@@ -83,8 +83,18 @@ func TestBothSidesOfAnEvenForkHaveTheAlarmThoughAllHaveRestarted(t *testing.T) {
 func TestAnEvenForkRaisesEveryAlarmThoughItsEarlierChainIsTheShorter(t *testing.T) {
 	e := newEvenNetwork(t)
 	e.fork(10, 40)
-	calm := e.calm(0, 1, 2, 3, 4, 5, 6, 7)
-	knownbug.Expect(t, 984, calm != nil, "nodes %v have no alarm", calm)
+	if calm := e.calm(0, 1, 2, 3, 4, 5, 6, 7); calm != nil {
+		t.Errorf("nodes %v have no alarm", calm)
+	}
+}
+
+// The later chain's nodes keep no notice as old as the earlier chain's last, so only its builders can tell them.
+func TestAnEvenForkRaisesEveryAlarmThoughItsEarlierChainIsFarShorter(t *testing.T) {
+	e := &evenNetwork{network: networkOf(t, fixture.NewChain(4, 4, 5*time.Second))}
+	e.fork(3, 35)
+	if calm := e.calm(0, 1, 2, 3, 4, 5, 6, 7); calm != nil {
+		t.Errorf("nodes %v have no alarm", calm)
+	}
 }
 
 func TestBuildersThatRestartWithoutAQuorumOfRelaysRaiseNoAlarm(t *testing.T) {

@@ -1,4 +1,4 @@
-# Bug 92: seats can be picked to be in a row at one height (partly fixed)
+# Bug 92: seats can be picked to be in a row at one height
 
 **Found by** developers, while they mended the first 89.
 
@@ -8,7 +8,9 @@
 
 **Fix.** [A budget for a minority's turns](../a-budget-for-turns.md) keeps the halt within a default life, with up to 45 builders at blocks 10 s apart. `tidewater genesis` refuses more seats than [the budget for a streak](../a-streak-of-turns.md) allows. The rest of this page is what came before.
 
-**What is left.** In an older network with more builders, or longer intervals, the halt can still outlast every item: 198 s with 100 builders. `TestNoNumberOfBuildersMakesAHaltOutlastADefaultLife` is expected to fail.
+**In an older network** with more builders, or longer intervals, the halt can still outlast every item: 198 s with 100 builders. No timeouts can mend that, but such a network need not accept what it may lose.
+Every relay now compares the seated builders with `chain.MostBuilders`, and while there are more it is not ready, and says to remove some. The chain goes on, so the removal can become final. That also covers a program that writes its own genesis.
+The cost is that such a network takes no item until it has. `TestRelaysTakeNoItemUntilTooManyBuildersAreFewEnough` fails without this.
 
 **The order is not the cure.** Nothing that heads have now can seed the order. A proposer can try as many dates, orders and sets as it likes for a hash that suits it, and
 so make rows at every height; and commits differ from builder to builder.

@@ -1,4 +1,4 @@
-# Bug 984: one side of an even fork has no alarm (open)
+# Bug 984: one side of an even fork has no alarm
 
 **Found by** the rerun of [bug 983](bug-983-an-even-fork-is-silent.md), on real processes.
 
@@ -12,8 +12,18 @@
 After a fork that may be the abandoned chain's batch. [An independent test](../reviews/review-of-fork-alarms-and-recalled-words.md#what-did-not) restored three builders of four to such a chain, and wiped every relay. Relays then gave final answers from it, where before they had the alarm. No test in the repository shows that yet.
 The fix stays, since that case takes a fork, a quorum of wrong disks and the loss of every relay's, and one builder still has the alarm. Without the fix an even fork could leave every node serving, with no alarm at all.
 
-**What is left.** If the earlier chain is the shorter, its nodes take the later chain's tip before they can tell, and stop offering their own. So nodes of the later chain seldom see a rival's commit, and after a restart they can't tie one to their witnessed batch. They stay ready, though a restarted relay may say `neither is witnessed`. A builder of the earlier chain may have no alarm either, since it waits for the later one to be witnessed. In every run on real processes, at least one relay of the earlier chain had the alarm.
+**What that left.** If the earlier chain is the shorter, its nodes take the later chain's tip before they can tell, and stop offering their own. So nodes of the later chain seldom see a rival's commit, and stayed ready.
 
-An alarm on the builders' word alone would let former builders stop a node, and one on the commit alone would let any peer. A node could ask for the notice that the builders name, but relays keep notices for only 130 s. That was not built.
+**Tried.** A node compared the builders' word with its own old notice, tied by hashes to its witnessed one. That passed the marked test, whose chains differ by 30 batches.
+A second test made them differ by more than the 130 s of notices that nodes keep, as a restored backup would. Then **none of the eight nodes had the alarm,** with or without that change. The shorter chain's builders had traced the fork, and waited for a quorum's word that no side could give.
 
-**Tests.** `TestBothSidesOfAnEvenForkHaveTheAlarmThoughAllHaveRestarted` and `TestBuildersTellTheOtherSideOfAForkThoughTheyHaveRestartedOrHaveTheAlarm` fail without the fix. `TestAnEvenForkRaisesEveryAlarmThoughItsEarlierChainIsTheShorter` is expected to fail.
+**Fix.** The shorter side always has the evidence, so it tells the other.
+
+1. A builder that has traced the tip to another branch takes over a third's word that this is witnessed, as relays already did.
+2. It then says `forked` in its pledges.
+3. Any node stops while over a third of the builders say so, or name a batch that contradicts its witnessed one. That alarm is not saved, and ends 20 ticks after their word, since they may be former builders.
+
+**Cost.** One flag in a pledge. Over a third of a stale node's former builders can keep it from being ready for as long as they talk to it.
+
+**Tests.** `TestBothSidesOfAnEvenForkHaveTheAlarmThoughAllHaveRestarted` and `TestBuildersTellTheOtherSideOfAForkThoughTheyHaveRestartedOrHaveTheAlarm` are the first fix's.
+`TestAnEvenForkRaisesEveryAlarmThoughItsEarlierChainIsTheShorter`, `…IsFarShorter` and `TestOverAThirdOfTheBuildersAlarmTheOthersForAsLongAsTheySaySo` fail without the second.

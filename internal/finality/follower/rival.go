@@ -35,6 +35,8 @@ type Jury interface {
 	Attest(func(wire.Mark) bool) bool
 	// Allege is Attest for over a third of the builders.
 	Allege(func(wire.Mark) bool) bool
+	// Alarmed reports whether over a third of the builders have lately said that they have the evidence of a fork.
+	Alarmed() bool
 	// Disputed returns the notice that a relay has pledged, while that keeps it from pledging its tip; or nil.
 	Disputed() *chain.Notice
 	// Lacks is the highest batch up to a height that a builder does not have, or 0.
@@ -55,6 +57,7 @@ type rivalry struct {
 	tornAt    uint64 // the height at which two parts of this node took different branches, or 0
 	tornSince uint64 // in ticks
 	fork      string
+	alleged   string // see allegation
 	astray    string
 	keepsTip  bool
 	wariness
@@ -80,7 +83,7 @@ func (h *Follower) Firmest() chain.Checkpoint {
 }
 
 // Fork is the evidence of two branches that has stopped the node, or "".
-func (h *Follower) Fork() string { return h.fork }
+func (h *Follower) Fork() string { return cmp.Or(h.fork, h.alleged) }
 
 // Forked is Fork if both branches are witnessed. Only an operator may end that, so its owner keeps it for the next life's Halt.
 func (h *Follower) Forked() string {
@@ -113,7 +116,7 @@ func (h *Follower) Alarm() string {
 	if h.torn() {
 		return ""
 	}
-	return cmp.Or(h.fork, h.Contest())
+	return cmp.Or(h.Fork(), h.Contest())
 }
 
 func (h *Follower) torn() bool { return h.tornAt > 0 && h.ticks-h.tornSince < contestTicks }
@@ -212,6 +215,7 @@ func (h *Follower) weigh() {
 		h.metAt = h.ticks
 	}
 	firmest := h.Firmest()
+	h.alleged = h.allegation(firmest)
 	upheld := slices.IndexFunc(h.rivals, func(r chain.Head) bool { // the node went past it to the witnessed branch
 		child := h.kept[r.Height+1]
 		return h.jury.Firm(child) && child.Head.Parent == r.Hash()
@@ -233,6 +237,15 @@ func (h *Follower) weigh() {
 func (h *Follower) hearsOfFork(firmest chain.Checkpoint) bool {
 	forks := func(m wire.Mark) bool { return h.forks(m, firmest) }
 	return h.jury.Attest(forks) || slices.ContainsFunc(h.rivals, h.outranked) && h.jury.Allege(forks)
+}
+
+// allegation is the word of over a third of the builders that the chain has forked. The node of the longer chain may never see the other's commit.
+// They may be former builders, so it stops the node only while they say so, and no later life keeps it.
+func (h *Follower) allegation(firmest chain.Checkpoint) string {
+	if !h.jury.Alarmed() && !h.jury.Allege(func(m wire.Mark) bool { return h.forks(m, firmest) }) {
+		return ""
+	}
+	return fmt.Sprintf("%v: batch %d (%v) is witnessed, and over a third of the builders say that another branch is too", chain.ErrForked, firmest.Height, firmest.Head)
 }
 
 // split is Contest, at a relay that over a third of the builders have left behind on the branch that it pledged.

@@ -27,7 +27,7 @@ func (h *Follower) NotReady() string {
 	if h.torn() {
 		return cmp.Or(h.astray, "it has batches of two branches, and waits to hear which is witnessed")
 	}
-	return cmp.Or(h.astray, h.fork, h.split(), h.TooFarBehind(), h.tooEarly(), h.Short())
+	return cmp.Or(h.astray, h.Fork(), h.split(), h.TooFarBehind(), h.tooEarly(), h.Short())
 }
 
 // Short says which batch the node has been told of and has yet to reach, or returns "". Until then it votes for nothing and denies nothing,

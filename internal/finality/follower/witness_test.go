@@ -96,6 +96,7 @@ func (j *jury) Firm(n *chain.Notice) bool {
 	return n != nil && (n.Height() <= j.witnessed.Height() || named != nil && named.Head == n.Head)
 }
 
+func (j *jury) Alarmed() bool                           { return false }
 func (j *jury) Allege(passes func(wire.Mark) bool) bool { return j.Attest(passes) }
 
 func (j *jury) Attest(passes func(wire.Mark) bool) bool {

@@ -53,3 +53,21 @@ func TestARestartedBuilderNamesNoBatchThatWasOnlyDecided(t *testing.T) {
 		t.Error("builders name a batch that one relay of four has")
 	}
 }
+
+func TestOverAThirdOfTheBuildersAlarmTheOthersForAsLongAsTheySaySo(t *testing.T) {
+	c := newCourt(4, 4)
+	c.give(notice(1), c.all()...)
+	for _, step := range []struct {
+		builder int
+		fork    string
+		want    bool
+	}{{3, "it has met the rival", false}, {2, "it has met the rival", true}, {3, "", false}} {
+		c.nodes[c.builders[step.builder]].fork = step.fork
+		c.tick(stalledTicks)
+		for _, n := range slices.Concat(c.relays, c.builders[:2]) {
+			if got := c.nodes[n].Alarmed(); got != step.want {
+				t.Errorf("after %+v, %s is alarmed: %v", step, c.g.Describe(n), got)
+			}
+		}
+	}
+}

@@ -40,6 +40,7 @@ type node struct {
 func (n *node) Roster() *roster.Roster           { return n.roster }
 func (n *node) Tip() *chain.Notice               { return n.tip }
 func (n *node) Kept(height uint64) *chain.Notice { return n.kept[height] }
+func (n *node) Forked() string                   { return n.fork }
 func (n *node) Fork() string                     { return n.fork }
 func (n *node) Short() string                    { return n.short }
 

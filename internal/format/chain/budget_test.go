@@ -61,8 +61,12 @@ func TestNoNumberOfBuildersMakesAHaltOutlastADefaultLife(t *testing.T) {
 			t.Errorf("a third of %d builders halt blocks that are %v apart for %v", most, interval, halt)
 		}
 	}
-	waited := waitBehindRow(fixture.NewChain(1, 1, 10*time.Second).Genesis, 100, whole)
-	knownbug.Expect(t, 92, waited > chain.OutlivesHalts, "33 builders of 100 keep an item waiting for %v", waited)
+	g := fixture.NewChain(1, 1, 10*time.Second).Genesis
+	for builders := 4; builders <= 100; builders++ { // relays take no item while there are more than the most
+		if waited := waitBehindRow(g, builders, whole); waited > chain.OutlivesHalts && builders <= chain.MostBuilders(g) {
+			t.Errorf("a third of %d builders keep an item waiting for %v", builders, waited)
+		}
+	}
 }
 
 // behindFetches returns the round that has the block if every proposal's segments take so long to come, and how long the rounds take.

@@ -128,7 +128,7 @@ var messages = rapid.OneOf(
 			m.Witnessed = wire.Mark{}
 		}
 		if m.Pledges = nil; m.Sure {
-			m.Pledges = []wire.Pledge{{From: 1, Mark: m.Witnessed, Life: m.Offers, Clock: m.Height, Blank: m.Wanted, SureAt: m.Height, Lacks: m.Height, Tag: wire.Tag{7}}, {Dating: wire.Dating{Life: 1, Age: wire.MaxAge, Time: m.Time}}}
+			m.Pledges = []wire.Pledge{{From: 1, Mark: m.Witnessed, Life: m.Offers, Clock: m.Height, Blank: m.Wanted, SureAt: m.Height, Lacks: m.Height, Forked: !m.Wanted, Tag: wire.Tag{7}}, {Dating: wire.Dating{Life: 1, Age: wire.MaxAge, Time: m.Time}}}
 		}
 		m.Hearsay = []wire.Hearsay{{Builder: len(m.Hearsay), Level: uint32(m.Offers >> 34), Spare: wire.Unlimited}}
 		return &m

@@ -142,13 +142,16 @@ func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag wire.Tag, ok bool) 
 	if !k.shared(n) {
 		return tag, false
 	}
-	var buffer [len(item.Hash{}) + 1 + 8*8 + wire.MarkBytes + 1 + 3*8]byte
+	var buffer [len(item.Hash{}) + 1 + 8*8 + wire.MarkBytes + 2 + 3*8]byte
 	message := append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'P')
 	for _, field := range [...]uint64{uint64(p.From), uint64(p.To), p.Life, p.Clock, p.SureAt, p.Lacks, p.Mark.Height, uint64(p.Mark.Time)} {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
 	if message = append(message, p.Mark.Hash[:]...); p.Blank {
 		message = append(message, 1)
+	}
+	if p.Forked {
+		message = append(message, 2)
 	}
 	if d := p.Dating; d.Life != 0 {
 		for _, field := range [...]uint64{d.Life, uint64(d.Age.Milliseconds()), uint64(d.Time)} {
