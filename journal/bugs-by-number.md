@@ -96,7 +96,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [89](bugs/bug-89-speed.md) | two bounds of speed are missed | open |
 | [90](bugs/bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | open |
 | [91](bugs/bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |
-| [92](bugs/bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | open, in whole or part |
+| [92](bugs/bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | closed |
 | [93](bugs/bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
 | [94](bugs/bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open |
 | [95](bugs/bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | closed |
@@ -499,10 +499,10 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [981](bugs/bug-981-a-rollout-wipes-the-only-archive.md) | `roll.sh` wiped the only builder that kept old batches | closed |
 | [982](bugs/bug-982-a-wiped-archive-passes-syncz.md) | a wiped archive passes `/syncz` without the batches that only it had | closed |
 | [983](bugs/bug-983-an-even-fork-is-silent.md) | a fork that split the builders evenly raised no alarm, or gave no checkpoint | closed |
-| [984](bugs/bug-984-one-side-of-a-fork-has-no-alarm.md) | one side of an even fork has no alarm | open |
+| [984](bugs/bug-984-one-side-of-a-fork-has-no-alarm.md) | one side of an even fork has no alarm | closed |
 | [985](bugs/bug-985-a-fork-costs-the-last-decided-batches.md) | a builder deleted its last decided batches before it found a fork | closed |
 | [986](bugs/bug-986-the-status-disagrees-with-readyz.md) | the status called a builder with a full disk ready | closed |
-| [987](bugs/bug-987-a-writable-key-folder-launches-again.md) | making the keys' folders writable can launch a second history | open |
+| [987](bugs/bug-987-a-writable-key-folder-launches-again.md) | making the keys' folders writable can launch a second history | closed |
 | [988](bugs/bug-988-a-restart-forgets-the-checkpoint.md) | a restart without `--checkpoint` forgot it | closed |
 | [989](bugs/bug-989-a-stale-roster-history.md) | `roster history` succeeded at a node that was behind | closed |
 | [990](bugs/bug-990-a-relay-hands-on-in-the-wrong-folder.md) | a relay hands on in an empty or old folder | closed |

@@ -54,14 +54,19 @@ type rivalry struct {
 	rivals    []chain.Head
 	metAt     uint64 // the tick since which it has had a rival that nothing witnessed rules out, or 0
 	spurnedAt uint64 // the tick at which it first refused a head that may be the chain's, since its tip last rose; or 0
-	tornAt    uint64 // the height at which two parts of this node took different branches, or 0
-	tornSince uint64 // in ticks
+	rift      rift
 	fork      string
 	alleged   string // see allegation
 	astray    string
 	keepsTip  bool
 	wariness
 	evidence string // of the last two branches that it met
+}
+
+// A rift is where two parts of a node took different branches. Its height is 0 if they did not.
+type rift struct {
+	height uint64
+	since  uint64 // in ticks
 }
 
 // Heed says who decides.
@@ -87,14 +92,14 @@ func (h *Follower) Fork() string { return cmp.Or(h.fork, h.alleged) }
 
 // Forked is Fork if both branches are witnessed. Only an operator may end that, so its owner keeps it for the next life's Halt.
 func (h *Follower) Forked() string {
-	if h.tornAt > 0 {
+	if h.rift.height > 0 {
 		return ""
 	}
 	return h.fork
 }
 
 // Halt takes the evidence of two witnessed branches that an earlier life has met.
-func (h *Follower) Halt(evidence string) { h.fork, h.tornAt = evidence, 0 }
+func (h *Follower) Halt(evidence string) { h.fork, h.rift.height = evidence, 0 }
 
 // Disputes reports whether a head of the next height has been refused, and has another parent.
 func (h *Follower) Disputes(head chain.Head) bool {
@@ -119,7 +124,7 @@ func (h *Follower) Alarm() string {
 	return cmp.Or(h.Fork(), h.Contest())
 }
 
-func (h *Follower) torn() bool { return h.tornAt > 0 && h.ticks-h.tornSince < contestTicks }
+func (h *Follower) torn() bool { return h.rift.height > 0 && h.ticks-h.rift.since < contestTicks }
 
 // Astray says why the node must forget all that is above Firmest and start again, or returns "".
 func (h *Follower) Astray() string { return h.astray }
@@ -183,7 +188,7 @@ func (h *Follower) spurn() { h.spurnedAt = cmp.Or(h.spurnedAt, h.ticks) }
 func (h *Follower) tear(height uint64, why string, firm bool) {
 	if h.fork == "" {
 		if h.fork = why; !firm {
-			h.tornAt, h.tornSince = height, h.ticks
+			h.rift.height, h.rift.since = height, h.ticks
 		}
 	}
 }
@@ -202,7 +207,7 @@ func contradicts(head chain.Head, c chain.Checkpoint) bool {
 
 // weigh is for each tick.
 func (h *Follower) weigh() {
-	if h.jury == nil || h.astray != "" || h.fork != "" && h.tornAt == 0 {
+	if h.jury == nil || h.astray != "" || h.fork != "" && h.rift.height == 0 {
 		return
 	}
 	pledged := h.jury.Disputed()
@@ -223,9 +228,9 @@ func (h *Follower) weigh() {
 	disowned := func(from uint64) bool { return h.jury.Attest(func(m wire.Mark) bool { return h.disowns(m, from) }) }
 	switch stalled := h.spurnedAt > 0 && h.ticks-h.spurnedAt >= h.stallTicks; {
 	case upheld >= 0 && h.outranked(h.rivals[upheld]), h.hearsOfFork(firmest), h.tracesFork(firmest):
-		h.fork, h.tornAt = fmt.Sprintf("%v: batch %d (%v) is witnessed, and so is one of another branch", chain.ErrForked, firmest.Height, firmest.Head), 0
+		h.fork, h.rift.height = fmt.Sprintf("%v: batch %d (%v) is witnessed, and so is one of another branch", chain.ErrForked, firmest.Height, firmest.Head), 0
 	case disowned(h.linkedFrom()),
-		h.tornAt > 0 && h.jury.Attest(func(m wire.Mark) bool { return m.Height >= h.tornAt }),
+		h.rift.height > 0 && h.jury.Attest(func(m wire.Mark) bool { return m.Height >= h.rift.height }),
 		stalled && h.jury.Attest(func(m wire.Mark) bool { return m.Height > h.tip.Height() }):
 		h.astray = fmt.Sprintf("it has followed a branch that was replaced before it was witnessed, and goes back to batch %d", firmest.Height)
 	case upheld >= 0, disowned(0):

@@ -61,7 +61,7 @@ func (t *Tally) Life() uint64 { return t.life }
 // Starts returns the life of the latest start of each builder that this node has heard of. An operator's word names them.
 func (t *Tally) Starts() []uint64 {
 	lives := map[genesis.Node]uint64{}
-	if maps.Copy(lives, t.lives); !t.g.IsRelay(t.self) {
+	if maps.Copy(lives, t.rumours.lives); !t.g.IsRelay(t.self) {
 		lives[t.self] = t.life
 	}
 	return slices.Sorted(maps.Values(lives))

@@ -1,6 +1,15 @@
 package witness
 
-import "github.com/tidewater-chain/tidewater/internal/format/wire"
+import (
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+)
+
+// rumours are what builders' pledges say of the builders themselves.
+type rumours struct {
+	lives        map[genesis.Node]uint64 // of their latest starts
+	alarmedUntil map[genesis.Node]uint64 // see Alarmed
+}
 
 // Allege is Attest for over a third of the builders, which leaves the rest without a quorum. Their word may stop a node, and never moves it to another branch.
 func (t *Tally) Allege(passes func(wire.Mark) bool) bool { return t.naming(passes) >= t.overAThird() }
@@ -10,7 +19,7 @@ const alarmTicks = 5 * repeatTicks
 
 func (t *Tally) noteAlarm(p wire.Pledge) {
 	if p.Forked {
-		t.alarmedUntil[p.From] = t.ticks + alarmTicks
+		t.rumours.alarmedUntil[p.From] = t.ticks + alarmTicks
 	}
 }
 
@@ -18,7 +27,7 @@ func (t *Tally) noteAlarm(p wire.Pledge) {
 func (t *Tally) Alarmed() bool {
 	count := 0
 	for _, builder := range t.builders() {
-		if t.alarmedUntil[builder] > t.ticks {
+		if t.rumours.alarmedUntil[builder] > t.ticks {
 			count++
 		}
 	}
