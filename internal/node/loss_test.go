@@ -114,9 +114,9 @@ type piecesConn struct {
 }
 
 func (c piecesConn) Write(b []byte) (int, error) {
-	const headerBytes, heightBytes, wanted = 15, 8, 10
+	const headerBytes, heightBytes, wanted = 19, 8, 10
 	switch {
-	case len(b) != headerBytes || c.pass(bytes.Equal(b[wanted:], []byte{1, 0, 0, 0, 0})): // and no piece
+	case len(b) != headerBytes || c.pass(b[wanted] == 1 && bytes.Equal(b[headerBytes-4:], make([]byte, 4))): // and no piece
 		return c.Conn.Write(b)
 	case c.pass(false): // A broken stream would fail the deals too, so it asks for height 0, which no relay has.
 		return c.Conn.Write(slices.Concat(make([]byte, heightBytes), b[heightBytes:]))

@@ -47,10 +47,10 @@ func (h pretendingHost) Open(ctx context.Context, peer genesis.Node, service str
 func discardPieces(c net.Conn) {
 	defer c.Close()
 	type header struct {
-		Height uint64
-		Part   uint16
-		Wanted bool
-		Size   uint32
+		Height     uint64
+		Part       uint16
+		Wanted     bool
+		From, Size uint32
 	}
 	for request := (header{}); binary.Read(c, binary.BigEndian, &request) == nil; {
 		var answer header

@@ -2,11 +2,7 @@ package deposit
 
 import (
 	"context"
-	"iter"
-	"sync"
 	"time"
-
-	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 // An earlier release let a quarter of a group make up a deal: each took an absent relay's piece, as a cover, beside its own.
@@ -25,45 +21,15 @@ const (
 // quarter of a group can hold half of the pieces.
 func quarter(pieces int) int { return half(half(pieces)) }
 
-// recall yields the pieces of a height as they come: each relay's own, and then those that it keeps for others.
-func (d *Dealer) recall(ctx context.Context, height uint64) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		holders := d.holders()
-		pieces := make(chan []byte, len(holders)*(1+maxCovers))
-		var asking sync.WaitGroup
-		for _, h := range holders {
-			asking.Go(func() {
-				own := d.convey(h, frame{height: height, wanted: true}).piece
-				if pieces <- own; len(own) > 0 && wait.For(ctx, coverPause) {
-					d.recallCovers(ctx, h, height, pieces)
-				}
-			})
-		}
-		d.exchanges.Go(func() { asking.Wait(); close(pieces) })
-		for {
-			select {
-			case piece, more := <-pieces:
-				if !more || !yield(piece) {
-					return
-				}
-			case <-ctx.Done():
-				return
-			}
-		}
-	}
-}
-
-// recallCovers begins no exchange after exchangeTime, so a relay that is slow on purpose gains little.
-func (d *Dealer) recallCovers(ctx context.Context, h *holder, height uint64, pieces chan<- []byte) {
-	for below, left, began := maxGroup, maxCovers, time.Now(); below > 0 && left > 0 && ctx.Err() == nil && time.Since(began) < exchangeTime; left-- {
-		piece := d.exchange(h, frame{height: height, part: uint16(firstCover + below - 1), wanted: true}).piece
-		if len(piece) <= labelBytes {
+// recallCovers sends on the pieces that a relay keeps for others.
+func (d *Dealer) recallCovers(ctx context.Context, h *holder, height uint64, covers chan<- frame) {
+	for below, left := maxGroup, maxCovers; below > 0 && left > 0; left-- {
+		cover := d.exchange(ctx, h, frame{height: height, part: uint16(firstCover + below - 1), wanted: true})
+		if !cover.came || len(cover.piece) <= labelBytes {
 			return
 		}
-		pieces <- piece
-		below = int(piece[labelBytes])
+		covers <- cover
+		below = int(cover.piece[labelBytes])
 	}
 }
 

@@ -41,7 +41,7 @@ func TestNoRelayTakesACoverFromABuilderOfAnEarlierRelease(t *testing.T) {
 	inBank(t, func(b *bank) {
 		d := b.dealer(dealerNode)
 		b.deal(d, 1, 10)
-		if answer := d.exchange(d.holders()[0], frame{height: 1, part: firstCover + 1, piece: []byte{1}}); !answer.came || answer.height != 0 {
+		if answer := d.exchange(b.t.Context(), d.holders()[0], frame{height: 1, part: firstCover + 1, piece: []byte{1}}); !answer.came || answer.height != 0 {
 			b.t.Errorf("it answers %+v", answer)
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,9 +13,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 )
-
-// redialPause spares a relay that is down a dial for each block.
-const redialPause = time.Second
 
 // ErrNoGroup means that no relay is seated.
 var ErrNoGroup = errors.New("it has no relays to deal to")
@@ -37,30 +33,22 @@ type Dealer struct {
 	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.
 	withdrawing chan struct{}
+	cutOff      atomic.Pointer[withdrawal] // the last one, if it was
 	// unchecked is set by each new stream, since its relay may have been away, or lost its disk; and when
-	// one takes pieces again that had refused some, as it does on the same stream while its disk is full; and when a height is passed over.
+	// one takes pieces again that had refused some, as it does on the same stream while its disk is full.
 	unchecked  atomic.Bool
 	lookedAt   time.Time // when the last round of mending began
 	lookedOver []*holder // the group then
 
 	mu     sync.Mutex
 	newest uint64            // that it has dealt
+	passed int               // heights below that which it has not dealt, since the last round of mending began
+	races  []*race           // oldest first
 	cuts   [keptCuts]pastCut // by height, in a ring
 
 	life      context.Context
 	end       context.CancelFunc
 	exchanges sync.WaitGroup
-}
-
-// A holder is a relay of the group. Whoever has its turn has its stream.
-type holder struct {
-	relay    genesis.Node
-	turn     chan struct{}
-	stream   net.Conn
-	failedAt time.Time
-	took     atomic.Int64 // how long it has lately taken to keep a piece, as a time.Duration
-	missed   atomic.Bool  // it failed to take the last piece
-	owed     atomic.Bool  // it has failed to take one since its last round of mending began
 }
 
 // NewDealer returns that of the builder that is node self. It deals only to relays that are seated.
@@ -78,7 +66,9 @@ func (d *Dealer) Close() {
 	d.end()
 	d.exchanges.Wait()
 	for _, h := range d.relays {
-		h.hangUp()
+		if h.stream != nil {
+			_ = h.stream.Close()
+		}
 	}
 }
 
@@ -90,6 +80,7 @@ func (d *Dealer) holders() (holders []*holder) {
 }
 
 // Deal sends all the pieces, evenly spread. It returns once half of the group have synced theirs, which is enough to rebuild the batch. The others' are still on their way.
+// It takes as long as the pieces do, and sends no relay what that has from an earlier try. Several heights may be dealt at once.
 func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) error {
 	return d.among(height, func(holders []*holder) error { return d.deal(ctx, holders, height, notice, file) })
 }
@@ -118,72 +109,38 @@ func (d *Dealer) among(height uint64, deal func([]*holder) error) error {
 }
 
 func (d *Dealer) deal(ctx context.Context, holders []*holder, height uint64, notice, file []byte) error {
-	pieces, err := d.recut(height, notice, file, len(holders)).pieces()
-	if err != nil {
-		return err
+	batch := d.recut(height, notice, file, len(holders))
+	if !batch.known {
+		d.noteHeight(height)
+		if _, err := batch.pieces(); err != nil {
+			return err
+		}
 	}
+	give := func(ctx context.Context, index int, again bool, moved func(int)) outcome {
+		h, began := holders[index], time.Now()
+		kept := d.give(ctx, h, batch, index, offer{ask: again || batch.known, mayReplace: func() bool { return true }, moved: moved})
+		h.noteTime(time.Since(began), kept.has)
+		d.note(h, kept.has)
+		return kept
+	}
+	_, err := d.run(ctx, &race{size: batch.size, give: give}, holders, d.pace(len(holders), batch.size))
+	return err
+}
+
+// noteHeight counts the heights that are passed over. Deals that run at once may begin in any order.
+func (d *Dealer) noteHeight(height uint64) {
 	d.mu.Lock()
-	if height > d.newest+1 {
-		defer d.unchecked.Store(true)
+	defer d.mu.Unlock()
+	if height > d.newest {
+		d.passed, d.newest = d.passed+int(height-d.newest-1), height
+	} else {
+		d.passed = max(0, d.passed-1)
 	}
-	d.newest = max(d.newest, height)
-	d.mu.Unlock()
-	order, pace := quickestHalfFirst(holders), d.pace(len(pieces), len(pieces[0]))
-	inOrder := make([]*holder, len(order))
-	for turn, i := range order {
-		inOrder[turn] = holders[i]
-	}
-	inTurn := func(turn int) frame {
-		pace.await(ctx, turn)
-		return frame{height: height, piece: pieces[order[turn]]}
-	}
-	kept := 0
-	for answer := range d.askAll(ctx, inOrder, inTurn) {
-		if answer.height != height {
-			continue
-		}
-		if kept++; kept == half(len(holders)) {
-			return nil
-		}
-	}
-	return fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
 }
 
 func (d *Dealer) note(h *holder, kept bool) {
-	if !kept {
-		h.owed.Store(true)
-	}
 	if h.missed.Swap(!kept) && kept {
 		d.unchecked.Store(true)
-	}
-}
-
-// Withdraw returns what was dealt at a height, by any life or key of this builder's seat, or nils. It may have been replaced
-// since, and a relay can make one up. So fits must check each against the chain, and only one that it takes is returned.
-func (d *Dealer) Withdraw(ctx context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte) {
-	if !d.awaitTurn(ctx) {
-		return nil, nil
-	}
-	defer func() { <-d.withdrawing }()
-	pieces := puzzle{}
-	for piece := range d.recall(ctx, height) {
-		if notice, file = pieces.add(height, piece); notice != nil && fits(notice, file) {
-			return notice, file
-		}
-	}
-	return nil, nil
-}
-
-// awaitTurn reports whether the caller has filled withdrawing.
-func (d *Dealer) awaitTurn(ctx context.Context) bool {
-	if ctx.Err() != nil {
-		return false
-	}
-	select {
-	case d.withdrawing <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -200,7 +157,7 @@ func (d *Dealer) Survey(ctx context.Context, height uint64) (below uint64, err e
 		return 0, nil
 	}
 	heights, highest, heard, enough := []uint64(nil), 0, 0, d.leastToRebuild()
-	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height - 1} }) {
+	for answer := range d.askAll(ctx, holders, frame{height: height - 1}) {
 		if heights = append(heights, min(answer.height, height-1)); answer.came {
 			heard++
 		}
@@ -236,106 +193,32 @@ func (d *Dealer) leastToRebuild() int {
 	return max(1, fewest(founders, d.overlap))
 }
 
-// InReach reports whether the relays that are away can't make up any deal of a height. Only the pieces say how many their deal needs, since the group may have changed.
-func (d *Dealer) InReach(ctx context.Context, height uint64) bool {
-	if !d.awaitTurn(ctx) {
-		return false
-	}
-	defer func() { <-d.withdrawing }()
-	holders, pieces, least := d.holders(), puzzle{}, d.leastToRebuild()
-	have, away := 0, len(holders)
-	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height, wanted: true} }) {
-		if answer.came {
-			away--
-		}
-		if answer.height == height {
-			have++
-			pieces.add(height, answer.piece)
-		}
-		if have+away < least {
-			return true
-		}
-	}
-	return away < least && !pieces.shortBy(away)
-}
-
-// askAll yields the relays' answers as they come, and the zero value for each that fails. It ends within exchangeTime.
-func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i int) frame) iter.Seq[frame] {
-	answers := make(chan frame, len(holders))
-	for i, h := range holders {
-		f := request(i)
-		d.exchanges.Go(func() {
-			began := time.Now()
-			answer := d.convey(h, f)
-			if len(f.piece) > 0 && !f.wanted && f.part == 0 {
-				h.noteTime(time.Since(began), answer.height == f.height)
-				d.note(h, answer.height == f.height)
-			}
-			answers <- answer
-		})
-	}
+// askAll yields the relays' answers to a small question as they come. It yields the zero value for each that fails, or has not come within patience.
+func (d *Dealer) askAll(ctx context.Context, holders []*holder, request frame) iter.Seq[frame] {
 	return func(yield func(frame) bool) {
+		asking, stop := context.WithCancel(d.life)
+		time.AfterFunc(patience, stop)
+		answers := make(chan frame, len(holders))
+		for _, h := range holders {
+			d.exchanges.Go(func() { answers <- d.exchange(asking, h, request) })
+		}
 		for range holders {
+			var answer frame
 			select {
-			case answer := <-answers:
-				if !yield(answer) {
-					return
+			case answer = <-answers:
+			case <-asking.Done():
+				if len(answers) > 0 {
+					answer = <-answers
 				}
 			case <-ctx.Done():
 				return
 			}
+			if !answer.came {
+				answer = frame{}
+			}
+			if !yield(answer) {
+				return
+			}
 		}
-	}
-}
-
-func (d *Dealer) exchange(h *holder, request frame) frame {
-	ctx, cancel := context.WithTimeout(d.life, exchangeTime)
-	defer cancel()
-	select {
-	case h.turn <- struct{}{}:
-		defer func() { <-h.turn }()
-	case <-ctx.Done():
-		return frame{}
-	}
-	if h.stream != nil { // it may be of the relay's last life
-		if answer, err := h.ask(ctx, request); err == nil {
-			return answer
-		}
-	}
-	if time.Since(h.failedAt) < redialPause {
-		return frame{}
-	}
-	var err error
-	if h.stream, err = d.host.Open(ctx, h.relay, Service); err == nil {
-		if answer, err := h.ask(ctx, request); err == nil {
-			d.unchecked.Store(true)
-			return answer
-		}
-	}
-	h.stream, h.failedAt = nil, time.Now()
-	return frame{}
-}
-
-// ask hangs up if it fails.
-func (h *holder) ask(ctx context.Context, request frame) (answer frame, err error) {
-	stream := h.stream
-	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-	most := int64(sealBytes)
-	if request.wanted && len(request.piece) == 0 {
-		most = maxPiece
-	}
-	if err = request.write(stream); err == nil {
-		answer, err = readFrame(stream, most)
-	}
-	if err != nil {
-		h.hangUp()
-	}
-	return answer, err
-}
-
-func (h *holder) hangUp() {
-	if h.stream != nil {
-		_ = h.stream.Close()
-		h.stream = nil
 	}
 }

@@ -29,8 +29,8 @@ const (
 	maxPiece = 8 << 20
 	// cheapPiece is as large as a piece is made so that fewer are needed. It is half a second of what a relay takes from a builder.
 	cheapPiece = vaultBytesPerS / 2
-	// exchangeTime is for a piece to cross a home line, and be synced.
-	exchangeTime = 5 * time.Second
+	// patience is for a dial, for a small answer or a sync, and for a transfer whose bytes have stopped.
+	patience = 5 * time.Second
 )
 
 // Host makes authenticated connections. A p2p.Host is one.
@@ -53,30 +53,37 @@ func (g grouping) group(builder genesis.Node) []genesis.Node {
 // A frame from a builder has a piece to keep, or none. The relay answers each with the highest
 // height that it has up to that one. If that is the one, it adds the piece if it is wanted, and otherwise its seal.
 // A piece that comes with wanted set is an old one, and must not push out those of later heights. An answer has that set if there is no room for it.
+// A piece may go on from where an earlier one broke off, and a request for a piece may leave out its first bytes.
 type frame struct {
 	height uint64
-	part   uint16 // 0 for a piece, a number for a part of a large one or for a cover, or headsPart
+	part   uint16 // 0 for a piece, a number for a part of a large one or for a cover, or startPart or headsPart
 	wanted bool
+	from   int // bytes of the piece that are left out
 	piece  []byte
-	came   bool // it was read, and does not stand for a failure
+	came   bool // it was read whole, and does not stand for a failure
 }
 
 type header struct {
-	Height uint64
-	Part   uint16
-	Wanted bool
-	Size   uint32
+	Height     uint64
+	Part       uint16
+	Wanted     bool
+	From, Size uint32
+}
+
+func (f frame) header() []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, header{f.height, f.part, f.wanted, uint32(f.from), uint32(len(f.piece))})
+	return encoded
 }
 
 func (f frame) write(w io.Writer) error {
-	if err := binary.Write(w, binary.BigEndian, header{f.height, f.part, f.wanted, uint32(len(f.piece))}); err != nil || len(f.piece) == 0 {
+	if _, err := w.Write(f.header()); err != nil || len(f.piece) == 0 {
 		return err
 	}
 	_, err := w.Write(f.piece)
 	return err
 }
 
-// readFrame takes memory only as the bytes come.
+// readFrame takes memory only as the bytes come. If they break off, it returns those that have come.
 func readFrame(r io.Reader, most int64) (f frame, err error) {
 	var h header
 	if err := binary.Read(r, binary.BigEndian, &h); err != nil {
@@ -86,9 +93,10 @@ func readFrame(r io.Reader, most int64) (f frame, err error) {
 	if size > most {
 		return f, fmt.Errorf("a piece of %d bytes, at most %d", size, most)
 	}
-	f.height, f.part, f.wanted, f.came = h.Height, h.Part, h.Wanted, true
+	f.height, f.part, f.wanted, f.from = h.Height, h.Part, h.Wanted, int(h.From)
 	if f.piece, err = io.ReadAll(io.LimitReader(r, size)); err == nil && int64(len(f.piece)) < size {
 		err = io.ErrUnexpectedEOF
 	}
+	f.came = err == nil
 	return f, err
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -162,7 +163,7 @@ func TestABatchComesBackFromAnyHalfOfAGroupWhateverTheRestDo(t *testing.T) {
 					b.t.Errorf("four of seven have their pieces, and after %v it has no batch", time.Since(began))
 				}
 				fail(b, 8)
-				if began := time.Now(); b.returns(1, size) || time.Since(began) > exchangeTime {
+				if began := time.Now(); b.returns(1, size) || time.Since(began) > patience {
 					b.t.Errorf("three of seven have their pieces, and it has a batch, or has waited for %v", time.Since(began))
 				}
 			})
@@ -339,7 +340,7 @@ func TestAHostileDealerCostsARelayABoundedDiskAndLine(t *testing.T) {
 	inBank(t, func(b *bank) {
 		const pieces = 2 * vaultBytes / maxPiece
 		b.shelf(0).room = vaultBytes
-		b.shelf(0).allowed.SetLimit(vaultBytesPerS) // as at full size: see TestARelayTakesPiecesAsFastAsTheRatingMakesThem
+		b.shelf(0).allowed = rate.NewLimiter(vaultBytesPerS, vaultBytes) // as at full size: see TestARelayTakesPiecesAsFastAsTheRatingMakesThem
 		began, piece := time.Now(), make([]byte, maxPiece)
 		for height := uint64(1); height <= pieces; height++ {
 			c := fixture.Must(plug{b, dealerNode}.Open(b.t.Context(), 0, Service))

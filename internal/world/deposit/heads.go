@@ -20,7 +20,7 @@ const (
 
 // Heads asks the group for the heads from a height downwards, and reports whether some answer has helped. One honest relay is enough, since hashes check them.
 func (d *Dealer) Heads(ctx context.Context, top uint64, helps func(trail []byte) bool) bool {
-	for answer := range d.askAll(ctx, d.holders(), func(int) frame { return frame{height: top, part: headsPart, wanted: true} }) {
+	for answer := range d.askAll(ctx, d.holders(), frame{height: top, part: headsPart, wanted: true}) {
 		if len(answer.piece) > 0 && helps(answer.piece) {
 			return true
 		}

@@ -1,6 +1,7 @@
 package deposit
 
 import (
+	"context"
 	"slices"
 
 	"golang.org/x/time/rate"
@@ -20,10 +21,14 @@ const partBytes = maxPiece / 2
 
 // mostParts is how many a builder's largest piece has, or 0 if it needs none.
 func (g grouping) mostParts(builder genesis.Node) int {
-	limits := chain.LimitsOf(g.g)
-	count := max(1, len(g.group(builder)))
-	if size := pieceBytes(ShareBytes(limits.NoticeBytes+limits.BatchBytes, count, overlay.GroupsOverlap(g.g)), count); size > maxPiece {
-		return min(size/partBytes+1, firstCover-1)
+	return partsFor(g.g, max(1, len(g.group(builder))))
+}
+
+// partsFor is mostParts for a group of some size.
+func partsFor(g *genesis.Genesis, count int) int {
+	limits := chain.LimitsOf(g)
+	if size := pieceBytes(ShareBytes(limits.NoticeBytes+limits.BatchBytes, count, overlay.GroupsOverlap(g)), count); size > maxPiece {
+		return min(size/partBytes+1, startPart-1)
 	}
 	return 0
 }
@@ -33,34 +38,29 @@ func (g grouping) partsRate(builder genesis.Node) rate.Limit {
 	return rate.Limit(max(vaultBytesPerS, 2*g.g.RatedItemsPerS*item.MaxSize/half(max(1, len(g.group(builder))))))
 }
 
-// convey is exchange for a piece of any size.
-func (d *Dealer) convey(h *holder, request frame) frame {
-	if piece := request.piece; len(piece) > maxPiece {
-		for i, part := range slices.Collect(slices.Chunk(piece, partBytes)) {
-			if answer := d.exchange(h, frame{height: request.height, part: uint16(i + 1), wanted: request.wanted, piece: part}); answer.height != request.height {
-				return frame{wanted: answer.wanted}
-			}
+// convey gives a relay a piece of any size. It sends no part that the relay has.
+func (d *Dealer) convey(ctx context.Context, h *holder, e errand) frame {
+	if len(e.piece) <= maxPiece {
+		return d.post(ctx, h, e)()
+	}
+	parts := slices.Collect(slices.Chunk(e.piece, partBytes))
+	answers := make([]func() frame, len(parts))
+	for i := range parts {
+		answers[i] = d.post(ctx, h, errand{frame{height: e.height, part: uint16(i + 1)}, e.moved})
+	}
+	for i, part := range parts {
+		has := answers[i]()
+		if has.came && slices.Equal(has.piece, digest(part)) {
+			e.moved(len(part))
+		} else if has.came {
+			has = d.post(ctx, h, errand{frame{height: e.height, part: uint16(i + 1), wanted: e.wanted, piece: part}, e.moved})()
 		}
-		request.piece = sealOf(piece)
-	}
-	answer := d.exchange(h, request)
-	if request.part == 0 && request.wanted && len(request.piece) == 0 && len(answer.piece) == sealBytes {
-		answer.piece = d.gather(h, request.height, answer.piece)
-	}
-	return answer
-}
-
-// gather returns a large piece, or nil.
-func (d *Dealer) gather(h *holder, height uint64, seal []byte) (piece []byte) {
-	for i := range d.mostParts(d.self) {
-		next := d.exchange(h, frame{height: height, part: uint16(i + 1), wanted: true}).piece
-		if piece = append(piece, next...); slices.Equal(sealOf(piece), seal) {
-			return piece
-		} else if len(next) != partBytes {
-			break
+		if !has.came || has.height != e.height {
+			return frame{wanted: has.wanted}
 		}
 	}
-	return nil
+	e.piece = sealOf(e.piece)
+	return d.post(ctx, h, e)()
 }
 
 // answerPart has nothing for a part that no batch could need.

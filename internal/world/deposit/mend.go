@@ -3,11 +3,11 @@ package deposit
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 // A deal is content with half of a group, and what a builder remembers of the rest goes with its life.
@@ -22,7 +22,11 @@ const lookEvery = 30 * time.Second
 // A round that is only a look asks all for the newest, and goes on with those that have failed since their last.
 func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file []byte) (more bool) {
 	round := d.holders()
-	look := !d.unchecked.Swap(false) && slices.Equal(round, d.lookedOver)
+	d.mu.Lock()
+	passed := d.passed
+	d.passed = 0
+	d.mu.Unlock()
+	look := !d.unchecked.Swap(false) && passed == 0 && slices.Equal(round, d.lookedOver)
 	if look && time.Since(d.lookedAt) < lookEvery {
 		return nil
 	}
@@ -34,33 +38,45 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 		if len(holders) == 0 {
 			return false
 		}
-		old := d.recut(height, notice, file, len(holders))
-		have := make(chan *holder, len(round))
-		for _, h := range round {
-			d.exchanges.Go(func() {
-				if i := slices.Index(holders, h); i >= 0 {
-					if has, _ := d.mend(h, height, old, i, mayRecut); has {
-						have <- h
-						return
-					}
-				}
-				have <- nil
-			})
-		}
-		var left []*holder
-		for range round {
-			select {
-			case h := <-have:
-				if h != nil && !slices.Contains(settled, h) {
-					left = append(left, h)
-				}
-			case <-ctx.Done():
-				return false
-			}
-		}
-		round = left
-		return len(round) > 0
+		have := d.mendAll(ctx, round, holders, d.recut(height, notice, file, len(holders)), mayRecut)
+		round = slices.DeleteFunc(have, func(h *holder) bool { return slices.Contains(settled, h) })
+		return len(round) > 0 && ctx.Err() == nil
 	}
+}
+
+// mendAll returns those of a round that have their pieces of a batch. It waits only while bytes move. Any that it leaves behind are owed another round.
+func (d *Dealer) mendAll(ctx context.Context, round, holders []*holder, old recut, mayRecut func() bool) (have []*holder) {
+	moving, watch := wait.WhileMoving(ctx, 2*patience, usefulBytesPerS) // a question, and then a piece
+	defer watch.Stop()
+	ended := make(chan *holder, len(round))
+	for _, h := range round {
+		d.exchanges.Go(func() {
+			p, remove := h.add(old.size)
+			defer remove()
+			o := offer{old: true, ask: true, mayReplace: mayRecut, moved: func(bytes int) { p.moved(bytes); watch.Moved(bytes) }}
+			if i := slices.Index(holders, h); i >= 0 && d.give(moving, h, old, i, o).has {
+				ended <- h
+				return
+			}
+			ended <- nil
+		})
+	}
+	for range round {
+		select {
+		case h := <-ended:
+			if h != nil {
+				have = append(have, h)
+			}
+		case <-moving.Done():
+			for _, h := range round {
+				if !slices.Contains(have, h) {
+					h.owed.Store(true)
+				}
+			}
+			return have
+		}
+	}
+	return have
 }
 
 // recutting returns reachesHalf, which it asks at most once. Unlike with a sync.Once, virtual time passes while callers wait.
@@ -75,17 +91,16 @@ func (d *Dealer) recutting(holders []*holder) func() bool {
 
 // reachesHalf reports whether so many of the group answer that their pieces would rebuild a batch. With fewer, the old cut is the only one that can.
 func (d *Dealer) reachesHalf(holders []*holder) bool {
-	var asking sync.WaitGroup
-	var answers atomic.Int64
-	for _, h := range holders {
-		asking.Go(func() {
-			if d.exchange(h, frame{height: 1}).came {
-				answers.Add(1)
-			}
-		})
+	answers := 0
+	for answer := range d.askAll(d.life, holders, frame{height: 1}) {
+		if answer.came {
+			answers++
+		}
+		if answers == half(len(holders)) {
+			return true
+		}
 	}
-	asking.Wait()
-	return int(answers.Load()) >= half(len(holders))
+	return false
 }
 
 // Restore is Deal for an old batch. It sends no piece that a relay has, and pushes out none that is later.
@@ -99,54 +114,43 @@ func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte
 }
 
 func (d *Dealer) restore(ctx context.Context, holders []*holder, height uint64, notice, file []byte) (full bool, _ error) {
-	old := d.recut(height, notice, file, len(holders))
-	type result struct{ has, full bool }
-	results, kept, refused, mayRecut := make(chan result, len(holders)), 0, 0, d.recutting(holders)
-	for i, h := range holders {
-		d.exchanges.Go(func() {
-			has, full := d.mend(h, height, old, i, mayRecut)
-			results <- result{has, full}
-		})
+	old, mayRecut := d.recut(height, notice, file, len(holders)), d.recutting(holders)
+	give := func(ctx context.Context, index int, _ bool, moved func(int)) outcome {
+		return d.give(ctx, holders[index], old, index, offer{old: true, ask: true, mayReplace: mayRecut, moved: moved})
 	}
-	for range holders {
-		select {
-		case r := <-results:
-			if r.has {
-				kept++
-			} else if r.full {
-				refused++
-			}
-		case <-ctx.Done():
-			return false, ctx.Err()
-		}
-		if kept == half(len(holders)) {
-			return false, nil
-		}
-	}
-	if kept+refused >= half(len(holders)) {
-		return true, nil
-	}
-	return false, fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
+	return d.run(ctx, &race{size: old.size, give: give}, holders, new(pace))
 }
 
-// mend reports whether a relay has a piece in the end, or else has no room for it. One of another deal has another seal, and is replaced if it may be.
-func (d *Dealer) mend(h *holder, height uint64, old recut, index int, mayReplace func() bool) (has, full bool) {
-	answer := d.exchange(h, frame{height: height})
-	if answer.came && !bytes.Equal(answer.piece, old.seal(index)) {
-		if answer.height == height && !mayReplace() {
-			h.owed.Store(true)
-			return true, false
-		}
-		pieces, err := old.pieces()
-		if err != nil {
-			return false, false
-		}
-		answer = d.convey(h, frame{height: height, wanted: true, piece: pieces[index]})
+// An offer is how a relay is to be given a piece.
+type offer struct {
+	old, ask   bool        // it must push out no later piece; the relay may have it
+	mayReplace func() bool // a piece of another deal, which has another seal
+	moved      func(bytes int)
+}
+
+// give sees to it that a relay has the piece of an index. If that fails, the relay is owed a round of mending.
+func (d *Dealer) give(ctx context.Context, h *holder, batch recut, index int, o offer) outcome {
+	answer := frame{came: true}
+	if o.ask {
+		answer = d.exchange(ctx, h, frame{height: batch.height})
 	}
-	if answer.height != height && !answer.wanted {
+	if answer.came && (!o.ask || !bytes.Equal(answer.piece, batch.seal(index))) {
+		if answer.height == batch.height && !o.mayReplace() {
+			h.owed.Store(true)
+			return outcome{has: true}
+		}
+		pieces, err := batch.pieces()
+		if err != nil {
+			return outcome{}
+		}
+		answer = d.convey(ctx, h, errand{frame{height: batch.height, wanted: o.old, piece: pieces[index]}, o.moved})
+	}
+	has := answer.came && answer.height == batch.height
+	full := !has && answer.wanted && o.old
+	if !has && !full {
 		h.owed.Store(true)
 	}
-	return answer.height == height, answer.height != height && answer.wanted
+	return outcome{has, full}
 }
 
 func sealOf(piece []byte) []byte { return bytes.Clone(piece[max(0, len(piece)-sealBytes):]) }

@@ -22,7 +22,7 @@ func TestARelayTakesPiecesAsFastAsTheRatingMakesThem(t *testing.T) {
 	g.Relays, g.Builders = make([]genesis.Member, relays), make([]genesis.Member, 40)
 	v := fixture.Must(OpenVault(&g, 0, plug{new(bank), 0}, func(genesis.Node) bool { return true }, noHeads, vfs.NewMem(), "/", quiet))
 	defer v.Close()
-	if limit := v.shelves[relays].allowed.Limit(); limit != vaultBytesPerS {
-		t.Errorf("at full size a relay takes %.0f bytes a second", limit)
+	if allowed := v.shelves[relays].allowed; allowed.Limit() != vaultBytesPerS || allowed.Burst() != vaultBytes {
+		t.Errorf("at full size a relay takes %.0f bytes a second, after %d", allowed.Limit(), allowed.Burst())
 	}
 }

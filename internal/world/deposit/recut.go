@@ -16,13 +16,16 @@ import (
 const keptCuts = vaultBytes / leastBytes
 
 type pastCut struct {
-	notice item.Hash // which names the batch
-	count  int
-	label  [labelBytes]byte
+	notice      item.Hash // which names the batch
+	count, file int       // how many pieces, and the bytes of the file
+	label       [labelBytes]byte
 }
 
 // A recut is a batch's pieces, which are made when they are first needed.
 type recut struct {
+	height uint64
+	size   int  // of each
+	known  bool // this life has made them before
 	pieces func() ([][]byte, error)
 	seal   func(index int) []byte
 }
@@ -33,14 +36,15 @@ func (d *Dealer) recut(height uint64, notice, file []byte, count int) recut {
 		pieces, err := cut(height, notice, file, count, d.overlap)
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		*slot = pastCut{hash, count, [labelBytes]byte(pieces[0])}
+		*slot = pastCut{hash, count, len(file), [labelBytes]byte(pieces[0])}
 		return pieces, err
 	})
 	d.mu.Lock()
 	past := *slot
 	d.mu.Unlock()
-	return recut{pieces, func(index int) []byte {
-		if past.notice == hash && past.count == count {
+	size, known := pieceBytes(ShareBytes(len(notice)+len(file), count, d.overlap), count), past.notice == hash && past.count == count && past.file == len(file)
+	return recut{height, size, known, pieces, func(index int) []byte {
+		if known {
 			return sealFor(past.label, index)
 		}
 		made, _ := pieces() // whoever sends one hears of a failure

@@ -67,10 +67,12 @@ func quickestHalfFirst(holders []*holder) []int {
 		order[i], took[i] = i, h.took.Load()
 	}
 	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(took[i], took[j]) })
-	needed := half(len(order))
-	slices.SortStableFunc(order[:needed+needed/8], func(i, j int) int { return cmp.Compare(took[j], took[i]) })
+	slices.SortStableFunc(order[:leaders(len(order))], func(i, j int) int { return cmp.Compare(took[j], took[i]) })
 	return order
 }
+
+// leaders are half of a group, and a few to spare.
+func leaders(group int) int { return half(group) + half(group)/8 }
 
 // noteTime counts a failure as a wait of a second, which puts a relay among the last for a few deals.
 func (h *holder) noteTime(took time.Duration, kept bool) {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // The room and the rate grow with a higher rating: see chain.ForRating.
@@ -26,7 +27,7 @@ const (
 	vaultBytes = 64 << 20
 	// leastBytes is what a file, or an answer, is taken to cost however small it is.
 	leastBytes = 16 << 10
-	// vaultBytesPerS is the most that a builder can cost a relay, once it has had a vault's worth.
+	// vaultBytesPerS is the most that a builder can cost a relay, once it has had a vault's worth, or a backlog's.
 	vaultBytesPerS = 2 << 20
 )
 
@@ -69,6 +70,7 @@ type shelf struct {
 	serving chan struct{} // holds a token while a stream has the racks
 	rack                  // of pieces
 	parts   rack
+	start   start
 }
 
 // A rack drops first what came first. So no heights that a former holder of the dealer's seat made up can keep out its successor's.
@@ -77,6 +79,7 @@ type shelf struct {
 type rack struct {
 	name        string // of its folder
 	files       *store.Batches
+	sealOf      func(piece []byte) []byte
 	replaced    *replaced
 	room, spare int
 	space       *space
@@ -151,7 +154,15 @@ func (s *shelf) resize() {
 	s.spare = chain.ForRating(s.g, vaultBytes) / s.among
 	s.room = max(s.room, s.spare, ratedRoom(s.g, count))
 	s.clock.step, s.parts.clock.step = s.g.BlockInterval(), s.g.BlockInterval()
+	if burst := max(vaultBytes, backlogRoom(s.g, count)); s.allowed == nil || burst > s.allowed.Burst() {
+		s.allowed, s.partsAllowed = rate.NewLimiter(vaultBytesPerS, burst), rate.NewLimiter(vaultBytesPerS, burst)
+	}
 	s.allowed.SetLimit(rate.Limit(max(chain.ForRating(s.g, vaultBytesPerS), 2*ratedRoom(s.g, count)/int(keptFor/time.Second)))) // a backlog drains as fast as it grew
+}
+
+// backlogRoom holds a dealer's pieces of all the items that can be alive at once, at 125% of the rating. A relay takes so much with no pause, or else its own limit would hold up a backlog.
+func backlogRoom(g *genesis.Genesis, count int) int {
+	return ShareBytes(chain.RatedBytes(g, item.MaxLifetime*5/4), count, overlay.GroupsOverlap(g))
 }
 
 // ratedRoom holds a dealer's pieces of keptFor, at the rating and in a group of some size, if every block is as early as it may be.
@@ -173,7 +184,7 @@ func (v *Vault) shelfOf(peer genesis.Node) *shelf {
 
 func (v *Vault) open(dealer genesis.Node, among int) error {
 	s := &shelf{grouping: v.grouping, dealer: dealer, rated: &v.rated, among: among, heads: v.heads, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
-	s.allowed, s.partsAllowed = rate.NewLimiter(vaultBytesPerS, vaultBytes), rate.NewLimiter(vaultBytesPerS, vaultBytes)
+	s.sealOf, s.parts.sealOf = sealOf, digest
 	s.resize()
 	s.space, s.parts.space = v.space, v.space
 	s.left = func() int { return v.space.share() - s.parts.bytes }
@@ -237,26 +248,43 @@ func (s *shelf) serve(stream net.Conn) {
 	for ctx.Err() == nil {
 		request, err := readFrame(stream, maxPiece)
 		s.resize()
-		answer, allowed := frame{}, s.allowed
-		switch {
-		case err != nil:
-		case request.part == 0:
-			answer = s.answer(request)
-		case request.part == headsPart:
-			answer = answerWithHeads(s.heads, request)
-		case request.part >= firstCover:
-			answer, allowed = s.answerCover(request), s.partsAllowed
-		default:
-			answer, allowed = s.answerPart(request), s.partsAllowed
+		answer, allowed := s.take(request)
+		whole := len(answer.piece)
+		if request.wanted {
+			answer.piece = answer.piece[min(request.from, whole):]
 		}
 		if err == nil {
 			err = answer.write(stream)
 		}
 		// It is charged though it failed, and waits though it has been replaced, so that a new stream gains nothing.
-		if allowed.WaitN(s.life, leastBytes+len(request.piece)+len(answer.piece)) != nil || err != nil {
+		if allowed.WaitN(s.life, leastBytes+len(request.piece)+whole) != nil || err != nil {
 			return
 		}
 	}
+}
+
+// take returns the answer to a request, and the limit that it is charged to.
+func (s *shelf) take(request frame) (frame, *rate.Limiter) {
+	allowed := s.partsAllowed
+	if request.part == 0 || request.part == headsPart {
+		allowed = s.allowed
+	}
+	switch {
+	case !s.start.complete(&request):
+	case !request.came:
+		s.start.keep(request.piece)
+	case request.part == 0:
+		return s.answer(request), allowed
+	case request.part == headsPart:
+		return answerWithHeads(s.heads, request), allowed
+	case request.part == startPart:
+		return s.start.answer(), allowed
+	case request.part >= firstCover:
+		return s.answerCover(request), allowed
+	default:
+		return s.answerPart(request), allowed
+	}
+	return frame{}, allowed
 }
 
 func (r *rack) answer(request frame) frame {
@@ -284,7 +312,7 @@ func (r *rack) seal(height uint64) []byte {
 	h := &r.held[r.place(height)]
 	if look, _ := r.files.Look(height); len(h.seal) == 0 || look != h.look {
 		piece, _ := r.files.Get(height)
-		h.seal, h.look = sealOf(piece), look
+		h.seal, h.look = r.sealOf(piece), look
 	}
 	return h.seal
 }
