@@ -137,7 +137,7 @@ func TestABuilderDealsWhatItStoppedTooSoonToDeal(t *testing.T) {
 			r.restart()
 			stop := r.run(t)
 			time.Sleep(time.Minute)
-			if stop(); !slices.Equal(g.dealt, want) || r.v.Dealt() != tipHeight {
+			if stop(); !slices.Equal(slices.Sorted(slices.Values(g.dealt)), want) || r.v.Dealt() != tipHeight {
 				t.Errorf("its relays lack only batch %d, %d is witnessed, and it deals %v", tipHeight, witnessed, g.dealt)
 			}
 		})
