@@ -227,7 +227,7 @@ func (h *Host) DialShowing(peer genesis.Node, column wire.Column) {
 	h.dials[peer] = true
 	h.tasks.Go(func() {
 		h.yield(column)
-		c, err := h.connectForLink(peer, column)
+		c, err := h.connectToEither(h.ctx, peer, linkService, column)
 		h.mu.Lock()
 		delete(h.dials, peer)
 		if err == nil && !h.adopt(c) {
@@ -240,10 +240,10 @@ func (h *Host) DialShowing(peer genesis.Node, column wire.Column) {
 	})
 }
 
-// connectForLink has a relay also try a builder's entry that is not yet in force for it. That builder may be the only node that can tell it of the next block.
-func (h *Host) connectForLink(peer genesis.Node, column wire.Column) (*conn, error) {
+// connectToEither has a relay also try a builder's entry that is not yet in force for it. That builder may be the only node that can tell it of the next block, and must deal that block first.
+func (h *Host) connectToEither(ctx context.Context, peer genesis.Node, service string, column wire.Column) (*conn, error) {
 	g, holder := h.cfg.Genesis, &h.handshaker.members.Load().seats[peer]
-	c, err := h.connectTo(h.ctx, peer, holder, linkService, column)
+	c, err := h.connectTo(ctx, peer, holder, service, column)
 	if err == nil || h.cfg.Roster == nil || !g.IsRelay(h.cfg.Self) || g.IsRelay(peer) {
 		return c, err
 	}
@@ -251,7 +251,7 @@ func (h *Host) connectForLink(peer genesis.Node, column wire.Column) (*conn, err
 	if next.MemberKey == holder.MemberKey && next.Address == holder.Address {
 		return nil, err
 	}
-	c, again := h.connectTo(h.ctx, peer, &next, linkService, column)
+	c, again := h.connectTo(ctx, peer, &next, service, column)
 	if again != nil {
 		return nil, errors.Join(err, again)
 	}

@@ -113,7 +113,7 @@ func (h *Host) standByForAll() {
 
 // standByFor makes one connection, and reports whether the peer has used it for a call.
 func (h *Host) standByFor(ctx context.Context, peer genesis.Node) bool {
-	c, err := h.connect(ctx, peer, standbyService, wire.Column{})
+	c, err := h.connectToEither(ctx, peer, standbyService, wire.Column{})
 	if err != nil {
 		return false
 	}
