@@ -101,6 +101,7 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 			return nil, nil, errors.Join(err, owners.Close(), batches.Close())
 		}
 		b.chain.dealer.KnowNewcomers(n.newcomer)
+		b.chain.dealer.KnowAmendments(n.unwitnessed)
 		b.lookups, b.attester = openLookups(b), b.openAttester()
 	} else if err := b.own.recall(n.log, n.now().Wall, b.builder.Recall); err != nil {
 		return nil, nil, errors.Join(err, batches.Close())

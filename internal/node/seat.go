@@ -313,3 +313,9 @@ func (n *node) newcomer(relay genesis.Node, height uint64) bool {
 	earlier, _ := slices.BinarySearchFunc(r.Amendments(), height, func(a *roster.Amendment, height uint64) int { return cmp.Compare(a.Height, height) })
 	return r.Holder(relay, roster.Epoch{Relays: uint32(earlier), Builders: uint32(earlier)}).MemberKey != r.Latest(relay).MemberKey
 }
+
+// unwitnessed returns the amendments that a relay may have had no chance to hear of.
+func (n *node) unwitnessed() []*roster.Amendment {
+	r := n.roster.Current()
+	return r.Amendments()[r.InForceAfter(n.firm.saved.Load().Height+1):]
+}

@@ -146,27 +146,41 @@ func TestNoItemIsToldAsIncludedInALostBatchWhoseNoticeWasLeaked(t *testing.T) {
 	knownbug.Expect(t, 905, !story.Final, "the item's relay has kept its disk, no batch that anybody has includes the item, and the relay says %+v, %v", story, err)
 }
 
-// They are most of the builder's group, and the only relay that they ask has the amendment only once its batch is dealt.
-func TestNewRelaysJoinThroughARelayThoughNoDealCanDoWithoutThem(t *testing.T) {
-	n := fixture.NewChain(3, 1, 200*time.Millisecond)
+// awaitingTwoNewcomers runs a relay and a builder, and returns a request that seats two more relays. They will be most of the builder's group.
+func awaitingTwoNewcomers(t *testing.T, interval time.Duration) (*jury, *roster.Request) {
+	n := fixture.NewChain(3, 1, interval)
 	newcomers := []roster.Change{{Node: 1, Member: n.Genesis.Relays[1]}, {Node: 2, Member: n.Genesis.Relays[2]}}
 	clear(n.Genesis.Relays[1:])
 	n.ID, n.Prover = n.Genesis.Network(), fixture.Must(proof.NewStandIn(n.Genesis)).Unmetered()
 	j := &jury{network: networkOf(t, n)}
 	j.up(0, juryBuilder)
-	builder := j.apis[juryBuilder]
-	j.awaitFile(builder, 1)
+	j.awaitFile(j.apis[juryBuilder], 1)
 	q := &roster.Request{Network: n.ID, Changes: newcomers}
 	q.Sign(fixture.Key(juryBuilder).Signer())
 	for _, c := range newcomers {
 		q.Accept(fixture.Key(c.Node))
 	}
-	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
-		t.Fatal(err)
+	return j, q
+}
+
+func (j *jury) request(q *roster.Request) {
+	if err := j.apis[juryBuilder].RequestChange(j.t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		j.t.Fatal(err)
 	}
-	for _, c := range newcomers {
+}
+
+// joinThroughRelay0 starts a request's newcomers, and waits until batches are final with them.
+func (j *jury) joinThroughRelay0(q *roster.Request) {
+	for _, c := range q.Changes {
 		j.apis[c.Node], _ = j.start(c.Node, vfs.Default, func(o *Options) { o.Join = []string{j.apis[0].URL()} })
 	}
 	j.awaitStatus("its seat", j.apis[2], func(s client.Status) bool { return s.Ready })
-	j.awaitFile(builder, j.awaitHeight(builder, 0)+2)
+	j.awaitFile(j.apis[juryBuilder], j.awaitHeight(j.apis[juryBuilder], 0)+2)
+}
+
+// The only relay that they ask has the amendment only once its batch is dealt.
+func TestNewRelaysJoinThroughARelayThoughNoDealCanDoWithoutThem(t *testing.T) {
+	j, q := awaitingTwoNewcomers(t, 200*time.Millisecond)
+	j.request(q)
+	j.joinThroughRelay0(q)
 }

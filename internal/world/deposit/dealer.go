@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 )
 
 // ErrNoGroup means that no relay is seated.
@@ -25,10 +26,11 @@ type Dealer struct {
 	Busy func() time.Duration
 
 	grouping
-	self     genesis.Node
-	host     Host
-	relays   []*holder                                                    // by seat, since any may come to be in its group
-	newcomer atomic.Pointer[func(relay genesis.Node, height uint64) bool] // see KnowNewcomers
+	self       genesis.Node
+	host       Host
+	relays     []*holder                                                    // by seat, since any may come to be in its group
+	newcomer   atomic.Pointer[func(relay genesis.Node, height uint64) bool] // see KnowNewcomers
+	amendments atomic.Pointer[func() []*roster.Amendment]                   // see KnowAmendments
 	// overlap says that its relays are in other groups too.
 	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.

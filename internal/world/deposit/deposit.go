@@ -56,7 +56,7 @@ func (g grouping) group(builder genesis.Node) []genesis.Node {
 // A piece may go on from where an earlier one broke off, and a request for a piece may leave out its first bytes.
 type frame struct {
 	height uint64
-	part   uint16 // 0 for a piece, a number for a part of a large one or for a cover, or startPart or headsPart
+	part   uint16 // 0 for a piece, a number for a part of a large one or for a cover, or amendmentPart, startPart or headsPart
 	wanted bool
 	from   int // bytes of the piece that are left out
 	piece  []byte
@@ -84,12 +84,17 @@ func (f frame) write(w io.Writer) error {
 }
 
 // readFrame takes memory only as the bytes come. If they break off, it returns those that have come.
-func readFrame(r io.Reader, most int64) (f frame, err error) {
+func readFrame(r io.Reader, most int64) (frame, error) {
+	return readPart(r, func(uint16) int64 { return most })
+}
+
+// readPart is readFrame with a bound for each part.
+func readPart(r io.Reader, mostFor func(part uint16) int64) (f frame, err error) {
 	var h header
 	if err := binary.Read(r, binary.BigEndian, &h); err != nil {
 		return f, err
 	}
-	size := int64(h.Size)
+	size, most := int64(h.Size), mostFor(h.Part)
 	if size > most {
 		return f, fmt.Errorf("a piece of %d bytes, at most %d", size, most)
 	}

@@ -28,7 +28,7 @@ func (g grouping) mostParts(builder genesis.Node) int {
 func partsFor(g *genesis.Genesis, count int) int {
 	limits := chain.LimitsOf(g)
 	if size := pieceBytes(ShareBytes(limits.NoticeBytes+limits.BatchBytes, count, overlay.GroupsOverlap(g)), count); size > maxPiece {
-		return min(size/partBytes+1, startPart-1)
+		return min(size/partBytes+1, amendmentPart-1)
 	}
 	return 0
 }
@@ -73,7 +73,7 @@ func (s *shelf) answerPart(request frame) frame {
 
 func (s *shelf) answerFromParts(request frame) frame {
 	if len(request.piece) > 0 {
-		s.parts.spare = 2 * s.mostParts(s.dealer) * (partBytes + leastBytes)
+		s.parts.spare = max(s.parts.spare, 2*s.mostParts(s.dealer)*(partBytes+leastBytes)) // some may have been cut for a smaller group
 		s.parts.room = s.parts.spare + s.room
 		s.partsAllowed.SetLimit(s.partsRate(s.dealer))
 	}

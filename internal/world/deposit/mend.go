@@ -130,6 +130,9 @@ type offer struct {
 
 // give sees to it that a relay has the piece of an index. If that fails, the relay is owed a round of mending.
 func (d *Dealer) give(ctx context.Context, h *holder, batch recut, index int, o offer) outcome {
+	if h.failed.Load() {
+		d.showAmendments(ctx, h)
+	}
 	answer := frame{came: true}
 	if o.ask {
 		answer = d.exchange(ctx, h, frame{height: batch.height})
@@ -147,7 +150,7 @@ func (d *Dealer) give(ctx context.Context, h *holder, batch recut, index int, o 
 	}
 	has := answer.came && answer.height == batch.height
 	full := !has && answer.wanted && o.old
-	if !has && !full {
+	if h.failed.Store(!has && !full); !has && !full {
 		h.owed.Store(true)
 	}
 	return outcome{has, full}

@@ -31,8 +31,9 @@ type holder struct {
 	stream   *stream
 	failedAt atomic.Pointer[time.Time]
 	took     atomic.Int64 // how long it has lately taken to keep a piece, as a time.Duration
-	missed   atomic.Bool  // it failed to take the last piece
+	missed   atomic.Bool  // it failed to take the last new piece
 	owed     atomic.Bool  // it has failed to take one since its last round of mending began
+	failed   atomic.Bool  // it failed to take the last piece that it was offered, new or old
 	load
 }
 
@@ -82,7 +83,7 @@ func (d *Dealer) send(ctx context.Context, h *holder, e errand) (answer func() (
 	if ctx.Err() != nil || !d.connect(h) {
 		return away
 	}
-	if s := h.stream; s.anyStart && len(e.piece) > chunkBytes {
+	if s := h.stream; s.anyStart && len(e.piece) > chunkBytes && e.part != amendmentPart {
 		start, err := d.ask(h, errand{frame{part: startPart}, func(int) {}})()
 		if err != nil {
 			return func() (frame, error) { return frame{}, err }
@@ -149,7 +150,7 @@ func (s *stream) read(e errand, watch *wait.Watch) (frame, error) {
 		return readFrame(s, sealBytes)
 	}
 	most := maxPiece
-	if 0 < e.part && e.part < startPart {
+	if 0 < e.part && e.part < amendmentPart {
 		most = partBytes
 	}
 	return readFrame(wait.Counted(wait.Counted(s, watch.Moved), e.moved), int64(most-e.from))

@@ -17,7 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -35,17 +35,18 @@ const (
 // whose first tries at rebuilding a batch fail while they deal new ones.
 const keptFor = 10 * time.Minute
 
-// Vault is a relay's side. It has an equal shelf for each of its dealers, and a smaller one for each guest. It serves nobody else.
+// Vault is a relay's side. It has an equal shelf for each of its dealers, and a smaller one for each guest. Any other builder can only show it amendments.
 type Vault struct {
 	grouping
-	self  genesis.Node
-	heads chain.Heads
-	disk  vfs.FS
-	path  string
-	space *space
-	life  context.Context
-	end   context.CancelFunc
-	rated atomic.Pointer[genesis.Genesis]
+	self    genesis.Node
+	heads   chain.Heads
+	disk    vfs.FS
+	path    string
+	space   *space
+	life    context.Context
+	end     context.CancelFunc
+	rated   atomic.Pointer[genesis.Genesis]
+	outlook atomic.Pointer[outlook]
 
 	replaced replaced
 
@@ -58,53 +59,19 @@ type shelf struct {
 	grouping
 	dealer                genesis.Node
 	heads                 chain.Heads
-	rated                 *atomic.Pointer[genesis.Genesis]
+	vault                 *Vault
 	among                 int // it has one of so many equal parts of vaultBytes
 	sizedFor              int // relays in the dealer's group
 	allowed, partsAllowed *rate.Limiter
-	life                  context.Context
 
 	mu     sync.Mutex
 	hangUp context.CancelFunc // the newest stream
 
-	serving chan struct{} // holds a token while a stream has the racks
-	rack                  // of pieces
-	parts   rack
-	start   start
-}
-
-// A rack drops first what came first. So no heights that a former holder of the dealer's seat made up can keep out its successor's.
-//
-// Invariant: it never has more than its room, nor more than spare unless the disk has that left. Within that, it keeps each piece until its clock has run for keptFor, and older ones while they fit in spare.
-type rack struct {
-	name        string // of its folder
-	files       *store.Batches
-	sealOf      func(piece []byte) []byte
-	replaced    *replaced
-	room, spare int
-	space       *space
-	left        func() int // of its shelf's share of that
-	clock       clock
-	held        []stored // oldest first; a start goes by their heights
-	bytes       int      // of those
-}
-
-type stored struct {
-	height uint64
-	bytes  int
-	came   time.Duration // by the rack's clock
-	seal   []byte        // empty until it has been read
-	look   store.Look    // of the file then
-}
-
-// A clock runs only while pieces come, and begins again in each life. So neither a halt nor a restart makes a piece old.
-type clock struct {
-	step, now time.Duration // a piece moves it on by a step at most
-	last      time.Time
-}
-
-func (c *clock) advance() {
-	c.now, c.last = c.now+min(c.step, time.Since(c.last)), time.Now()
+	serving  chan struct{} // holds a token while a stream has the racks
+	rack                   // of pieces
+	parts    rack
+	start    start
+	foreseen *roster.Roster // by that stream, or nil
 }
 
 // OpenVault serves a folder, for the relay that is node self, until it is closed.
@@ -116,7 +83,7 @@ func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(gen
 	v.Rate(g)
 	dealers := overlay.Dealers(g, self)
 	for _, dealer := range dealers {
-		if err := v.open(dealer, len(dealers)); err != nil {
+		if err := v.addShelf(dealer, len(dealers)).openRacks(); err != nil {
 			return nil, errors.Join(err, v.Close())
 		}
 	}
@@ -147,10 +114,10 @@ func (v *Vault) Rate(g *genesis.Genesis) { v.rated.Store(g) }
 // resize follows the rating and the group. The room never shrinks, since the pieces in it were cut for the group of their time.
 func (s *shelf) resize() {
 	count := max(1, len(s.group(s.dealer)))
-	if s.g == s.rated.Load() && s.sizedFor == count {
+	if s.g == s.vault.rated.Load() && s.sizedFor == count {
 		return
 	}
-	s.g, s.sizedFor = s.rated.Load(), count
+	s.g, s.sizedFor = s.vault.rated.Load(), count
 	s.spare = chain.ForRating(s.g, vaultBytes) / s.among
 	s.room = max(s.room, s.spare, ratedRoom(s.g, count))
 	s.clock.step, s.parts.clock.step = s.g.BlockInterval(), s.g.BlockInterval()
@@ -172,41 +139,46 @@ func ratedRoom(g *genesis.Genesis, count int) int {
 	return (piece + leastBytes) * int(1+keptFor/gap)
 }
 
-// shelfOf returns nil for a stranger, and for a guest whose shelf can't be opened yet.
+// shelfOf returns nil for a relay. A new shelf has no racks until its builder is a guest.
 func (v *Vault) shelfOf(peer genesis.Node) *shelf {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.shelves[peer] == nil && v.life.Err() == nil && !v.g.IsRelay(peer) && slices.Contains(v.group(peer), v.self) {
-		_ = v.open(peer, len(v.g.Builders)) // the guest's deal fails, and it says so
+	if v.shelves[peer] == nil && v.life.Err() == nil && !v.g.IsRelay(peer) {
+		v.addShelf(peer, len(v.g.Builders))
 	}
 	return v.shelves[peer]
 }
 
-func (v *Vault) open(dealer genesis.Node, among int) error {
-	s := &shelf{grouping: v.grouping, dealer: dealer, rated: &v.rated, among: among, heads: v.heads, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
-	s.sealOf, s.parts.sealOf = sealOf, digest
+func (v *Vault) addShelf(dealer genesis.Node, among int) *shelf {
+	s := &shelf{dealer: dealer, vault: v, among: among, heads: v.heads, hangUp: func() {}, serving: make(chan struct{}, 1)}
+	s.grouping, s.sealOf, s.parts.sealOf = grouping{v.g, s.isSeated}, sealOf, digest
 	s.resize()
 	s.space, s.parts.space = v.space, v.space
 	s.left = func() int { return v.space.share() - s.parts.bytes }
 	s.parts.left = func() int { return v.space.share() - max(s.bytes, s.spare) }
-	name := strconv.Itoa(dealer - len(v.g.Relays))
+	v.shelves[dealer] = s
+	return s
+}
+
+func (s *shelf) openRacks() error {
+	v := s.vault
+	name := strconv.Itoa(s.dealer - len(v.g.Relays))
 	if err := errors.Join(s.open(v, name), s.parts.open(v, name+"-parts")); err != nil {
 		return errors.Join(err, s.close())
 	}
-	v.shelves[dealer] = s
 	v.space.shelves.Add(1)
 	return nil
 }
 
-func (r *rack) open(v *Vault, name string) (err error) {
-	r.name, r.replaced = name, &v.replaced
-	if r.files, err = store.OpenBatches(v.disk, v.disk.PathJoin(v.path, name)); err != nil {
-		return err
+// most bounds a request's piece, and is negative for a request that the shelf does not take.
+func (s *shelf) most(part uint16) int64 {
+	if part == amendmentPart {
+		return int64(chain.LimitsOf(s.g).CertificateBytes())
 	}
-	for _, height := range r.files.Heights() {
-		r.hold(height)
+	if s.files == nil && (!slices.Contains(s.group(s.dealer), s.vault.self) || s.openRacks() != nil) { // a guest's deal fails, and it says so
+		return -1
 	}
-	return nil
+	return maxPiece
 }
 
 // Close waits for the writes that are under way.
@@ -222,16 +194,18 @@ func (v *Vault) Close() (err error) {
 }
 
 func (s *shelf) close() (err error) {
-	for _, files := range []*store.Batches{s.files, s.parts.files} {
-		if files != nil {
-			err = errors.Join(err, files.Close())
+	for _, r := range []*rack{&s.rack, &s.parts} {
+		if r.files != nil {
+			err = errors.Join(err, r.files.Close())
 		}
+		r.count(-r.bytes)
+		r.files, r.held = nil, nil
 	}
 	return err
 }
 
 func (s *shelf) serve(stream net.Conn) {
-	ctx, cancel := context.WithCancel(s.life)
+	ctx, cancel := context.WithCancel(s.vault.life)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
 	s.mu.Lock()
@@ -245,8 +219,8 @@ func (s *shelf) serve(stream net.Conn) {
 	case <-ctx.Done():
 		return
 	}
-	for ctx.Err() == nil {
-		request, err := readFrame(stream, maxPiece)
+	for s.foreseen = nil; ctx.Err() == nil; {
+		request, err := readPart(stream, s.most)
 		s.resize()
 		answer, allowed := s.take(request)
 		whole := len(answer.piece)
@@ -257,7 +231,7 @@ func (s *shelf) serve(stream net.Conn) {
 			err = answer.write(stream)
 		}
 		// It is charged though it failed, and waits though it has been replaced, so that a new stream gains nothing.
-		if allowed.WaitN(s.life, leastBytes+len(request.piece)+whole) != nil || err != nil {
+		if allowed.WaitN(s.vault.life, leastBytes+len(request.piece)+whole) != nil || err != nil {
 			return
 		}
 	}
@@ -270,6 +244,8 @@ func (s *shelf) take(request frame) (frame, *rate.Limiter) {
 		allowed = s.allowed
 	}
 	switch {
+	case request.part == amendmentPart:
+		s.foresee(request)
 	case !s.start.complete(&request):
 	case !request.came:
 		s.start.keep(request.piece)
@@ -285,86 +261,4 @@ func (s *shelf) take(request frame) (frame, *rate.Limiter) {
 		return s.answerPart(request), allowed
 	}
 	return frame{}, allowed
-}
-
-func (r *rack) answer(request frame) frame {
-	if len(request.piece) > 0 {
-		if err := r.put(request); err != nil || !r.files.Has(request.height) {
-			return frame{wanted: err == nil}
-		}
-		return frame{height: request.height}
-	}
-	heights := r.files.Heights()
-	switch i, found := slices.BinarySearch(heights, request.height); {
-	case found && !request.wanted:
-		return frame{height: request.height, piece: r.seal(request.height)}
-	case found:
-		piece, _ := r.files.Get(request.height) // one that is damaged is one fewer
-		return frame{height: request.height, piece: piece}
-	case i > 0:
-		return frame{height: heights[i-1]}
-	}
-	return frame{}
-}
-
-// seal reads a piece only if its file has changed, so that asking costs the disk no more than dealing did. It is empty if the piece is damaged.
-func (r *rack) seal(height uint64) []byte {
-	h := &r.held[r.place(height)]
-	if look, _ := r.files.Look(height); len(h.seal) == 0 || look != h.look {
-		piece, _ := r.files.Get(height)
-		h.seal, h.look = r.sealOf(piece), look
-	}
-	return h.seal
-}
-
-func (r *rack) place(height uint64) int {
-	return slices.IndexFunc(r.held, func(h stored) bool { return h.height == height })
-}
-
-func (r *rack) put(f frame) error {
-	room := min(r.room, max(r.spare, r.left()))
-	r.trim(room) // or else a full disk would stay so
-	if err := r.replaced.keep(r, f.height); err != nil {
-		return err
-	}
-	if err := r.files.Put(f.height, f.piece); err != nil {
-		return err
-	}
-	if i := r.place(f.height); i >= 0 {
-		r.count(-r.held[i].bytes)
-		r.held = slices.Delete(r.held, i, i+1)
-	}
-	if !f.wanted {
-		r.clock.advance()
-	}
-	r.hold(f.height)
-	for i := len(r.held) - 1; f.wanted && i > 0 && r.held[i-1].height > f.height; i-- { // as if it had come in its turn
-		r.held[i-1], r.held[i] = r.held[i], r.held[i-1]
-	}
-	r.trim(room)
-	return nil
-}
-
-func (r *rack) trim(room int) {
-	for ; len(r.held) > 1; r.held = r.held[1:] {
-		young := r.clock.now-r.held[0].came <= keptFor
-		if r.bytes <= room && (young || r.bytes <= r.spare) {
-			return
-		} else if young && r.bytes <= r.room {
-			r.space.warn()
-		}
-		r.count(-r.held[0].bytes)
-		r.files.Discard(r.held[0].height)
-	}
-}
-
-func (r *rack) count(bytes int) {
-	r.bytes += bytes
-	r.space.bytes.Add(int64(bytes))
-}
-
-func (r *rack) hold(height uint64) {
-	h := stored{height: height, came: r.clock.now, bytes: max(leastBytes, r.files.Size(height))}
-	r.held = append(r.held, h)
-	r.count(h.bytes)
 }

@@ -108,3 +108,33 @@ func TestTheWaitForLostBatchesBeforeANewDealDoesNotGrowWithTheirNumber(t *testin
 	}
 	knownbug.Expect(t, 1221, waits[1] > waits[0]+gapTime, "a deal waits %v for one lost batch, and %v for %d", waits[0], waits[1], tipHeight-2)
 }
+
+// A far group takes a second over each deal.
+type far struct{ *group }
+
+func (f far) Deal(ctx context.Context, height uint64, notice, file []byte) error {
+	time.Sleep(time.Second)
+	return f.group.Deal(ctx, height, notice, file)
+}
+
+func (f far) Restore(ctx context.Context, height uint64, notice, file []byte) (full bool, _ error) {
+	return false, f.Deal(ctx, height, notice, file)
+}
+
+func TestBatchesThatHaveWaitedAreDealtAtOnce(t *testing.T) {
+	for name, old := range map[string]bool{"young ones": false, "those from over a horizon ago": true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin()
+			if old {
+				r.longAfter()
+			}
+			r.v.Deposits = far{r.group()}
+			r.store(t, r.chain[1:]...)
+			r.restart()
+			defer r.run(t)()
+			if time.Sleep(4 * time.Second); r.v.Dealt() != uint64(len(r.chain)-1) {
+				t.Errorf("%s: in the time of four deals it has dealt up to %d of %d", name, r.v.Dealt(), len(r.chain)-1)
+			}
+		})
+	}
+}
