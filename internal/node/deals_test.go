@@ -89,6 +89,7 @@ func TestNewRelaysJoinThroughARelayThatWasAwayForOverAHorizon(t *testing.T) {
 
 func TestABuildersNewKeyDealsToRelaysThatTakeNoCalls(t *testing.T) {
 	j := &jury{network: networkOf(t, fixture.NewChain(3, 1, time.Second).With(fixture.NoExitQueue))}
+	j.Genesis.Member(juryBuilder).Address = "old:1"
 	closedPorts := func(o *Options) {
 		o.Dial = func(context.Context, string) (net.Conn, error) { return nil, errors.New("its port is closed") }
 	}
@@ -98,7 +99,7 @@ func TestABuildersNewKeyDealsToRelaysThatTakeNoCalls(t *testing.T) {
 	builder, stop := j.start(juryBuilder, vfs.Default, closedPorts, withPieces(func(bool) bool { return dealing.Load() }))
 	j.awaitLaunch(j.apis[0], j.apis[1], j.apis[2], builder)
 	dealing.Store(false)
-	q := j.Request(roster.New(j.Genesis), juryBuilder, fixture.Key(100).Builder(j.Genesis.Member(juryBuilder).Address), fixture.Key(juryBuilder))
+	q := j.Request(roster.New(j.Genesis), juryBuilder, fixture.Key(100).Builder("old:1"), fixture.Key(juryBuilder))
 	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
 		t.Fatal(err)
 	}

@@ -307,11 +307,11 @@ func (a rosterAPI) Request(ctx context.Context, q *roster.Request) error {
 	return a.role.(*builderRole).chain.app.Request(ctx, q)
 }
 
-// newcomer reports whether a relay's key has its seat by the batch of a height, or by a later batch.
+// newcomer reports whether a relay has its seat by the batch of a height, by a later one, or by any that is not witnessed. It may then have yet to hear of its seat.
 func (n *node) newcomer(relay genesis.Node, height uint64) bool {
 	r := n.roster.Current()
-	earlier, _ := slices.BinarySearchFunc(r.Amendments(), height, func(a *roster.Amendment, height uint64) int { return cmp.Compare(a.Height, height) })
-	return r.Holder(relay, roster.Epoch{Relays: uint32(earlier), Builders: uint32(earlier)}).MemberKey != r.Latest(relay).MemberKey
+	earlier := r.InForceAfter(min(height, n.firm.saved.Load().Height+1))
+	return r.Holder(relay, roster.Epoch{Relays: earlier, Builders: earlier}).MemberKey != r.Latest(relay).MemberKey
 }
 
 // unwitnessed returns the amendments that a relay may have had no chance to hear of.

@@ -87,13 +87,13 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 	return d.among(height, func(holders []*holder) error { return d.deal(ctx, holders, height, notice, file) })
 }
 
-// KnowNewcomers takes a test of whether a relay has its seat by the batch of a height, or by a later batch. Until then none has.
+// KnowNewcomers takes a test of whether a relay may be unable to hear of its seat until the batch of a height is dealt. Until then none is.
 func (d *Dealer) KnowNewcomers(test func(relay genesis.Node, height uint64) bool) {
 	d.newcomer.Store(&test)
 }
 
 // among makes a deal with the whole group, or failing that without its newcomers. A newcomer may be waiting to hear of its seat from a relay,
-// and no relay hears of the batch that has seated it until that batch is dealt.
+// and no relay hears of the batch that has seated it until that batch is dealt, with a recent one: builders show no old notice.
 func (d *Dealer) among(height uint64, deal func([]*holder) error) error {
 	holders := d.holders()
 	if len(holders) == 0 {
