@@ -14,15 +14,16 @@ var ErrStalled = fmt.Errorf("its bytes have stopped: %w", context.DeadlineExceed
 // A Watch takes the place of a deadline for a transfer whose size can vary. It is safe for concurrent use.
 //
 // Invariant: a transfer goes on for as long as it keeps up the least rate, and ends once it has fallen behind that rate by its patience.
-// Being ahead earns nothing. So silence ends it within the patience, and a drip soon after.
+// Being ahead earns nothing. So silence or a drip ends it within the patience.
 type Watch struct {
 	patience       time.Duration
 	leastBytesPerS int
 	cancel         context.CancelCauseFunc
 	timer          *time.Timer
 
-	mu  sync.Mutex
-	due time.Time
+	mu    sync.Mutex
+	due   time.Time
+	moved int // bytes that have yet to count
 }
 
 // WhileMoving returns a context that ends when a transfer stalls, or the Watch is stopped.
@@ -34,9 +35,15 @@ func WhileMoving(ctx context.Context, patience time.Duration, leastBytesPerS int
 	}
 }
 
-// Moved counts some bytes of the transfer.
+// Moved counts some bytes of the transfer. Only a whole second's worth earns time.
 func (w *Watch) Moved(bytes int) {
-	w.Excuse(time.Duration(bytes) * time.Second / time.Duration(w.leastBytesPerS))
+	w.mu.Lock()
+	seconds := (w.moved + bytes) / w.leastBytesPerS
+	w.moved = (w.moved + bytes) % w.leastBytesPerS
+	w.mu.Unlock()
+	if seconds > 0 {
+		w.Excuse(time.Duration(seconds) * time.Second)
+	}
 }
 
 // Excuse is for a time in which this end has kept the transfer waiting.

@@ -16,7 +16,7 @@ func TestATransferEndsOnlyWhenItFallsBehindTheLeastRate(t *testing.T) {
 	}{
 		"silence":               {0, 0, patience},
 		"a burst, then silence": {1e9, 0, patience},
-		"a drip":                {0, least / 10, patience + 500*time.Millisecond},
+		"a drip":                {0, least / 10, patience},
 		"the least rate":        {0, least, long},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 const (
@@ -27,8 +28,9 @@ const (
 	MaxCallsEach = 6
 	// stallTimeout ends a call on which no byte moves. A slow call is not a stalled one.
 	stallTimeout = 5 * time.Second
-	// Patience is ample for any reply but a large batch.
-	Patience = 10 * time.Second
+	// Patience is ample for any small reply. A large one has as long as it keeps up leastBytesPerS, so that forty can share 5 Mbit/s.
+	Patience       = 10 * time.Second
+	leastBytesPerS = 16 << 10
 )
 
 var errBusy = errors.New("the caller has had its share")
@@ -194,7 +196,7 @@ func (c *caller) serve(conn watched, limit int, answer func(request []byte) (Fil
 }
 
 // Call sends a request to a builder's service, and returns a reply of at most limit bytes.
-// A reply can drip for ever without stalling, so it gives up after Patience, unless ctx has a deadline of its own.
+// A reply can drip for ever without stalling, so it gives up on one that has fallen behind the least rate by Patience, unless ctx has a deadline of its own.
 func (b *Backbone) Call(ctx context.Context, to int, service string, request []byte, limit int) ([]byte, error) {
 	reply, err := b.CallWatched(ctx, to, service, request, limit, func(_, _ int) {})
 	if err != nil {
@@ -205,10 +207,10 @@ func (b *Backbone) Call(ctx context.Context, to int, service string, request []b
 
 // CallWatched is Call, and tells of the reply's bytes as they arrive, and of its whole size. If the reply breaks off, it returns the start with the error.
 func (b *Backbone) CallWatched(ctx context.Context, to int, service string, request []byte, limit int, arrived func(bytes, size int)) (reply []byte, err error) {
+	moving, watch := wait.WhileMoving(ctx, Patience, leastBytesPerS)
+	defer watch.Stop()
 	if _, bounded := ctx.Deadline(); !bounded {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, Patience)
-		defer cancel()
+		ctx = moving
 	}
 	defer func() {
 		if err != nil {
@@ -227,18 +229,10 @@ func (b *Backbone) CallWatched(ctx context.Context, to int, service string, requ
 	if err := writeFrame(c, statusOK, InMemory(request)); err != nil {
 		return nil, err
 	}
-	return watchFrame(c, limit, arrived)
-}
-
-type counted struct {
-	from    io.Reader
-	arrived func(bytes int)
-}
-
-func (c counted) Read(p []byte) (int, error) {
-	n, err := c.from.Read(p)
-	c.arrived(n)
-	return n, err
+	return watchFrame(c, limit, func(bytes, size int) {
+		watch.Moved(bytes)
+		arrived(bytes, size)
+	})
 }
 
 func writeFrame(w io.Writer, status byte, payload File) error {
@@ -268,7 +262,7 @@ func watchFrame(r io.Reader, limit int, arrived func(bytes, size int)) ([]byte, 
 	for len(payload) < size {
 		had := len(payload)
 		payload = append(payload, make([]byte, min(size-had, max(7*had, 1<<20)))...)
-		n, err := io.ReadFull(counted{r, func(bytes int) { arrived(bytes, size) }}, payload[had:])
+		n, err := io.ReadFull(wait.Counted(r, func(bytes int) { arrived(bytes, size) }), payload[had:])
 		if err != nil && header[0] != statusOK {
 			return nil, err
 		} else if err != nil {

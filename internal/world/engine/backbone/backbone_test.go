@@ -3,6 +3,7 @@ package backbone
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"strings"
@@ -112,6 +113,25 @@ func TestAReplyThatDripsIsNotWaitedFor(t *testing.T) {
 		})
 		began := time.Now()
 		if _, err := b.Call(t.Context(), 1, "test", nil, 1<<10); err == nil || time.Since(began) > Patience {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		time.Sleep(stallTimeout) // for the handler to notice
+	})
+}
+
+func TestALargeReplyTakesAsLongAsAThinLineNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 8 << 20
+		b := serve(nil)
+		b.HandleStreams("test", func(_ int, stream net.Conn) {
+			_, _ = readFrame(stream, 0)
+			_, err := stream.Write(binary.BigEndian.AppendUint32([]byte{statusOK}, size))
+			for ; err == nil; _, err = stream.Write(make([]byte, 2*leastBytesPerS)) {
+				time.Sleep(time.Second)
+			}
+		})
+		began := time.Now()
+		if reply, err := b.Call(t.Context(), 1, "test", nil, size); len(reply) != size {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 		time.Sleep(stallTimeout) // for the handler to notice

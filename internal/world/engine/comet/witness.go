@@ -126,7 +126,7 @@ const (
 	slowTestimonyRests = 3
 )
 
-// restIfSlow watches one answer. No call outlasts its patience, so any more time was a pause of this process.
+// restIfSlow watches one answer. Time beyond the patience of a call may have been a pause of this process, so it earns no rest.
 func restIfSlow(answered *backbone.Budget) func(_, _ int) {
 	var began time.Time
 	return func(_, _ int) {
