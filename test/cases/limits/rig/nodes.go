@@ -46,7 +46,7 @@ type process struct {
 	ended  chan struct{}
 }
 
-// found makes the keys and the genesis.
+// found makes the keys and the genesis, and gives the word for the launch.
 func found() {
 	args := append([]string{"genesis", "--dir", ".", "--rating", fmt.Sprint(*rating)}, strings.Fields(*founding)...)
 	if !slices.Contains(args, "--prover") {
@@ -66,6 +66,10 @@ func found() {
 	var err error
 	network, err = genesis.Load("genesis.json")
 	must(err)
+	for _, n := range pick("builders") {
+		must(os.MkdirAll(n.folder(), 0o700))
+		run(*binary, "launch", "--dir", n.folder())
+	}
 	applyFirewall()
 }
 
@@ -88,6 +92,8 @@ func each(some []*node, act func(*node)) {
 	all.Wait()
 }
 
+func (n *node) folder() string { return "disks/" + n.name }
+
 func (n *node) start() {
 	if n.process.Load() != nil {
 		return
@@ -95,7 +101,7 @@ func (n *node) start() {
 	log, err := os.OpenFile(n.name+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
 	must(err)
 	defer log.Close()
-	args := []string{*binary, n.role, "--key", n.name + ".key", "--dir", "disks/" + n.name, "--api", n.api, "--listen", n.host + ":19001", "--pprof", "--cores", *cores}
+	args := []string{*binary, n.role, "--key", n.name + ".key", "--dir", n.folder(), "--api", n.api, "--listen", n.host + ":19001", "--pprof", "--cores", *cores}
 	if n.syncDelay > 0 {
 		inject := fmt.Sprint("inject=fsync,fdatasync:delay_exit=", n.syncDelay.Microseconds())
 		args = append([]string{"strace", "-f", "-qq", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", inject}, args...)
