@@ -64,6 +64,9 @@ func New(g *genesis.Genesis) *Pool {
 // Advance tells the pool which tick it is.
 func (p *Pool) Advance(now set.Tick) { p.now = now }
 
+// Now is the tick that it was last told.
+func (p *Pool) Now() set.Tick { return p.now }
+
 // Age is how many ticks ago a row began.
 func (p *Pool) Age(id set.RowID) int { return int(p.now - id.Tick) }
 

@@ -53,7 +53,7 @@ func (p *Publisher) pressed(column []wire.Cells) map[set.Name]bool {
 
 // expiresSoon reports whether a living item has no more time than its delivery and two blocks may take.
 func (p *Publisher) expiresSoon(s *set.Segment) bool {
-	now := p.current.Cutoff
+	now := max(p.current.Cutoff, p.g.Tick().Start(p.pool.Now())) // a relay that takes no items has an old proof
 	by := now.Add(p.g.Tick().Of(genesis.Delivery) + 2*chain.Stride(p.g))
 	for _, body := range s.Items() {
 		if now < body.Expiry() && body.Expiry() <= by {
