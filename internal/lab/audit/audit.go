@@ -117,6 +117,7 @@ func Check(records []*record.Record) (*Result, error) {
 // judge runs every check, on a copy of the audit, with the excuses that some spells give.
 func (a audit) judge(records []*record.Record, machines []machine, spells []spell) *Result {
 	a.world = newWorld(a.plan, a.seen, spells)
+	a.findBehind()
 	a.injections = injections(a.seen.Samples)
 	a.overloads, a.offered = a.findOverloads(a.turnedAwayBySecond()), a.findOverloads(nil)
 	a.result = a.newResult()
@@ -225,8 +226,8 @@ func (a *audit) name(node int) string {
 
 func (a *audit) checkExpectations() {
 	e, r := a.plan.Expect, a.result
-	if accepted := r.Accepted - a.itemsLeftUnconfirmed(); e.MinAccepted != nil && accepted < *e.MinAccepted {
-		a.found.add(Expectations, "min_accepted", "%d accepted, want at least %d", accepted, *e.MinAccepted).by(float64(*e.MinAccepted - accepted))
+	if accepted := r.Accepted - a.itemsLeftUnconfirmed() + a.itemsLostToBacklog(); e.MinAccepted != nil && accepted < *e.MinAccepted {
+		a.found.add(Expectations, "min_accepted", "%d accepted or excused, want at least %d", accepted, *e.MinAccepted).by(float64(*e.MinAccepted - accepted))
 	}
 	if e.MaxRefusedShare != nil && r.RefusedShare > *e.MaxRefusedShare {
 		a.found.add(Expectations, "max_refused_share", "%.4f refused, want at most %v", r.RefusedShare, *e.MaxRefusedShare).by(100 * (r.RefusedShare - *e.MaxRefusedShare))

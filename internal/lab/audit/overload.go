@@ -44,12 +44,14 @@ type group struct {
 	// that only hostile relays did, and leaves out those that were left unconfirmed; injected is what hostile relays made themselves.
 	acknowledged, taken, injected tally
 	allowed                       tally
+	// excused is the items that were refused behind a backlog, and never accepted.
+	excused tally
 	// cut is when the group was a side, and joined when it was not. The whole network always is.
 	cut, joined spans
 }
 
 func (a *audit) newGroup(relays []int) *group {
-	g := &group{relays: relays, acknowledged: a.newTally(), taken: a.newTally(), injected: a.newTally()}
+	g := &group{relays: relays, acknowledged: a.newTally(), taken: a.newTally(), injected: a.newTally(), excused: a.newTally()}
 	member := make([]bool, a.plan.Network.Relays)
 	for _, relay := range relays {
 		member[relay] = true
@@ -69,7 +71,11 @@ func (a *audit) newGroup(relays []int) *group {
 		}
 		g.acknowledged.add(honestly, 1)
 		g.taken.add(anyhow, 1)
+		if first := &a.ledger.sends[e.first]; member[first.relay] && a.lostToBacklog(e) {
+			g.excused.add(first.answered, 1)
+		}
 	}
+	g.excused.summed()
 	g.injected.addInjected(a.injections, func(relay int) bool { return member[relay] })
 	g.acknowledged, g.taken, g.injected, g.allowed = g.acknowledged.summed(), g.taken.summed(), g.injected.summed(), a.allowance(relays)
 	for i := range a.world.epochs {
@@ -121,7 +127,8 @@ func (d *demand) tooLittle(g *group, from record.Time) (float64, float64, bool) 
 	until, owed := from+window, leastOfRating*d.rated(from, from+window)-rounding
 	injected := g.injected.between(from, until)
 	taken := g.taken.between(from, until) + injected
-	return taken, owed - taken, taken < owed && !g.joined.touch(from, until-1) && d.provable(g.relays, from)+injected >= owed
+	lacking := owed - g.excused.between(from, until) - taken
+	return taken, lacking, lacking > 0 && !g.joined.touch(from, until-1) && d.provable(g.relays, from)+injected >= owed
 }
 
 // checkRefusalsEnded allows, for 10 s or until the next overload, no refusal for being

@@ -38,7 +38,7 @@ func (s *send) excusable() bool {
 func (w *world) answerable(s *send) bool {
 	n := &w.nodes[s.relay]
 	troubled := n.redialling.touch(s.sent, s.answered) || n.under(s.sent, s.answered, scenario.DiskFull)
-	return n.connected(s.sent, s.answered) && !w.onShortMachine(int(s.relay), s.sent, s.answered) && !(troubled && s.excusable())
+	return n.connected(s.sent, s.answered) && !w.onShortMachine(int(s.relay), s.sent, s.answered) && !(troubled && s.excusable()) && !w.refusedBehind(s)
 }
 
 // mustAccept is answerable, outside a shortage: in one, promise 3 asks for refusals.

@@ -209,9 +209,17 @@ func (w *world) shortageTerms(accepted record.Time, builder int) terms {
 // short reports whether a shortage, at a relay or at builders that it must reach,
 // gave it cause to refuse from first to last. Slow builders give none.
 func (w *world) short(relay int, first, last record.Time) bool {
-	return w.onShortMachine(relay, first, last) || slices.ContainsFunc(w.shortages, func(s shortage) bool {
-		return s.general.touch(first, last) && (s.hits(relay) || w.plan.IsBuilder(s.nodes[len(s.nodes)-1]))
-	})
+	return w.onShortMachine(relay, first, last) || w.shortagesFor(relay).touch(first, last)
+}
+
+// shortagesFor lists when the plan had such a shortage.
+func (w *world) shortagesFor(relay int) (list spans) {
+	for i := range w.shortages {
+		if s := &w.shortages[i]; s.hits(relay) || w.plan.IsBuilder(s.nodes[len(s.nodes)-1]) {
+			list = append(list, s.general...)
+		}
+	}
+	return list
 }
 
 const tooOftenLate = "under 99% of the pairs in a shortage kept the six ticks"

@@ -35,9 +35,11 @@ type node struct {
 	redialling spans
 	// overworked is when a slow builder had less than the load needs.
 	overworked spans
-	hostile    record.Time // when it turns, or never
-	outages    []*scenario.Outage
-	spells     []int // of the world's
+	// behind is when a backlog excuses a relay's refusals: see findBehind.
+	behind  spans
+	hostile record.Time // when it turns, or never
+	outages []*scenario.Outage
+	spells  []int // of the world's
 }
 
 // noShard is a builder's.
