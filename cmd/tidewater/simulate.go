@@ -35,8 +35,9 @@ type simulateFlags struct {
 	Costs    string  `group:"The simulator" placeholder:"FILE" help:"Use this table from 'tidewater calibrate' in place of the built-in one."`
 	// Measured shows attacks that fill a builder's loop: in one it found 268 items never covered, and the table none. It is off since
 	// the run can't be replayed. Set it to judge a change to a builder's work. See journal/measured-steps.md.
-	Measured float64 `group:"The simulator" placeholder:"F" help:"Charge a builder's work F times the CPU time that it really takes here, in place of the table's price. Such a run can't be replayed."`
-	Profile  string  `group:"The simulator" placeholder:"FILE" help:"Write a CPU profile. With --measured, 'go tool pprof -tagfocus builder=step' shows builders' steps alone."`
+	Measured     float64 `group:"The simulator" placeholder:"F" help:"Charge a builder's work F times the CPU time that it really takes here, in place of the table's price. Such a run can't be replayed."`
+	Profile      string  `group:"The simulator" placeholder:"FILE" help:"Write a CPU profile. With --measured, 'go tool pprof -tagfocus builder=step' shows builders' steps alone."`
+	AcceptBehind bool    `group:"The simulator" help:"Have relays accept items however far the chain is behind, to try a larger backlog than real ones allow."`
 
 	Trace      string        `group:"The simulator" placeholder:"NODES" help:"Print a line for each event and effect of these nodes, such as 7,12,b0 for two relays and a builder, or all."`
 	TraceItem  *int32        `group:"The simulator" placeholder:"N" help:"Print only the lines that carry this item, by its number in the report."`
@@ -47,7 +48,7 @@ type simulateFlags struct {
 func (f *simulateFlags) validate(simulate bool, cores int) error {
 	switch {
 	case !simulate && *f != simulateFlags{}:
-		return errors.New("--machines, --measured, --costs, --profile and --trace need --simulate")
+		return errors.New("--machines, --measured, --costs, --profile, --accept-behind and --trace need --simulate")
 	case f.Slowness != 0 && !(f.Machines > 0 && f.Slowness >= 0.1 && f.Slowness <= 100):
 		return fmt.Errorf("--slowness is %v; it needs --machines, and must be from 0.1 to 100", f.Slowness)
 	case !(f.Measured >= 0 && f.Measured <= 1000):
@@ -62,7 +63,7 @@ func (f *simulateFlags) simulate(ctx context.Context, plan *scenario.Plan, cores
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(48 << 30) // or the collector lets a full-size run's heap double
 	}
-	options := sim.Options{Commit: version.Commit(), Machines: f.Machines, Cores: cores, Slowness: f.Slowness, Measured: f.Measured}
+	options := sim.Options{Commit: version.Commit(), Machines: f.Machines, Cores: cores, Slowness: f.Slowness, Measured: f.Measured, AcceptsBehind: f.AcceptBehind}
 	if f.Costs != "" {
 		options.Costs = new(cost.Table)
 		data, err := text.ReadFile(f.Costs)

@@ -245,8 +245,9 @@ func TestNoEvidenceIsServedThatTheCutoffHasPassed(t *testing.T) {
 func TestBuildersSettleOnTheirFeeds(t *testing.T) {
 	const builders = 4
 	for _, relays := range []int{4, 8, 14} {
-		s := stage.New(fixture.NewChain(relays, builders, time.Second))
-		dials := 0
+		network := fixture.NewChain(relays, builders, time.Second)
+		network.AcceptsBehind = true
+		s, dials := stage.New(network), 0
 		s.Intercept = func(from int, e core.Effect) core.Effect {
 			if _, ok := e.(core.Dial); ok && from >= relays {
 				dials++

@@ -39,7 +39,9 @@ func throughTheQueue(s *stage.Stage, seat genesis.Node, next genesis.Member) (ro
 
 // To the relays, builders that have left and isolate them look just like these: half of the roster, and no new batch.
 func TestAThirdOfTheBuildersMakeReplicatedOnlyWhatExpiresBeforeAnyCanHaveLeft(t *testing.T) {
-	s := withFourBuilders(t)
+	network := fixture.NewChain(3, 4, time.Second)
+	network.AcceptsBehind = true
+	s := sagaOf(t, network)
 	s.blocks(6)
 	leaving := []roster.Change{{Node: 4}}
 	gone := throughTheQueue(s.Stage, 4, genesis.Member{})[0].QueuedUntil(leaving) // the relays hear nothing of that

@@ -13,7 +13,7 @@ import (
 // restartedInAShard has relay 0 start again after another shard had a long-lived item included, which it returns.
 func restartedInAShard(t *testing.T) (*saga, item.Body) {
 	n := fixture.NewChain(3, 4, time.Second).With(fixture.Dated)
-	n.Genesis.Shards = 2
+	n.Genesis.Shards, n.AcceptsBehind = 2, true
 	s := sagaOf(t, n)
 	s.blocks(4)
 	earlier := lasting(s.Stage, item.MaxLifetime-time.Second)

@@ -260,7 +260,7 @@ func TestABuilderThatLeavesHandsOnWhatItVouchedFor(t *testing.T) {
 func removalUnderLoad(t *testing.T, perTick int, life time.Duration, removes bool) (lacking, refused int) {
 	const relays = 4
 	network := fixture.NewChain(relays, 1, time.Second)
-	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 100, 4<<10
+	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes, network.AcceptsBehind = 100, 4<<10, true
 	s, void := stage.New(network), []item.Body(nil)
 	finalize, nonce := lockedRemoval(s, 0), 0
 	load := func(first, perTick, ticks int) {

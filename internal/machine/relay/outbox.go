@@ -17,6 +17,7 @@ type sender struct{ *Relay }
 
 func (r sender) Demand() uint16                 { return r.ingress.Gate().Declare() }
 func (r sender) Folding()                       { r.custody.Folding() }
+func (r sender) Carrying(s *set.Segment)        { r.ingress.Carrying(s) }
 func (r sender) Hold(a proof.Aggregate)         { r.custody.Hold(a) }
 func (r sender) Saved() proof.Aggregate         { return r.custody.Saved() }
 func (r sender) Vouchers(s *set.Segment) int    { return r.vouchers.Count(s) }

@@ -23,7 +23,7 @@ type backlog struct {
 // uncoveredAfter returns the positions of the backlog's items that the builder lacks some ticks after the news.
 func (b backlog) uncoveredAfter(t *testing.T, ticks int) (positions []int) {
 	network := fixture.NewChain(3, 1, time.Second)
-	network.Genesis.RatedItemsPerS = 100
+	network.Genesis.RatedItemsPerS, network.AcceptsBehind = 100, true
 	s, amended := changedUnawares(t, network, b.change)
 	s.Declined = map[item.ID]bool{}
 	var ids []item.ID

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/mempool/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -17,6 +16,8 @@ const (
 	signOnItsWay set.Ticks = 3
 	// shortageDelivery is how long an item may take in a shortage, in place of the six ticks.
 	shortageDelivery set.Ticks = 20
+	// lagMargin is for a lag that has outgrown that. A new segment waits longer than the oldest has.
+	lagMargin = 2
 )
 
 // Vouching is how the builders keep up with a relay's segments.
@@ -46,6 +47,8 @@ type lag struct {
 	uncut  time.Duration   // since when no link has broken, and no sign has been longer in coming than a segment may wait
 	fedAt  time.Duration   // the last tick at which a builder was heard
 	until  time.Duration
+
+	longest time.Duration // wait that this lag has shown at a sign. What follows the last sign may be a cut
 }
 
 // note is for each tick. A relay that refuses has no segments to measure by, so a lag is remembered for a shortage's delivery.
@@ -67,6 +70,9 @@ func (l *lag) note(v Vouching, r reach, now time.Duration, tick set.Cadence) {
 	}
 	if r.builder && len(l.signs) > 0 && min(v.Waited, now-min(l.signs[0], l.uncut)) >= tick.Of(vouchedWithin) {
 		l.until = now + tick.Of(shortageDelivery)
+		l.longest = max(l.longest, min(v.Waited-(now-l.signAt), l.signAt-min(l.signs[0], l.uncut)))
+	} else if now >= l.until {
+		l.longest = 0
 	}
 }
 
@@ -84,11 +90,10 @@ func (in *Ingress) noteLag() {
 	in.lag.note(in.outbox.Vouching(), r, in.mesh.Steady(), in.cfg.Genesis.Tick())
 }
 
-// judge refuses, while the builders are behind, an item that would not outlive a shortage's delivery and the two blocks in which it is then owed.
-func (l *lag) judge(life, now time.Duration, g *genesis.Genesis) *core.Refusal {
-	least := g.Tick().Of(shortageDelivery) + 2*g.BlockInterval()
-	if now >= l.until || life >= least {
-		return nil
+// wait is, while the builders are behind, how long an item may need for its delivery and the two blocks in which it is then owed. Otherwise it is 0.
+func (l *lag) wait(now time.Duration, g *genesis.Genesis) time.Duration {
+	if now >= l.until {
+		return 0
 	}
-	return core.Refuse(core.CodeRelayBusy, "this relay's items are reaching the builders late, and one with under %v to live could expire; try again, or try another. %s", least, core.MayBeIncluded)
+	return max(g.Tick().Of(shortageDelivery), lagMargin*l.longest) + 2*g.BlockInterval()
 }

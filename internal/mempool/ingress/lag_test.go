@@ -110,7 +110,7 @@ func TestATickWithNoBuilderLosesNoSignButAnOutageDoes(t *testing.T) {
 
 func TestALagRefusesOnlyLivesThatItsDeliveryAndTwoBlocksWouldOutlast(t *testing.T) {
 	g, l := &genesis.Genesis{BlockIntervalMs: 2000}, lag{until: time.Minute}
-	if l.judge(13*time.Second, 0, g) == nil || l.judge(14*time.Second, 0, g) != nil || l.judge(4*time.Second, l.until, g) != nil {
+	if l.wait(0, g) != 14*time.Second || l.wait(l.until, g) != 0 {
 		t.Error("want a life of 13 s refused in a lag, and neither one of 14 s, nor any after the lag")
 	}
 }

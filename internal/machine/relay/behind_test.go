@@ -1,0 +1,177 @@
+package relay_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const defaultLife = 110 * time.Second
+
+// offer sends a relay a new item, a moment after any other.
+func (s *saga) offer(relay int, life time.Duration) *core.Refusal {
+	s.t.Helper()
+	s.Pass(time.Millisecond)
+	a, answered := s.Submit(relay, lasting(s.Stage, life))
+	if !answered {
+		s.t.Fatal("no answer")
+	}
+	return a.Refusal
+}
+
+func (s *saga) wantTaken(relay int, life time.Duration, when string) {
+	s.t.Helper()
+	if refusal := s.offer(relay, life); refusal != nil {
+		s.t.Fatalf("%s, relay %d says %v", when, relay, refusal)
+	}
+}
+
+func (s *saga) wantBehind(relay int, when string) {
+	s.t.Helper()
+	if r := s.offer(relay, defaultLife); r == nil || r.Code != core.CodePoolFull || r.RetryAfter == 0 || !strings.Contains(r.Detail, "behind a backlog") {
+		s.t.Fatalf("%s, relay %d says %v", when, relay, r)
+	}
+}
+
+// blocksOf lets a second pass for each of some blocks, which take a relay's oldest segments only until they have so many items.
+func (s *saga) blocksOf(n, relay, items int) {
+	for range n {
+		s.Nodes[sagaBuilder].Effects = nil
+		s.Post(sagaBuilder, core.Propose{Request: 1, Had: func(name set.Name, least set.Term) bool { return s.ledger.Had(name, least, s.Genesis.Tick()) }})
+		s.Ticks(1)
+		a, left := stage.Effects[core.Proposed](s.Nodes[sagaBuilder])[0].Aggregate, items
+		var taken []*set.Segment
+		for segment := range a.Set.Segments() {
+			if segment.Name().Origin == s.Genesis.Seat(relay).Origin {
+				if left <= 0 {
+					continue
+				}
+				left -= segment.Len()
+			}
+			taken = append(taken, segment)
+		}
+		a.Set = fixture.Must(set.Of(taken...))
+		s.finalize(a)
+		s.Ticks(1)
+		s.noteSaved()
+	}
+}
+
+func TestARelayIsBehindAfterAHaltOf30SecondsAndTwoIntervals(t *testing.T) {
+	s := newSaga(t)
+	first := lasting(s.Stage, defaultLife)
+	accept(t, s.Stage, 0, first)
+	s.Pass(31 * time.Second)
+	s.wantTaken(0, 5*time.Second, "after 31 s")
+	s.Pass(3 * time.Second)
+	s.wantBehind(0, "after 34 s")
+	s.wantBehind(1, "with no item of its own")
+	accept(t, s.Stage, 0, first)
+	s.blocks(3)
+	s.wantTaken(0, 5*time.Second, "once the chain goes on")
+	s.wantTaken(1, 5*time.Second, "once the chain goes on")
+}
+
+func TestARelayIsBehindWhileBlocksLeaveItsItemPending(t *testing.T) {
+	s := newSaga(t)
+	s.wantTaken(0, defaultLife, "at first")
+	s.blocksOf(34, 0, 0)
+	s.wantBehind(0, "after 34 s")
+	s.wantTaken(1, defaultLife, "with nothing pending")
+	s.blocks(2)
+	s.wantTaken(0, 5*time.Second, "once a block has the item")
+}
+
+// After a long outage, builders wait for a live item before they date a block: see bugs 13 and 212.
+func TestRefusingNeverKeepsTheChainFromRestarting(t *testing.T) {
+	s := newSaga(t)
+	s.wantTaken(0, time.Minute, "at first")
+	s.Kill(sagaBuilder)
+	s.Pass(40 * time.Second)
+	s.wantBehind(0, "in the halt")
+	s.Pass(2 * time.Minute)
+	s.Start(sagaBuilder)
+	s.Ticks(20)
+	body := lasting(s.Stage, defaultLife)
+	accept(t, s.Stage, 0, body)
+	if s.blocks(4); s.included[body.ID()] == 0 {
+		t.Fatal("the item was not included")
+	}
+}
+
+func TestNeitherAnIdleNetworkNorAFreshStartIsBehind(t *testing.T) {
+	s := newSaga(t)
+	s.blocks(40)
+	s.wantTaken(0, defaultLife, "after empty blocks")
+	s.Pass(40 * time.Second)
+	restart(s.Stage, 1)
+	s.Ticks(20)
+	s.wantBehind(0, "in a halt")
+	s.wantTaken(1, defaultLife, "after its start")
+}
+
+// Bug 2121. A relay gets eight items for each block, which takes about four.
+func TestARelayTakesOnlyWhatSlowBlocksCanInclude(t *testing.T) {
+	const life, seconds = 20 * time.Second, 60
+	s := newSaga(t)
+	var accepted []item.ID
+	offer := func() {
+		for range 4 {
+			s.Pass(time.Millisecond)
+			body := lasting(s.Stage, life)
+			if a, _ := s.Submit(0, body); a.Refusal == nil {
+				accepted = append(accepted, body.ID())
+			}
+		}
+	}
+	for range seconds {
+		offer()
+		s.Ticks(1)
+		offer()
+		s.blocksOf(1, 0, 4)
+	}
+	s.wantTaken(0, defaultLife, "with a wait that only short lives mind")
+	s.blocksOf(20, 0, 4)
+	expired := 0
+	for _, id := range accepted {
+		if s.included[id] == 0 {
+			expired++
+		}
+	}
+	if expired > 0 || len(accepted) < 4*seconds {
+		t.Errorf("blocks had room for %d items; %d were accepted, and %d expired", 4*seconds, len(accepted), expired)
+	}
+}
+
+func TestOnlyTwoLateBlocksInARowRefuseALifeThatTheirGapWouldOutlast(t *testing.T) {
+	s := newSaga(t)
+	for _, refuses := range []bool{false, true} {
+		s.Pass(12 * time.Second)
+		s.blocks(1)
+		s.wantTaken(0, 30*time.Second, "with blocks 13 s apart")
+		s.Ticks(2)
+		if refusal := s.offer(0, 10*time.Second); (refusal != nil) != refuses {
+			t.Fatalf("want a refusal: %v; got %v", refuses, refusal)
+		}
+	}
+	s.blocks(2)
+	s.wantTaken(0, 5*time.Second, "after a block in time")
+}
+
+func TestABacklogThatDrainsInTimeRefusesNothing(t *testing.T) {
+	s := newSaga(t)
+	for range 40 {
+		s.wantTaken(0, time.Minute, "in the halt")
+		s.Ticks(1)
+	}
+	for range 12 {
+		s.wantTaken(0, 15*time.Second, "as the backlog drains")
+		s.blocksOf(1, 0, 5)
+	}
+}
