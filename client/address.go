@@ -1,10 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net"
+	"net/http/httptrace"
+	"net/netip"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/internal/dial"
 )
@@ -27,4 +32,26 @@ func cutCredentials(address string) (base string, user *url.Userinfo) {
 		address = "http://<credentials>" + address[at:] // which is no URL either, so every request says so
 	}
 	return strings.TrimRight(address, "/"), user
+}
+
+// tracePlace returns a context for requests to the node, and a function that tells where the last one led. Two names may lead to one server.
+// The path is a part of that, since a gateway may tell its nodes apart by it. Through a proxy, the place is not known.
+func (n *Node) tracePlace(ctx context.Context) (context.Context, func() string) {
+	var place atomic.Pointer[string]
+	place.Store(new(string))
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) {
+		named, err := url.Parse(n.base)
+		if err != nil || c.Conn == nil {
+			return
+		}
+		reached, err := netip.ParseAddrPort(c.Conn.RemoteAddr().String())
+		if err != nil || fmt.Sprint(reached.Port()) != cmp.Or(named.Port(), map[string]string{"http": "80", "https": "443"}[named.Scheme]) {
+			return
+		}
+		host := reached.Addr().Unmap()
+		if host == netip.IPv6Loopback() {
+			host = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+		}
+		place.Store(new(netip.AddrPortFrom(host, reached.Port()).String() + named.Path))
+	}}), func() string { return *place.Load() }
 }

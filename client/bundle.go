@@ -60,7 +60,7 @@ func (b Bundle) untold() []Story {
 // SubmitBundle is [Node.Submit] for the items of a [Bundle]. It returns their stories, in order.
 func (n *Node) SubmitBundle(ctx context.Context, bodies []item.Body, proof []byte) ([]Story, error) {
 	query := url.Values{"items": {strconv.Itoa(len(bodies))}}
-	answer, err := decode[Stories](n.upload(ctx, "/v1/bundles", query, slices.Concat(bodies...), proof))
+	answer, err := decode[Stories](len(bodies))(n.upload(ctx, "/v1/bundles", query, slices.Concat(bodies...), proof))
 	if err == nil && !slices.EqualFunc(answer.Items, bodies, func(s Story, body item.Body) bool { return s.ID == body.ID() }) {
 		return nil, errors.New("the answer to /v1/bundles is not the stories of these items, so it is not a relay's")
 	}

@@ -13,7 +13,7 @@ import (
 // rejects reports whether a node would give the same request the same error again.
 func rejects(err error) bool {
 	p := AsProblem(err)
-	return p != nil && slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, p.Status)
+	return p != nil && (p.Code == "wrong_role" || slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, p.Status))
 }
 
 // A weight is how much one node's error says about the items.
@@ -35,7 +35,7 @@ func weightOf(err error) weight {
 		return forNow
 	case p.Code == "expired", p.Code == "order_broken":
 		return ofTheLedger
-	case !rejects(p), p.Code == "wrong_network", p.Code == "oversized":
+	case !rejects(p), p.Code == "wrong_network", p.Code == "oversized", p.Code == "wrong_role":
 		return ofTheNode
 	}
 	return ofTheItems
@@ -80,6 +80,9 @@ func (d *delivery) offer(ctx context.Context, refused bool, except ...*Node) rou
 		}
 		d.failures[at] = fmt.Errorf("relay %s: %w", relay.URL(), err)
 		d.undecided, d.slow = d.undecided || undecided, d.slow || undecided && errors.Is(err, context.DeadlineExceeded)
+		if errors.Is(err, context.DeadlineExceeded) { // or callers with little time would never get past the silent relays
+			w.first.CompareAndSwap(int64(at), int64(at+1)%int64(len(w.relays)))
+		}
 		problem := cmp.Or(AsProblem(err), new(Problem))
 		if problem.Refused() && !forItsOwnSake(problem) {
 			w.window.narrow()

@@ -18,7 +18,7 @@ const (
 	StatePending State = "pending"
 	// StateUnseen means that too few builders hold the item, or none. It may yet be included, so send the same bytes again while it lives.
 	StateUnseen State = "unseen"
-	// StateNever means that no item with that ID and expiry is in the chain, or ever will be. It is safe to sign another.
+	// StateNever means that the item is not in the chain, and never will be. One node may lie: only from a [Wallet] does it make it safe to sign another.
 	StateNever State = "never"
 	// StatePruned means that a batch which builders no longer keep may include the item.
 	StatePruned State = "pruned"
@@ -26,10 +26,10 @@ const (
 	StateUnknown State = "unknown"
 )
 
-// A Question names an item. An ID shows neither its item's expiry nor its network, so make questions with [About] if you have the items.
+// A Question names an item. An ID shows neither its item's expiry nor its network, so only a question from [About] can be told [StateNever].
 type Question struct {
 	ID     item.ID   `json:"id"`
-	Expiry item.Time `json:"expiry_ms,omitempty"` // without it, an item that is not found stays unseen
+	Expiry item.Time `json:"expiry_ms,omitempty"` // if it is known
 
 	body string // the item, if the question is from About
 }
@@ -43,29 +43,30 @@ func About(bodies ...item.Body) []Question {
 	return questions
 }
 
-// phrase asks about the first item of each network by its body, which a node of another network rejects. The rest take a sixth of the bytes.
 func phrase(questions []Question) []any {
-	phrased, named := make([]any, len(questions)), map[item.Network]bool{}
+	phrased := make([]any, len(questions))
 	for i, q := range questions {
-		phrased[i] = q
-		if body := item.Body(q.body); len(body) > 0 && !named[body.Network()] {
-			phrased[i], named[body.Network()] = map[string]string{"body": hex.EncodeToString(body)}, true
+		if phrased[i] = q; q.body != "" {
+			phrased[i] = map[string]string{"body": hex.EncodeToString([]byte(q.body))}
 		}
 	}
 	return phrased
 }
 
-// credence ranks the answers that nodes may give to a question. Without the item, `never` may be another network's word, and any other answer goes before it.
+// credence ranks the answers that nodes may give to a question. Without the item, a node that has not found it may be another network's.
 func (q Question) credence(f Fate) int {
+	if f.NeedsBody {
+		return -1
+	}
 	if q.body == "" {
-		return slices.Index([]State{StateNever, StateUnknown, StateUnseen, StatePruned, StatePending, StateIncluded}, f.State)
+		return slices.Index([]State{StateUnknown, StateUnseen, StatePruned, StatePending, StateIncluded}, f.State)
 	}
 	return slices.Index([]State{StatePruned, StateUnseen, StatePending, StateNever, StateIncluded}, f.State)
 }
 
-// answeredBy reports whether no other node need be asked.
-func (q Question) answeredBy(f Fate) bool {
-	return f.State != "" && f.State != StateUnknown && f.State != StatePruned && (f.State != StateNever || q.body != "")
+// settled reports whether no other node need be asked.
+func (f Fate) settled() bool {
+	return f.State != "" && f.State != StateUnknown && f.State != StatePruned && !f.NeedsBody
 }
 
 // A Fate is what has become of an item.
@@ -78,36 +79,77 @@ type Fate struct {
 	Evidence string    `json:"evidence,omitempty"` // the path that [Node.Inclusion] fetches
 	// Missed says of an unseen item that it is in no batch up to a final one which is dated over 30 s after its expiry.
 	Missed bool `json:"missed,omitempty"`
+	// NeedsBody says of an unseen ID that the node can say no more without the item: see [About].
+	NeedsBody bool `json:"needs_body,omitempty"`
+	// TooFewNodes is a wallet's word on an unknown item: some node says never, and the wallet has too few to bear that out.
+	TooFewNodes bool `json:"-"`
 }
 
 // Fates is a node's answer to some questions.
 type Fates struct {
-	Items []Fate `json:"items"` // in their order
+	Items []Fate `json:"items"`          // in their order
+	Node  string `json:"node,omitempty"` // who it says that it is, such as "relay 3" or "follower"
 }
 
-// Fates asks any node about any items, whichever relay took them or if none did. It makes one request for each 1,000.
+// Fates asks any node about any items, whichever relay took them or if none did. It makes one request for each 1,000. The answers are that node's word.
 func (n *Node) Fates(ctx context.Context, questions []Question) (fates []Fate, _ error) {
 	for some := range slices.Chunk(questions, item.MaxBundle) {
-		answer, err := decode[Fates](n.postJSON(ctx, "/v1/fates", map[string]any{"items": phrase(some)}))
+		answer, err := decode[Fates](len(some))(n.postJSON(ctx, "/v1/fates", map[string]any{"items": phrase(some)}))
 		if err != nil {
 			return nil, err
 		}
 		if !slices.EqualFunc(answer.Items, some, func(f Fate, q Question) bool { return f.ID == q.ID }) {
 			return nil, errors.New("the answer to /v1/fates is not about these items, so it is not a node's")
 		}
-		fates = append(fates, answer.Items...)
+		for i, f := range answer.Items {
+			if some[i].body == "" && (f.State == StateNever || f.Missed) { // as nodes of earlier releases say
+				f = Fate{ID: f.ID, State: StateUnseen, Expiry: f.Expiry, NeedsBody: true}
+			}
+			fates = append(fates, f)
+		}
+		if n.seat != nil {
+			*n.seat = answer.Node
+		}
 	}
 	return fates, nil
 }
 
-// Fates is [FatesAtAny] of the wallet's relays. It begins with the one that accepted last.
+// Fates is [FatesAtAny] of the wallet's nodes. It begins with the relay that accepted last.
+// It says never only on the word of as many nodes as [Wallet.Pay] needs, and otherwise unknown.
 func (w *Wallet) Fates(ctx context.Context, questions []Question) ([]Fate, error) {
 	first := int(w.first.Load())
-	return fatesAtAny(ctx, slices.Concat(w.relays[first:], w.relays[:first]), questions, cmp.Or(w.UploadTime, uploadTime))
+	fates, err := fatesAtAny(ctx, slices.Concat(w.relays[first:], w.relays[:first], w.Trusted, w.Builders), questions, cmp.Or(w.UploadTime, uploadTime))
+	var claimed []int
+	var bodies []item.Body
+	for i, f := range fates {
+		if f.State == StateNever {
+			claimed, bodies = append(claimed, i), append(bodies, item.Body(questions[i].body))
+		}
+	}
+	for i, f := range w.confirm(ctx, bodies) {
+		fates[claimed[i]] = f
+	}
+	return fates, err
+}
+
+// confirm returns the fates that enough nodes give to items which one has called never.
+func (w *Wallet) confirm(ctx context.Context, bodies []item.Body) []Fate {
+	if len(bodies) == 0 {
+		return nil
+	}
+	fates := make([]Fate, len(bodies))
+	panels, _ := w.panels() // with none, every poll is short
+	for i, said := range w.poll(ctx, panels, bodies...) {
+		end, ended := said.ending(panels)
+		if fates[i] = end; !ended {
+			fates[i] = Fate{ID: bodies[i].ID(), State: StateUnknown, Expiry: bodies[i].Expiry(), TooFewNodes: said.short(panels) != nil}
+		}
+	}
+	return fates
 }
 
 // FatesAtAny is [Node.Fates] at one node after another, until every question is answered or every node has failed.
-// It says pruned or unknown only if no node knows more. To a question that is not from [About], it says never only if every node that answers does.
+// It says pruned or unknown only if no node knows more. Its never is one node's word: see [Wallet.Fates].
 func FatesAtAny(ctx context.Context, nodes []*Node, questions []Question) ([]Fate, error) {
 	return fatesAtAny(ctx, nodes, questions, uploadTime)
 }
@@ -141,8 +183,8 @@ func fatesAtAny(ctx context.Context, nodes []*Node, questions []Question, upload
 // improve asks the questions that their fates so far leave open, and keeps the better answer to each.
 func (n *Node) improve(ctx context.Context, questions []Question, fates []Fate, timeout time.Duration) error {
 	var open []int
-	for i, q := range questions {
-		if !q.answeredBy(fates[i]) {
+	for i := range questions {
+		if !fates[i].settled() {
 			open = append(open, i)
 		}
 	}
@@ -165,8 +207,8 @@ func (n *Node) improve(ctx context.Context, questions []Question, fates []Fate, 
 	return nil
 }
 
-// settle ends those of a bundle's stories whose fates are final.
-func (w *Wallet) settle(ctx context.Context, b Bundle, stories []Story) {
+// settle ends those of a bundle's stories whose fates are final. It fails if the wallet has too few nodes ever to end one.
+func (w *Wallet) settle(ctx context.Context, b Bundle, stories []Story) (err error) {
 	var open []int
 	var bodies []item.Body
 	for i, s := range stories {
@@ -181,6 +223,9 @@ func (w *Wallet) settle(ctx context.Context, b Bundle, stories []Story) {
 			s.State, s.Final, s.Height, s.Replicated = StateIncluded, true, f.Height, true
 		case f.Final && f.State == StateNever:
 			s.State, s.Final, s.Replicated = StateExpired, true, false
+		case f.TooFewNodes && lifeLeft(bodies[i]) < 0:
+			err = errUnconfirmed
 		}
 	}
+	return err
 }

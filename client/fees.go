@@ -13,4 +13,6 @@ type Fees struct {
 }
 
 // Fees asks a relay for its estimate.
-func (n *Node) Fees(ctx context.Context) (Fees, error) { return decode[Fees](n.get(ctx, "/v1/fees")) }
+func (n *Node) Fees(ctx context.Context) (Fees, error) {
+	return decode[Fees](1)(n.get(ctx, "/v1/fees"))
+}

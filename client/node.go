@@ -26,14 +26,6 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Bounds on what a node can make a client hold.
-const (
-	maxProblemBytes = 64 << 10
-	maxAnswerBytes  = 1 << 30 // above a batch of every item that a builder can hold
-	// likelyAnswerBytes is the most that is set aside on a node's word: two rated batches.
-	likelyAnswerBytes = 128 << 20
-)
-
 // A Node is one relay or builder. It is safe for concurrent use.
 //
 // When the node answers with an error, the methods return a *[Problem].
@@ -47,6 +39,7 @@ type Node struct {
 	hold      time.Duration // see WithWait
 	asksFirst bool          // before each upload, whether the relay has room
 	uploads   *atomic.Int32 // counts those that have begun, unless it is nil
+	seat      *string       // gets who a node says that it is as it tells fates, unless it is nil
 
 	uploadTime time.Duration // that a wallet gives each
 }
@@ -111,7 +104,7 @@ func (n *Node) SubmitAndWait(ctx context.Context, encodedItem, proof []byte, unt
 }
 
 func (n *Node) submit(ctx context.Context, query url.Values, encodedItem, proof []byte) (Story, error) {
-	story, err := decode[Story](n.upload(ctx, "/v1/items", query, encodedItem, proof))
+	story, err := decode[Story](1)(n.upload(ctx, "/v1/items", query, encodedItem, proof))
 	if err == nil && story.ID != item.Body(encodedItem).ID() {
 		return Story{}, errors.New("the answer to /v1/items is no story of this item, so it is not a relay's")
 	}
@@ -161,25 +154,25 @@ func (n *Node) post(ctx context.Context, path string, items, proof []byte) (*htt
 // Story tells what this node knows of an item. A relay knows the items that it accepted,
 // and a builder those that are pending or in a finalized batch that it keeps.
 func (n *Node) Story(ctx context.Context, id item.ID) (Story, error) {
-	return decode[Story](n.get(ctx, "/v1/items/"+id.String()))
+	return decode[Story](1)(n.get(ctx, "/v1/items/"+id.String()))
 }
 
 // Coverage fetches from a builder a proof that covers the item and its opening:
 // an encoded batch.Coverage.
 func (n *Node) Coverage(ctx context.Context, id item.ID) ([]byte, error) {
-	return readAll(n.get(ctx, "/v1/items/"+id.String()+"/proof"))
+	return read(batchBytes)(n.get(ctx, "/v1/items/"+id.String()+"/proof"))
 }
 
 // Segment lists a segment's items, if this node holds them covered.
 func (n *Node) Segment(ctx context.Context, name set.Name) (Segment, error) {
-	return decode[Segment](n.get(ctx, "/v1/segments/"+name.String()))
+	return decode[Segment](rosterEntries)(n.get(ctx, "/v1/segments/"+name.String()))
 }
 
 // Pool lists up to limit of a builder's covered items, oldest first. The cursor
 // is empty or the previous page's Next. A limit of 0 leaves it to the builder.
 func (n *Node) Pool(ctx context.Context, cursor string, limit int) (PoolPage, error) {
 	path := fmt.Sprintf("/v1/pool?cursor=%s&limit=%d", url.QueryEscape(cursor), limit)
-	return decode[PoolPage](n.get(ctx, path))
+	return decode[PoolPage](pageEntries)(n.get(ctx, path))
 }
 
 // An Account picks items by one of their ends. Make it with From or To.
@@ -193,17 +186,17 @@ func To(recipient item.Hash) Account { return Account{"recipient=" + recipient.S
 
 // Pending is Pool for one account's items.
 func (n *Node) Pending(ctx context.Context, a Account, cursor string, limit int) (PoolPage, error) {
-	return decode[PoolPage](n.get(ctx, fmt.Sprintf("/v1/pool?%s&cursor=%s&limit=%d", a.query, url.QueryEscape(cursor), limit)))
+	return decode[PoolPage](pageEntries)(n.get(ctx, fmt.Sprintf("/v1/pool?%s&cursor=%s&limit=%d", a.query, url.QueryEscape(cursor), limit)))
 }
 
 // Included lists an account's items in the finalized batches that a builder keeps, newest first. It pages as Pool does.
 func (n *Node) Included(ctx context.Context, a Account, cursor string, limit int) (ItemPage, error) {
-	return decode[ItemPage](n.get(ctx, fmt.Sprintf("/v1/items?%s&cursor=%s&limit=%d", a.query, url.QueryEscape(cursor), limit)))
+	return decode[ItemPage](pageEntries)(n.get(ctx, fmt.Sprintf("/v1/items?%s&cursor=%s&limit=%d", a.query, url.QueryEscape(cursor), limit)))
 }
 
 // BatchContents lists up to limit of a batch's items, from a position on. Height 0 asks for the latest batch.
 func (n *Node) BatchContents(ctx context.Context, height, from uint64, limit int) (BatchContents, error) {
-	return decode[BatchContents](n.get(ctx, fmt.Sprintf("/v1/batches/%s/items?from=%d&limit=%d", heightName(height), from, limit)))
+	return decode[BatchContents](pageEntries)(n.get(ctx, fmt.Sprintf("/v1/batches/%s/items?from=%d&limit=%d", heightName(height), from, limit)))
 }
 
 func heightName(height uint64) string {
@@ -216,43 +209,43 @@ func heightName(height uint64) string {
 // Batches lists up to limit of a builder's retained batches, from a height upwards.
 // A limit of 0 leaves it to the builder.
 func (n *Node) Batches(ctx context.Context, from uint64, limit int) (BatchPage, error) {
-	return decode[BatchPage](n.get(ctx, fmt.Sprintf("/v1/batches?from=%d&limit=%d", from, limit)))
+	return decode[BatchPage](pageEntries)(n.get(ctx, fmt.Sprintf("/v1/batches?from=%d&limit=%d", from, limit)))
 }
 
 // BatchFile fetches the batch at a height, without its commit. With a chain, that file is the same at every builder.
 func (n *Node) BatchFile(ctx context.Context, height uint64) ([]byte, error) {
-	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d?commit=false", height)))
+	return read(batchBytes)(n.get(ctx, fmt.Sprintf("/v1/batches/%d?commit=false", height)))
 }
 
 // FinalBatch fetches the batch at a height, with its commit if there is a chain. Package verify checks it.
 // It also has the attestation that shows it to be final, unless the builder can gather none just then, as in a halt.
 func (n *Node) FinalBatch(ctx context.Context, height uint64) ([]byte, error) {
-	return n.getAttested(ctx, fmt.Sprintf("/v1/batches/%d", height))
+	return read(batchBytes)(n.getAttested(ctx, fmt.Sprintf("/v1/batches/%d", height)))
 }
 
 // Inclusion fetches evidence that the batch at a height includes an item, attested as in [Node.FinalBatch]. Package verify checks it.
 func (n *Node) Inclusion(ctx context.Context, height uint64, id item.ID) ([]byte, error) {
-	return n.getAttested(ctx, fmt.Sprintf("/v1/batches/%d/items/%v", height, id))
+	return read(evidenceBytes)(n.getAttested(ctx, fmt.Sprintf("/v1/batches/%d/items/%v", height, id)))
 }
 
-func (n *Node) getAttested(ctx context.Context, path string) ([]byte, error) {
+func (n *Node) getAttested(ctx context.Context, path string) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.base+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Prefer", "attestation")
-	return readAll(n.do(req))
+	return n.do(req)
 }
 
 // Heads fetches from a builder at most so many of the chain's heads, from a height downwards. Package verify checks them.
 func (n *Node) Heads(ctx context.Context, from uint64, most int) ([]byte, error) {
-	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d/heads?limit=%d", from, most)))
+	return read(batchBytes)(n.get(ctx, fmt.Sprintf("/v1/batches/%d/heads?limit=%d", from, most)))
 }
 
 // Seal asks a builder to seal a batch now, and returns the batch's file.
 // Only the builder's owner may: see [Node.WithToken].
 func (n *Node) Seal(ctx context.Context, seal SealRequest) ([]byte, error) {
-	return readAll(n.postJSON(ctx, "/v1/batches", seal))
+	return read(batchBytes)(n.postJSON(ctx, "/v1/batches", seal))
 }
 
 func (n *Node) postJSON(ctx context.Context, path string, request any) (*http.Response, error) {
@@ -270,7 +263,7 @@ func (n *Node) postJSON(ctx context.Context, path string, request any) (*http.Re
 
 // Genesis fetches the node's genesis. A node can serve any that it likes, so compare its Network with an ID that you trust.
 func (n *Node) Genesis(ctx context.Context) (*genesis.Genesis, error) {
-	g, err := decode[genesis.Genesis](n.get(ctx, "/v1/genesis"))
+	g, err := decode[genesis.Genesis](rosterEntries)(n.get(ctx, "/v1/genesis"))
 	if err == nil {
 		err = g.Check()
 	}
@@ -282,30 +275,30 @@ func (n *Node) Genesis(ctx context.Context) (*genesis.Genesis, error) {
 
 // Status returns the node's account of itself.
 func (n *Node) Status(ctx context.Context) (Status, error) {
-	return decode[Status](n.get(ctx, "/v1/status"))
+	return decode[Status](pageEntries)(n.get(ctx, "/v1/status"))
 }
 
 // Live returns nil if the node's process answers.
 func (n *Node) Live(ctx context.Context) error {
-	_, err := readAll(n.get(ctx, "/livez"))
+	_, err := read(smallBytes)(n.get(ctx, "/livez"))
 	return err
 }
 
 // Ready returns nil if the node has caught up and can do its job.
 func (n *Node) Ready(ctx context.Context) error {
-	_, err := readAll(n.get(ctx, "/readyz"))
+	_, err := read(smallBytes)(n.get(ctx, "/readyz"))
 	return err
 }
 
 // Synced returns nil if a builder is ready, votes, and has every batch that it is set to keep.
 func (n *Node) Synced(ctx context.Context) error {
-	_, err := readAll(n.get(ctx, "/syncz"))
+	_, err := read(smallBytes)(n.get(ctx, "/syncz"))
 	return err
 }
 
 // Metrics returns the node's metrics in the Prometheus text format.
 func (n *Node) Metrics(ctx context.Context) ([]byte, error) {
-	return readAll(n.get(ctx, "/metrics"))
+	return read(evidenceBytes)(n.get(ctx, "/metrics"))
 }
 
 func (n *Node) get(ctx context.Context, path string) (*http.Response, error) {
@@ -327,7 +320,10 @@ func (n *Node) do(req *http.Request) (*http.Response, error) {
 	if n.hold > 0 {
 		req.Header.Add("Prefer", fmt.Sprintf("wait=%.0f", n.hold.Seconds()))
 	}
-	resp, err := n.http.Do(req)
+	req.Header.Set("Accept-Encoding", "identity") // or net/http unpacks an answer, to any size
+	direct := *n.http
+	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // only the caller says whom it calls
+	resp, err := direct.Do(req)
 	if err != nil {
 		return nil, err
 	}
@@ -335,33 +331,11 @@ func (n *Node) do(req *http.Request) (*http.Response, error) {
 		return resp, nil
 	}
 	defer resp.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(resp.Body, maxProblemBytes))
+	body, err := io.ReadAll(io.LimitReader(resp.Body, smallBytes))
 	var problem Problem
 	if err != nil || json.Unmarshal(body, &problem) != nil || problem.Code == "" || problem.Type != problemType+problem.Code {
 		// Not a node's answer but a proxy's, say, so it tells nothing about the outcome.
 		return nil, fmt.Errorf("%s %s: %s", req.Method, req.URL, resp.Status)
 	}
 	return nil, &problem
-}
-
-func readAll(resp *http.Response, err error) ([]byte, error) {
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	answer := bytes.NewBuffer(make([]byte, 0, min(resp.ContentLength, likelyAnswerBytes)+bytes.MinRead+1))
-	_, err = answer.ReadFrom(http.MaxBytesReader(nil, resp.Body, maxAnswerBytes))
-	return answer.Bytes(), err
-}
-
-func decode[T any](resp *http.Response, err error) (T, error) {
-	var v T
-	body, err := readAll(resp, err)
-	if err != nil {
-		return v, err
-	}
-	if err := json.Unmarshal(body, &v); err != nil {
-		return v, fmt.Errorf("answer to %s: %w", resp.Request.URL, err)
-	}
-	return v, nil
 }

@@ -233,6 +233,9 @@ func (e *orderErrand) survey(ctx context.Context) (poll, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := said[0].short(e.panels); err != nil {
+		return nil, setupError{err}
+	}
 	if len(said[0]) == 0 { // silence may be a mistake of the caller's
 		_, err = e.findRelay(ctx)
 		return said[0], err

@@ -15,21 +15,26 @@ import (
 // ErrTooFewNodes means that every node that a wallet knows may be lying, so that it could believe no ending.
 var ErrTooFewNodes = errors.New("too few nodes to ask how a payment has ended")
 
+var errUnconfirmed = fmt.Errorf("%w: a node says that the item has expired, and may be lying: %w", ErrUndecided, ErrTooFewNodes)
+
 // A panel is some nodes of one kind. No evidence shows a `never`, so a wallet must hear it from more of them than may lie.
 type panel struct {
 	kind  string
+	role  string // that its members must have, if any
 	nodes []*Node
 	liars int // the most that the fault model allows
 }
+
+func (w *Wallet) lyingRelays() int { return len(w.genesis.Relays) / 10 }
 
 // panels are those of a wallet's that have an honest node. Liars are counted from seats, since those are fixed, and only nodes could say which are taken.
 func (w *Wallet) panels() ([]panel, error) {
 	var able []panel
 	var wants []string
 	for _, p := range []panel{
-		{"trusted nodes", w.Trusted, 0},
-		{"builders", w.Builders, (len(w.genesis.Builders) - 1) / 3},
-		{"relays", w.relays, len(w.genesis.Relays) / 10},
+		{"trusted nodes", "", w.Trusted, 0},
+		{"builders", "builder", w.Builders, (len(w.genesis.Builders) - 1) / 3},
+		{"relays", "relay", w.relays, w.lyingRelays()},
 	} {
 		p.nodes = slices.SortedFunc(slices.Values(p.nodes), func(a, b *Node) int { return cmp.Compare(a.URL(), b.URL()) })
 		if p.nodes = slices.CompactFunc(p.nodes, func(a, b *Node) bool { return a.URL() == b.URL() }); len(p.nodes) > p.liars {
@@ -43,8 +48,15 @@ func (w *Wallet) panels() ([]panel, error) {
 	return able, nil
 }
 
+// A word is what one address has said of an item.
+type word struct {
+	Fate
+	seat  string // who it says that it is, if it does
+	place string // where its connection led, if that is known
+}
+
 // A poll is what nodes have said of one item. Those that gave no answer, or `unknown`, are left out.
-type poll map[*Node]Fate
+type poll map[*Node]word
 
 // poll asks all the nodes at once, and returns what they said of each item.
 func (w *Wallet) poll(ctx context.Context, panels []panel, bodies ...item.Body) []poll {
@@ -57,7 +69,10 @@ func (w *Wallet) poll(ctx context.Context, panels []panel, bodies ...item.Body) 
 	for _, p := range panels {
 		for _, node := range p.nodes {
 			asking.Go(func() {
-				fates, err := fatesAtAny(ctx, []*Node{node.WithWait(mostPollPause)}, questions, cmp.Or(w.UploadTime, uploadTime))
+				waiting := node.WithWait(mostPollPause)
+				waiting.seat = new(string)
+				traced, place := node.tracePlace(ctx)
+				fates, err := fatesAtAny(traced, []*Node{waiting}, questions, cmp.Or(w.UploadTime, uploadTime))
 				mu.Lock()
 				defer mu.Unlock()
 				if err != nil {
@@ -65,7 +80,7 @@ func (w *Wallet) poll(ctx context.Context, panels []panel, bodies ...item.Body) 
 				}
 				for i, f := range fates {
 					if f.State != StateUnknown {
-						said[i][node] = f
+						said[i][node] = word{f, *waiting.seat, place()}
 					}
 				}
 			})
@@ -75,18 +90,41 @@ func (w *Wallet) poll(ctx context.Context, panels []panel, bodies ...item.Body) 
 	return said
 }
 
-func (said poll) count(p panel, is func(Fate) bool) (n int) {
+// count is how many of a panel's members say something. Two addresses are one member if they name one seat, or lead to one place.
+// Only those that say it are compared, so a liar takes no honest node's vote by naming its seat.
+func (said poll) count(p panel, is func(Fate) bool) int {
+	seats, places := map[string]bool{}, map[string]bool{}
 	for _, node := range p.nodes {
-		if f, ok := said[node]; ok && is(f) {
+		if w, ok := said[node]; ok && is(w.Fate) && (w.seat == "" || strings.HasPrefix(w.seat, p.role)) {
+			seats[cmp.Or(w.seat, node.URL())], places[cmp.Or(w.place, node.URL())] = true, true
+		}
+	}
+	return min(len(seats), len(places))
+}
+
+// able is how many members a panel may have that don't say something.
+func (said poll) able(p panel, isNot func(Fate) bool) int {
+	n := said.count(p, func(f Fate) bool { return !isNot(f) })
+	for _, node := range p.nodes {
+		if _, answered := said[node]; !answered {
 			n++
 		}
 	}
 	return n
 }
 
+// short fails if the answers show that no panel has enough members.
+func (said poll) short(panels []panel) error {
+	if slices.ContainsFunc(panels, func(p panel) bool { return said.able(p, func(Fate) bool { return false }) > p.liars }) {
+		return nil
+	}
+	return fmt.Errorf("%w: some of the addresses are followers or of another kind, or lead to one node", ErrTooFewNodes)
+}
+
 // ending is the final fate that more of some panel tell than may lie, unless a panel disputes it.
 func (said poll) ending(panels []panel) (Fate, bool) {
-	for _, end := range said {
+	for _, told := range said {
+		end := told.Fate
 		alike := func(f Fate) bool { return f.Final && f.State == end.State && f.Height == end.Height }
 		bearsOut := func(p panel) bool { return said.count(p, alike) > p.liars }
 		// Honest nodes come to agree, so this costs only a wait. It guards a network that is too small to be allowed a liar.
@@ -103,8 +141,8 @@ func (said poll) ending(panels []panel) (Fate, bool) {
 
 // forgotten reports whether so many have pruned the item's batches that no panel is left to tell its ending.
 func (said poll) forgotten(panels []panel) bool {
-	pruned := func(p panel) int { return said.count(p, func(f Fate) bool { return f.State == StatePruned }) }
-	return !slices.ContainsFunc(panels, func(p panel) bool { return len(p.nodes)-pruned(p) > p.liars && pruned(p) <= p.liars })
+	pruned := func(f Fate) bool { return f.State == StatePruned }
+	return said.short(panels) == nil && !slices.ContainsFunc(panels, func(p panel) bool { return said.able(p, pruned) > p.liars && said.count(p, pruned) <= p.liars })
 }
 
 // carried reports whether all that answered know the item to be on its way, or in a batch.

@@ -259,6 +259,9 @@ func (e *errand) settle(ctx context.Context, panels []panel) error {
 		if said.forgotten(panels) {
 			return ErrForgotten
 		}
+		if err := said.short(panels); err != nil {
+			return err
+		}
 	}
 }
 
@@ -280,7 +283,7 @@ func (c *courier) sendIfDue(ctx context.Context) (err error) {
 	}
 	if !first {
 		w.first.Store((w.first.Load() + 1) % int64(len(w.relays)))
-	} else if c.proven, err = w.Prove(c.body.Decode()); err != nil {
+	} else if c.proven, err = wait.Interruptibly(ctx, func() (Submission, error) { return w.Prove(c.body.Decode()) }); err != nil {
 		return err
 	}
 	d := w.deliver(c.proven.bundle())
@@ -328,6 +331,8 @@ func (w *Wallet) findRelay(ctx context.Context, fits func(lead time.Duration) bo
 			unfit = append(unfit, fmt.Errorf("relay %s is of network %v, and not of %v", url, status.Network, w.network))
 		case status.Role == "builder":
 			unfit = append(unfit, fmt.Errorf("%s is a builder, and only relays take items", url))
+		case status.Role == "follower" && len(w.Trusted)+len(w.Builders) == 0:
+			unfit = append(unfit, fmt.Errorf("%w: %s is a follower, which has no seat and counts only if it is trusted", ErrTooFewNodes, url))
 		case !status.Ready:
 			w.complain(ctx, fmt.Errorf("relay %s is not ready: %s", url, status.NotReady))
 		case !fits(lead):

@@ -95,7 +95,7 @@ func telling(req *http.Request, state func(item.Body) State) (*http.Response, er
 	if f.Final = f.State == StateIncluded || f.State == StateNever; f.State == StateIncluded {
 		f.Height = 7
 	}
-	return reply(req, 200, Fates{[]Fate{f}})
+	return reply(req, 200, Fates{Items: []Fate{f}})
 }
 
 // liar tells one fate of everything. It accepts every item, and passes it on only if the lie is that it is not included.

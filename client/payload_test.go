@@ -31,7 +31,7 @@ func TestAnUploadArrivesWholeIsCountedOnceAndLeavesLittleGarbage(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for range uploads {
-		if _, err := readAll(node.post(t.Context(), "/v1/items", items, itemProof)); err != nil {
+		if _, err := read(smallBytes)(node.post(t.Context(), "/v1/items", items, itemProof)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -28,7 +28,7 @@ func (p RosterPage) After(amendments uint32) [][]byte {
 
 // History fetches from any node the certificates of the next few amendments after so many, and at the end that of its newest batch.
 func (n *Node) History(ctx context.Context, after uint32) ([][]byte, error) {
-	page, err := decode[RosterPage](n.get(ctx, fmt.Sprint("/v1/roster?after=", after)))
+	page, err := decode[RosterPage](rosterEntries)(n.get(ctx, fmt.Sprint("/v1/roster?after=", after)))
 	return page.After(0), err
 }
 
@@ -40,6 +40,6 @@ func (n *Node) RequestChange(ctx context.Context, request []byte) error {
 		return err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	_, err = readAll(n.do(req))
+	_, err = read(smallBytes)(n.do(req))
 	return err
 }

@@ -46,10 +46,10 @@ func segmentsOf(data []byte) (*Segments, error) {
 
 // Attestation fetches a quorum's signed word that the batch at a height is final, or the latest batch for 0.
 func (n *Node) Attestation(ctx context.Context, height uint64) ([]byte, error) {
-	return readAll(n.get(ctx, "/v1/batches/"+heightName(height)+"/attestation"))
+	return read(evidenceBytes)(n.get(ctx, "/v1/batches/"+heightName(height)+"/attestation"))
 }
 
 // CommittedBatch is [Node.FinalBatch] with no attestation, for a caller that knows the batch's head to be final.
 func (n *Node) CommittedBatch(ctx context.Context, height uint64) ([]byte, error) {
-	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d", height)))
+	return read(batchBytes)(n.get(ctx, fmt.Sprintf("/v1/batches/%d", height)))
 }

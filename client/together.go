@@ -133,7 +133,8 @@ func (w *Wallet) pollTogether(ctx context.Context, panels []panel, q inquiry) ([
 			for i, body := range q.bodies {
 				for node, f := range said[i] {
 					if q.byDates && f.State == StateUnseen && f.Missed && lifeLeft(body) < 0 {
-						said[i][node] = Fate{ID: f.ID, State: StateNever, Final: true, Expiry: f.Expiry}
+						f.Fate = Fate{ID: f.ID, State: StateNever, Final: true, Expiry: f.Expiry}
+						said[i][node] = f
 					}
 				}
 			}

@@ -139,12 +139,12 @@ func TestAnotherNetworksNeverIsNotBelieved(t *testing.T) {
 	})
 }
 
-// A node can say `never` only of an item whose expiry it is told.
-func TestEachQuestionAboutAnItemShowsItsExpiry(t *testing.T) {
+// A node can say `never` only of an item whose bytes it is given.
+func TestEachQuestionAboutAnItemHasItsBytes(t *testing.T) {
 	w, first := walletOf(t)
 	second, _ := w.Prove(item.Item{Expiry: 99})
 	asked, err := json.Marshal(phrase(About(first.Body, second.Body)))
-	if want := `[{"body":"` + hex.EncodeToString(first.Body) + `"},{"id":"` + second.Body.ID().String() + `","expiry_ms":99}]`; err != nil || string(asked) != want {
+	if want := `[{"body":"` + hex.EncodeToString(first.Body) + `"},{"body":"` + hex.EncodeToString(second.Body) + `"}]`; err != nil || string(asked) != want {
 		t.Errorf("it asks %s, and not %s: %v", asked, want, err)
 	}
 }
@@ -164,7 +164,7 @@ func TestOneNodesIgnoranceLeadsToTheNext(t *testing.T) {
 		"one can't tell":                     {whole, nodesOf(tells(StateUnknown), tells(StateIncluded)), StateIncluded},
 		"one keeps more":                     {whole, nodesOf(tells(StatePruned), tells(""), tells(StateNever)), StateNever},
 		"none keeps more":                    {whole, nodesOf(tells(StatePruned), foreign, tells("")), StatePruned},
-		"truly expired, by ID":               {bare, nodesOf(tells(StateNever), tells("")), StateNever},
+		"an older node's never, by ID":       {bare, nodesOf(tells(StateNever), tells("")), StateUnseen},
 	} {
 		if fates, err := FatesAtAny(t.Context(), c.nodes, []Question{c.question}); err != nil || fates[0].State != c.want {
 			t.Errorf("%s: got %v and %v, want %s", name, fates, err, c.want)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -94,8 +95,8 @@ var network = &genesis.Genesis{Prover: "free", BlockIntervalMs: 2000}
 func walletOf(t *testing.T, relays ...*script) (*Wallet, Submission) {
 	t.Helper()
 	var nodes []*Node
-	for _, relay := range relays {
-		nodes = append(nodes, NewNode("relay", &http.Client{Transport: relay}))
+	for i, relay := range relays {
+		nodes = append(nodes, NewNode(fmt.Sprint("relay", i), &http.Client{Transport: relay}))
 	}
 	w, err := NewWallet(network, item.NewKey([32]byte{1}), nodes...)
 	if err != nil {

@@ -733,7 +733,7 @@ def _tell_fate(record, facts, stated=0, **fate):
     told = {"id": item, "final": True, "expiry_ms": expiry} | fate
     if "height" in fate:
         told["height"] += batch.height
-    record.fates.append(record.fates[0]._replace(sent=record.end, answered=record.end, status=200, questions=[[item, expiry]], told=[told]))
+    record.fates.append(record.fates[0]._replace(sent=record.end, answered=record.end, status=200, questions=[[item, expiry]], told=[told], bare=[]))
 
 
 @caught_by(fates.fates_are_true)
@@ -761,13 +761,19 @@ def _long_after(record, facts, **fields):
     node, at = facts.builders[0], record.end + 1000 * TICK
     _change(record.lives, facts.lives[node][-1], ready=record.end, end=NEVER)
     record.faults = [fault._replace(end=min(fault.end, record.end)) for fault in record.faults]
-    record.fates.append(record.fates[0]._replace(node=node, sent=at, answered=at, **fields))
+    record.fates.append(record.fates[0]._replace(node=node, sent=at, answered=at, **{"bare": []} | fields))
 
 
 @caught_by(fates.fates_are_true)
 def never_of_an_item_that_could_still_come(record, facts):
     item, expiry = "00" * 32, int(record.end + 1100 * TICK)
     _long_after(record, facts, status=200, questions=[[item, expiry]], told=[{"id": item, "state": "never", "final": True, "expiry_ms": expiry}])
+
+
+@caught_by(fates.fates_are_true)
+def never_of_an_id(record, facts):
+    item, expiry = "00" * 32, int(record.end)
+    _long_after(record, facts, status=200, questions=[[item, expiry]], bare=[0], told=[{"id": item, "state": "never", "final": True, "expiry_ms": expiry}])
 
 
 @caught_by(fates.fates_are_told)

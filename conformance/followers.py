@@ -44,6 +44,7 @@ class Sent(NamedTuple):
     expiry: int
     account: str
     at: float
+    body: bytes = b""
 
 
 def items_in(data: bytes, count: int = 1 << 30) -> list[Item]:
@@ -257,7 +258,7 @@ class Run:
         accounts = self.draw.choices(ACCOUNTS, k=40)
         lines = "\n".join(json.dumps({"target": account}) for account in accounts)
         bundle = await self.command("prove", "--bundle", "--lifetime", f"{self.draw.randint(6, 14)}s", data=lines.encode())
-        sent = [Sent(item.id.hex(), item.expiry, account, now()) for item, account in zip(items_in(bundle, len(accounts)), accounts, strict=True)]
+        sent = [Sent(item.id.hex(), item.expiry, account, now(), item.body) for item, account in zip(items_in(bundle, len(accounts)), accounts, strict=True)]
         self.sent += sent
         if to := self.draw.choice([None, "plain", "fooled", *self.draw.sample(RELAYS, 3)]):
             self.receipts.append((sent, await self.apis[to].call(f"/v1/bundles?items={len(sent)}", bundle)))
@@ -277,7 +278,7 @@ class Run:
             await asyncio.sleep(0.08)
             some = self.draw.choices(self.sent[-self.draw.choice([400, 4000, 1 << 30]):], k=20)
             item, height = some[0], self.draw.randint(1, max(self.final_at) + 2)
-            fates = await note("fates", some, "/v1/fates", {"items": [{"id": s.id, "expiry_ms": s.expiry} for s in some]})
+            fates = await note("fates", some, "/v1/fates", {"items": [{"body": s.body.hex()} if place % 2 else {"id": s.id, "expiry_ms": s.expiry} for place, s in enumerate(some)]})
             await note("story", item, f"/v1/items/{item.id}")
             if self.draw.random() < 0.3:
                 pool = await self.apis[name].call(f"/v1/pool?recipient={item.account}")

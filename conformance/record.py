@@ -111,6 +111,11 @@ class Fates(NamedTuple):
     status: int
     questions: list  # [ID, the expiry that was stated]
     told: list
+    bare: list | tuple = ()  # the places of the questions that had no body
+
+    def misworded(self) -> list[dict]:
+        """The fates that say `never` or `missed` of an ID, or ask for a body that they were given."""
+        return [fate for place, fate in enumerate(self.told) if (fate["state"] == "never" or fate.get("missed") if place in self.bare else fate.get("needs_body"))]
 
 
 class Announcement(NamedTuple):

@@ -15,29 +15,16 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 // bundle makes an item of each line, and folds their proofs into one.
 func (f *senderFlags) bundle(ctx context.Context, wallet *client.Wallet, fields itemFields, in io.Reader) (client.Bundle, error) {
-	return interruptibly(ctx, func() (client.Bundle, error) { return f.foldLines(wallet, fields, in) })
-}
-
-// interruptibly leaves work behind if ctx ends, since neither a read of standard input nor a fold can be interrupted.
-func interruptibly[T any](ctx context.Context, work func() (T, error)) (none T, _ error) {
-	var result T
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		result, err = work()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return result, err
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
+	return wait.Interruptibly(ctx, func() (client.Bundle, error) {
+		defer f.finishTurns()
+		return f.foldLines(wallet, fields, in)
+	})
 }
 
 // foldLines proves on every core, since a real prover takes far longer over the items than the stand-in.

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -63,13 +64,13 @@ func (c *signCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	signer, err := c.signer()
+	signer, err := wait.Interruptibly(ctx, c.signer)
 	if err != nil {
 		return err
 	}
 	start := item.TimeOf(cmp.Or(c.Start, time.Now()))
 	term := item.Term{Start: start, Deadline: start.Add(c.Deadline)}
-	payments, err := interruptibly(ctx, c.payments)
+	payments, err := wait.Interruptibly(ctx, c.payments)
 	if err != nil {
 		return err
 	}
@@ -77,7 +78,7 @@ func (c *signCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	orders, err := interruptibly(ctx, func() ([]item.Order, error) { return signAll(signer, drafts) })
+	orders, err := wait.Interruptibly(ctx, func() ([]item.Order, error) { return signAll(signer, drafts) })
 	if err != nil {
 		return err
 	}
@@ -201,7 +202,7 @@ func readOrders(path string) (orders []item.Order, err error) {
 // payOrders prints a line of JSON for each order as it ends.
 func (c *submitCmd) payOrders(ctx context.Context, k *kong.Context, wallet *client.Wallet) error {
 	began := time.Now()
-	orders, err := interruptibly(ctx, func() ([]item.Order, error) { return readOrders(c.Signed) })
+	orders, err := wait.Interruptibly(ctx, func() ([]item.Order, error) { return readOrders(c.Signed) })
 	if err != nil {
 		return fmt.Errorf("--signed: %w", err)
 	}

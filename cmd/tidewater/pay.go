@@ -22,11 +22,16 @@ const undecidedStatus = 3
 // complaintPause keeps a long halt from filling a log with one error.
 const complaintPause = time.Minute
 
-// payerFlags are for whichever command pays exactly once.
-type payerFlags struct {
-	Records string    `placeholder:"DIR" help:"The folder of the payments' records: the name of the key's or the order's file and .payments, or orders.payments for --serve. --until-included refuses a folder that is missing or empty, unless the key is new."`
+// panelFlags name the nodes whose word can end an item, beside the relays.
+type panelFlags struct {
 	Builder addresses `placeholder:"URL" help:"A builder to ask how an item ended. That is believed from a third of the builders, or over a tenth of the relays."`
 	Trust   addresses `placeholder:"URL" help:"A node whose word alone is believed, such as your own."`
+}
+
+// payerFlags are for whichever command pays exactly once.
+type payerFlags struct {
+	Records    string `placeholder:"DIR" help:"The folder of the payments' records: the name of the key's or the order's file and .payments, or orders.payments for --serve. --until-included refuses a folder that is missing or empty, unless the key is new."`
+	panelFlags `embed:""`
 }
 
 func (f payerFlags) given() bool { return f.Records != "" || len(f.Builder)+len(f.Trust) > 0 }
@@ -81,8 +86,10 @@ func (c *submitCmd) Validate() error {
 		return nil
 	case !c.UnsentUntil.IsZero():
 		return errors.New("--unsent-until is for --signed")
-	case !c.UntilIncluded && (c.Name != "" || c.payerFlags.given()):
-		return errors.New("--name, --records, --builder and --trust are for --until-included")
+	case !c.UntilIncluded && (c.Name != "" || c.Records != ""):
+		return errors.New("--name and --records are for --until-included")
+	case !c.UntilIncluded && !c.Wait && c.payerFlags.given():
+		return errors.New("--builder and --trust are for --wait and --until-included")
 	case c.UntilIncluded && c.Signer != "" && c.Records == "":
 		return errors.New("--until-included with --signer needs --records")
 	case c.UntilIncluded && (c.Name == "" || !c.keepsKey()):

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -100,6 +101,8 @@ func doubtfulRelay(t *testing.T) string {
 		switch sent, _ := io.ReadAll(r.Body); {
 		case requests.Add(1) == 1:
 			w.WriteHeader(http.StatusBadGateway)
+		case r.URL.Path == "/v1/genesis":
+			http.ServeFile(w, r, "genesis.json")
 		case json.Unmarshal(sent, &asked) == nil:
 			id := item.Body(fixture.Must(text.Hex(asked.Items[0].Body))).ID()
 			_ = json.NewEncoder(w).Encode(client.Fates{Items: []client.Fate{{ID: id, State: client.StateNever, Final: true}}})
@@ -117,7 +120,7 @@ func TestAnUnknownFateCanBeFoundOut(t *testing.T) {
 		relay := doubtfulRelay(t)
 		typeLines(t, "{}")
 		out, err := execute(t, "submit", "--relay", relay, mode)
-		printed := regexp.MustCompile(`(?s)^item (\w+)\nexpiry \d{13}\n.*\nunknown (\w+)\n`).FindStringSubmatch(out)
+		printed := regexp.MustCompile(`(?s)^item (\w+)\nexpiry \d{13}\nbytes \w+\n.*unknown (\w+)\n`).FindStringSubmatch(out)
 		if printed == nil || !strings.Contains(fmt.Sprint(err), "tidewater fate") {
 			t.Fatalf("%s printed %q: %v", mode, out, err)
 		}
@@ -127,6 +130,40 @@ func TestAnUnknownFateCanBeFoundOut(t *testing.T) {
 		typeLines(t, "{}")
 		if out, err := execute(t, "submit", "--relay", doubtfulRelay(t), mode, "--wait"); err == nil || !strings.Contains(out, "never will be") {
 			t.Errorf("%s --wait printed %q: %v", mode, out, err)
+		}
+	}
+}
+
+func TestFateAndWaitTakeNoOneRelaysWordOfTen(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mustExecute(t, "genesis", "--relays", "10", "--prover", "free")
+	out, err := execute(t, "submit", "--relay", doubtfulRelay(t), "--wait", "--lifetime", "3s")
+	if !errors.Is(err, client.ErrTooFewNodes) || strings.Contains(out, "never will be") {
+		t.Fatalf("it printed %q: %v", out, err)
+	}
+	first, second, words := doubtfulRelay(t), doubtfulRelay(t), strings.Fields(out)
+	id, expiry, body := words[1], words[3], words[5]
+	_, _ = execute(t, "fate", "--api", first+","+second, body) // each loses its first answer
+	for flags, want := range map[string]string{
+		body + " --api " + first:                        "unknown",
+		body + " --api " + first + " --wait":            "unknown",
+		body + " --api " + first + "," + second:         "never",
+		body + " --api " + first + " --trust " + second: "never",
+	} {
+		if out, err := execute(t, strings.Fields("fate "+flags)...); out != id+" "+want+"\n" || (err == nil) != (want == "never") {
+			t.Errorf("%s: it printed %q: %v", flags[len(body):], out, err)
+		}
+	}
+	if out, err := execute(t, "fate", "--wait", "--api", newQuickChain(t).url, id+"@"+expiry); out != id+" unseen\n" || !strings.Contains(fmt.Sprint(err), "bytes") {
+		t.Errorf("of an ID it printed %q: %v", out, err)
+	}
+}
+
+func TestASilentSignerHoldsNoCommandPastItsTimeout(t *testing.T) {
+	inPayersFolder(t)
+	for _, signer := range []string{"cat >/dev/null; exit", fmt.Sprintf("echo %v beef; cat >/dev/null; exit", shop)} {
+		if _, err := execute(t, "submit", "--relay", "127.0.0.1:1", "--timeout", "100ms", "--signer", signer); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%s: %v", signer, err)
 		}
 	}
 }

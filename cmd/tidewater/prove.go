@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -168,8 +169,7 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	if c.Serve != "" {
 		return c.serve(ctx, k)
 	}
-	defer c.finishTurns()
-	wallet, err := c.wallet()
+	wallet, err := wait.Interruptibly(ctx, func() (*client.Wallet, error) { return c.wallet() })
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 		return err
 	}
 	if !c.Stdin {
-		s, err := c.proveInTurn(wallet, c.itemFields)
+		s, err := c.proveOne(ctx, wallet, c.itemFields)
 		if err != nil {
 			return err
 		}
@@ -220,6 +220,7 @@ func (c *proveCmd) serve(ctx context.Context, k *kong.Context) error {
 
 // proveLines answers every line, so that a program that waits for each answer stays in step.
 func (c *proveCmd) proveLines(wallet *client.Wallet, in io.Reader, out, complaints io.Writer) error {
+	defer c.finishTurns()
 	sample, err := wallet.Prove(item.Item{}) // a failure must be as long as this network's proofs
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -51,25 +52,23 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	for i, url := range c.Relay {
 		relays[i] = client.NewNode(url, nil).WithAck(c.Ack)
 	}
-	defer c.finishTurns()
-	wallet, err := c.wallet(relays...)
+	wallet, err := wait.Interruptibly(ctx, func() (*client.Wallet, error) { return c.wallet(relays...) })
 	if err != nil {
 		return err
 	}
 	wallet.UploadTime = c.UploadTime
-	wallet.OnFailure = func(err error) { fmt.Fprintln(k.Stderr, err) }
+	c.equip(wallet, k.Stderr)
 	if c.Signed != "" {
-		c.equip(wallet, k.Stderr)
 		return c.payOrders(ctx, k, wallet)
 	}
 	if c.UntilIncluded {
-		c.equip(wallet, k.Stderr)
 		return c.pay(ctx, k, wallet)
 	}
+	wallet.OnFailure = func(err error) { fmt.Fprintln(k.Stderr, err) }
 	if c.Bundle {
 		return c.submitBundle(ctx, k, wallet)
 	}
-	submission, err := c.proveInTurn(wallet, c.itemFields)
+	submission, err := c.proveOne(ctx, wallet, c.itemFields)
 	if err != nil {
 		return err
 	}
@@ -84,7 +83,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 		fmt.Fprintf(k.Stdout, "%6.2fs  %-8s  %s\n", time.Since(sent).Seconds(), story.State, explain(story, receipt.Relay))
 	}
 	if err == nil {
-		if show(client.Story{State: client.StateAccepted, Replicated: receipt.Story.Replicated, Halt: receipt.Story.Halt}); receipt.Story.State != client.StateAccepted {
+		if show(client.Story{State: client.StateAccepted, Replicated: receipt.Story.Replicated, Halt: receipt.Story.Halt}); receipt.Story.State != client.StateAccepted && receipt.Story.State != client.StateExpired {
 			show(receipt.Story)
 		}
 	}
@@ -101,7 +100,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 // announce comes before anything is sent, so that each item's fate can be asked for even if the command is killed.
 func announce(out io.Writer, bodies ...item.Body) {
 	for _, body := range bodies {
-		fmt.Fprintf(out, "item %v\nexpiry %d\n", body.ID(), body.Expiry())
+		fmt.Fprintf(out, "item %v\nexpiry %d\nbytes %x\n", body.ID(), body.Expiry(), []byte(body))
 	}
 }
 
@@ -122,7 +121,7 @@ func unresolved(out io.Writer, err error, bodies ...item.Body) error {
 	for _, body := range bodies {
 		fmt.Fprintf(out, "unknown %x\n", []byte(body))
 	}
-	return fmt.Errorf("%w\nbefore you sign another, run `tidewater fate --api URL --wait BYTES` with the bytes that are printed after \"unknown\"", err)
+	return fmt.Errorf("%w\nbefore you sign another, run `tidewater fate --api URL --wait BYTES` with the bytes that are printed after \"unknown\"", withMoreNodes(err))
 }
 
 func explain(story client.Story, relay *client.Node) string {

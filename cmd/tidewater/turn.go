@@ -1,18 +1,23 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/turn"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-func (f *senderFlags) proveInTurn(w *client.Wallet, fields itemFields) (client.Submission, error) {
-	return proveNow(f.planInTurn(w, fields))
+func (f *senderFlags) proveOne(ctx context.Context, w *client.Wallet, fields itemFields) (client.Submission, error) {
+	return wait.Interruptibly(ctx, func() (client.Submission, error) {
+		defer f.finishTurns()
+		return proveNow(f.planInTurn(w, fields))
+	})
 }
 
 // planInTurn gives an item an expiry that no other command with its key file and lifetime gives to an equal payment.

@@ -20,19 +20,19 @@ def fates_are_true(facts: Facts) -> Iterator[str]:
     for call in facts.record.fates:
         if call.status == 200 and [fate["id"] for fate in call.told] != [item for item, _ in call.questions]:
             yield f"{_describe(facts, call)}: the fates are of other items"
+        for fate in call.misworded():
+            yield f"{_describe(facts, call)}: {fate}, though only a body can be told never, and needs no other"
     for call, item, stated, fate in _told(facts):
         state, height, batch = fate["state"], fate.get("height", 0), facts.inclusion.get(item)
         own = facts.sent[item][0].expiry if item in facts.sent else stated
         if state == "included":
             unfetched = item in facts.sent and height not in facts.chain and (height <= facts.loss[0] or height > max(facts.chain, default=0))
             right = (batch.height == height if batch else unfetched) and fate["expiry_ms"] == own
-        elif state == "never" and fate["expiry_ms"] == own:
-            right = not batch and item not in facts.unseen
-        elif state == "never":  # it is true of the stated expiry, but a batch that had the item must have been searched
-            right = fate["expiry_ms"] == stated and call.sent < _final_at(facts, item)
+        elif state == "never":
+            right = fate["expiry_ms"] == own and not batch and item not in facts.unseen
         else:
             right = state in ("unseen", "unknown") or state == "pending" and item in facts.sent or state == "pruned" and facts.loss[0] > 0
-        if state == "never" and call.answered + 2 * TICK < fate["expiry_ms"]:  # no batch can be past that yet
+        if (state == "never" or fate.get("needs_body")) and call.answered + 2 * TICK < fate["expiry_ms"]:  # no batch can be past that yet
             right = False
         if fate["final"] and fate["expiry_ms"] in (own, 0):
             right = right and endings.setdefault((item, own), height) == height
@@ -53,7 +53,7 @@ def fates_are_told(facts: Facts) -> Iterator[str]:
             continue
         own = facts.sent[item][0].expiry if item in facts.sent else stated
         stale = facts.lateness(_final_at(facts, item) + SIX_TICKS, call.sent) > 0
-        stale |= max(own, stated) + ENDS_WITHIN < call.sent and _calm(facts, call.node, call.sent, call.answered)
+        stale |= max(own, stated) + ENDS_WITHIN < call.sent and not fate.get("needs_body") and _calm(facts, call.node, call.sent, call.answered)
         if fate["state"] == "unseen" and taken.get(item, NEVER) + SIX_TICKS < call.sent and call.answered < own:  # a fault since then may have lost it
             stale |= _calm(facts, call.node, min(call.sent, max(taken[item], facts.healthy[0])), call.answered)
         if stale:

@@ -1,13 +1,13 @@
 """More clients for a script: they ask every node for fates and evidence, and subscribe to every builder's bodies. They judge nothing."""
 
 import asyncio
-import json
 import random
 from types import SimpleNamespace as Row
 from typing import Any
 
-from record import Fates, now
+from record import now
 
+from .fates import ask
 from .subscriber import subscribe
 from .watchers import head_of
 
@@ -30,11 +30,7 @@ async def _ask_for_fates(record: Any, node: Any, draw: random.Random) -> None:
         await asyncio.sleep(draw.uniform(0, 2 * PAUSE_S) / (5 if now() < node.life.start + 5000 else 1))
         if not (sent := [s for s in draw.choices(record.sends[-draw.choice([100, 600, 20000]):], k=SENT * bool(record.sends)) if not s.flaw]):
             continue
-        questions = [[s.id, s.expiry + draw.choice([0, 0, 0, 0, -70_000, 70_000])] for s in sent]
-        questions += [[draw.randbytes(32).hex(), int(draw.uniform(record.start, now() + 10_000))] for _ in range(UNSENT)]
-        reply = await node.api.call("/v1/fates", json.dumps({"items": [{"id": item, "expiry_ms": expiry} for item, expiry in questions]}).encode())
-        told = reply.json().get("items", [])
-        record.fates.append(Fates(node.number, reply.sent, reply.answered, reply.status, questions, told))
+        told = (await ask(record, node, draw, sent, UNSENT)).told
         if draw.random() < 0.2 and (included := [fate for fate in told if "evidence" in fate]):
             fate = draw.choice(included)
             reply = await node.api.call(fate["evidence"])

@@ -12,6 +12,7 @@ from spec.commitments import ITEM_HEADER, Item
 from spec.seats import seat
 
 from .bundles import flip
+from .fates import BODIES
 
 HABITS = {"plain": 92, "duplicate": 2, "replay": 2, "forged-first": 1, "flawed": 3}
 
@@ -76,6 +77,7 @@ class Clients:
             self.record.overloads.append(Span(min(sends), max(sends)))
 
     def note_bundled(self, relay, item, b, answer):
+        BODIES[item.id.hex()] = item.body
         self.record.submissions.append(Submission(
             item.id.hex(), item.expiry, "", b.proof_start, relay.number, b.sent, b.sent, b.answered, b.status, answer, b.retry_after, b.waited, b.ack))
 
@@ -107,7 +109,7 @@ class Clients:
     async def _send(self, relay, request, meant, flaw=""):
         reader = Reader(request)
         item = Item.read(reader)
-        ack = level_of(item.id)
+        ack, BODIES[item.id.hex()] = level_of(item.id), item.body
         reply = await relay.api.call("/v1/items" + "?ack=logged" * (ack == "logged"), request)
         self.record.submissions.append(Submission(
             item.id.hex(), item.expiry, flaw, reader.raw(16).hex(), relay.number, meant, reply.sent, reply.answered,

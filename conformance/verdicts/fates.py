@@ -14,19 +14,19 @@ from .facts import EVENT_LAG, SIX, TICK, Facts, Miss, group
 def fates(j: Facts) -> Iterator[Miss]:
     """Promise 65."""
     endings: dict[str, int] = {}
-    said: dict[tuple[int, str, int, str], float] = {}
     states: Counter[str] = Counter()
     for call in getattr(j.r, "fates", ()):
         states.update([f"calls with status {call.status}", *(fate["state"] for fate in call.told)])
         if call.status not in (0, 200, 503) or call.status == 200 and [fate["id"] for fate in call.told] != [item for item, _ in call.questions]:
             yield Miss(65, "an answer of the wrong form", f"{j.where(call)}: {call.status}")
+        for fate in call.misworded():
+            yield Miss(65, "`never` of an ID, or `needs_body` of a body", f"{j.where(call)}: {fate}")
         for (item, stated), fate in zip(call.questions, call.told):
             j.seen[65] += 1
             own, height = j.sent[item][0].expiry if j.sent.get(item) else stated, fate.get("height", 0)
             changed = fate["final"] and fate["expiry_ms"] in (own, 0) and endings.setdefault(item, height) != height
-            first_asked = said.setdefault((call.node, item, stated, fate["state"]), call.sent)  # a node may repeat what was true of a wrong expiry
-            early = fate["state"] == "never" and call.answered + 2 * TICK < fate["expiry_ms"]  # no batch can be past that yet
-            if changed or early or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, fate, first_asked, stated, own):
+            early = (fate["state"] == "never" or fate.get("needs_body")) and call.answered + 2 * TICK < fate["expiry_ms"]  # no batch can be past that yet
+            if changed or early or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, fate, own):
                 yield Miss(65, f"a false `{fate['state']}`, {j.state_of(call.node, call.answered)}", f"{j.where(call)}: {fate}, and the chain has {j.included.get(item)}")
     for asked in getattr(j.r, "evidence", ()):
         states[f"evidence with status {asked.status}"] += 1
@@ -35,14 +35,12 @@ def fates(j: Facts) -> Iterator[Miss]:
     j.figures += ["fates: " + ", ".join(f"{count} {state}" for state, count in sorted(states.items()))] * bool(states)
 
 
-def _is_true(j: Facts, fate: dict[str, Any], asked: float, stated: int, own: int) -> bool:
+def _is_true(j: Facts, fate: dict[str, Any], own: int) -> bool:
     item, state = fate["id"], fate["state"]
     if state == "included":
         return bool(j.sent.get(item)) and not j.misplaced(item, fate["height"]) and fate["expiry_ms"] == own
-    if state == "never" and fate["expiry_ms"] == own:
-        return item not in j.included and item not in j.told
     if state == "never":
-        return bool(fate["expiry_ms"] == stated and asked < j.final_since(item))
+        return fate["expiry_ms"] == own and item not in j.included and item not in j.told
     return bool(state in ("unseen", "unknown") or state == "pending" and j.sent.get(item) or state == "pruned" and j.lost_height)
 
 
@@ -57,7 +55,7 @@ def told(j: Facts) -> Iterator[Miss]:
         if calm and (untold or call.answered - call.sent - j.stalled(call.sent, call.answered) > ANSWER_WITHIN):
             yield Miss(66, "no fates in 2 s", f"{j.where(call)}: {call.status}, after {call.answered - call.sent:.0f} ms", j.starved(call.sent - SIX, call.answered))
         for (item, stated), fate in zip(call.questions, call.told):
-            if fate["state"] in ("unseen", "pending") and (why := _stale(j, call, item, stated, fate["state"], calm)):
+            if fate["state"] in ("unseen", "pending") and (why := _stale(j, call, item, stated, fate, calm)):
                 yield Miss(66, f"`{fate['state']}` {why}, {j.state_of(call.node, call.answered)}", f"{j.where(call)}: {fate}", j.starved(call.sent - SIX, call.answered))
 
 
@@ -71,13 +69,13 @@ def _unseated(j: Facts) -> Iterator[tuple[int, float, float]]:
                 yield node, max(max(decided) - EVENT_LAG, before.sent), min(s.answered + 2 * TICK, following.get(s.sent, float("inf")))
 
 
-def _stale(j: Facts, call: Any, item: str, stated: int, state: str, calm: bool) -> str:
+def _stale(j: Facts, call: Any, item: str, stated: int, fate: dict[str, Any], calm: bool) -> str:
     sends = j.sent.get(item, [])
     if j.final_since(item) + SIX < call.sent:
         return "6 ticks after it was final"
-    if calm and max([stated] + [s.expiry for s in sends]) + ENDS_WITHIN < call.sent:
+    if calm and not fate.get("needs_body") and max([stated] + [s.expiry for s in sends]) + ENDS_WITHIN < call.sent:
         return "25 s after its expiry"
-    overdue = state == "unseen" and any(s.taken and s.answered + SIX < call.sent and call.answered < s.expiry and _calm(j, call.node, s.sent, call.answered) for s in sends)
+    overdue = fate["state"] == "unseen" and any(s.taken and s.answered + SIX < call.sent and call.answered < s.expiry and _calm(j, call.node, s.sent, call.answered) for s in sends)
     return "after its deadline" * overdue
 
 

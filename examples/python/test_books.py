@@ -14,6 +14,7 @@ from pathlib import Path
 import httpx
 import pytest
 from tidewater import Body, Bundle, CommandProver, Payment
+from tidewater.genesis import network_of
 
 SHOP, OTHER = "5a" * 32, "5b" * 32
 
@@ -289,3 +290,9 @@ def test_nothing_is_signed_by_a_slow_clock(chain: Chain) -> None:
     assert "s behind that of first" in bulk(rows(1))
     assert "s behind that of first" in run("pay_once", 1, SHOP, 7)
     assert not list(Path().glob("*.payments/*/*"))
+
+
+@pytest.mark.parametrize("flags", ["", "--shards=4 --fan-in=4 --tick=1s --proof-system=other --max-proof-bytes=8192 --name=é", "--block-interval=0"])
+def test_python_gives_a_genesis_the_id_that_the_command_does(tmp_path: Path, flags: str) -> None:
+    said = subprocess.check_output(["tidewater", "genesis", "--relays=40", "--prover=free", f"--dir={tmp_path}", *flags.split()], text=True, stderr=subprocess.STDOUT)
+    assert network_of(json.loads((tmp_path / "genesis.json").read_bytes())) in said

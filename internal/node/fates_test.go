@@ -24,7 +24,9 @@ func TestEveryNodeTellsFatesWithEvidenceThatVerifies(t *testing.T) {
 	}
 	w.awaitFile(nodes[theBuilder], 1)
 	paid := w.liveBody(1)
-	questions := append(client.About(paid), client.Question{ID: item.ID{1}, Expiry: item.TimeOf(time.Now())})
+	unsent := paid.Decode()
+	unsent.Expiry = item.TimeOf(time.Now())
+	questions := append([]client.Question{{ID: paid.ID()}}, client.About(fixture.Must(unsent.Encode()))...)
 	w.place(nodes[0], paid)
 	height := w.heightOf(nodes[0], paid)
 	for _, node := range nodes {

@@ -77,7 +77,7 @@ func RunFollower(ctx context.Context, opts Options, upstreams Upstreams) (err er
 	defer func() { err = errors.Join(err, m.Close()) }()
 
 	served := api.Config{
-		Genesis: g, Cores: opts.Cores, Registry: metrics.registry, Log: opts.Log, Limits: opts.followersLimits(), LocalPaths: []string{opts.Dir, opts.ProverSocket},
+		Seat: mirror.Role, Genesis: g, Cores: opts.Cores, Registry: metrics.registry, Log: opts.Log, Limits: opts.followersLimits(), LocalPaths: []string{opts.Dir, opts.ProverSocket},
 		Token: opts.Token, Origins: opts.Origins, Certificate: opts.Certificate, Gateway: opts.Gateway, Debug: opts.profiles(),
 		Measure: func(s *core.Status) { s.Disk = disk.status(opts.Dir) },
 	}

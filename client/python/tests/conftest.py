@@ -9,10 +9,18 @@ from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
+# By their relays' seats.
+GENESES = {
+    seats: {"name": "", "seed": "0", "prover": "free", "rated_items_per_s": 0, "block_interval_ms": 2000, "setup_secret": "00" * 32, "relays": [{}] * seats, "builders": [{}] * 4}
+    for seats in (4, 10)
+}
+
 
 class Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         url, node = urlsplit(self.path), self.server
+        if url.path == "/v1/genesis":
+            return self.reply(200, node.genesis)
         if self.headers["Expect"]:
             self.send_response_only(node.early.pop(0) if node.early else 100)
             self.end_headers()
@@ -23,7 +31,9 @@ class Handler(BaseHTTPRequestHandler):
         node.requests.append(request)
         if answer is None:
             return
-        status, said = answer(request) if callable(answer) else answer
+        self.reply(*(answer(request) if callable(answer) else answer))
+
+    def reply(self, status, said):
         self.send_response(status)
         self.send_header("Content-Type", "application/vnd.tidewater.frames" if isinstance(said, bytes) else "application/json")
         self.end_headers()
@@ -40,10 +50,10 @@ def says():
     """Starts a node that gives its answers in turn, and repeats the last. For None it hangs up. `early` are its first statuses for `Expect`."""
     nodes = []
 
-    def start(*answers, early=()):
+    def start(*answers, early=(), seats=4):
         node = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         node.answers, node.requests, node.url = answers, [], f"127.0.0.1:{node.server_port}"
-        node.early = list(early)
+        node.early, node.genesis = list(early), GENESES[seats]
         threading.Thread(target=node.serve_forever, args=[0.01]).start()
         nodes.append(node)
         return node

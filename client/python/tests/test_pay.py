@@ -258,7 +258,7 @@ def test_equal_payments_of_one_millisecond_under_two_names_are_both_made(monkeyp
 
 @pytest.mark.parametrize(
     ("odd", "slow_ms", "complaint"),
-    [({"role": "builder"}, 0, "is a builder"), ({"network": "02" * 8}, 0, "is of network"), ({}, 115_000, "115 s behind"), ({}, -200_000, "200 s ahead")],
+    [({"role": "builder"}, 0, "is a builder"), ({"role": "follower"}, 0, "is a follower"), ({"network": "02" * 8}, 0, "is of network"), ({}, 115_000, "115 s behind"), ({}, -200_000, "200 s ahead")],
 )
 def test_nothing_is_issued_that_no_relay_would_take(odd: dict[str, str], slow_ms: int, complaint: str) -> None:
     Ledger()
@@ -482,3 +482,21 @@ def test_where_a_sync_leaves_a_page_in_the_drives_cache_the_cache_is_flushed(mon
     monkeypatch.setattr(fcntl, "fcntl", lambda descriptor, command: flushed.add((os.fstat(descriptor).st_ino, command)))
     pay(Ledger(), name="1")
     assert {(os.stat(path).st_ino, 51) for path in (".", "payments", "payments/1", "payments/1/1.json")} <= flushed
+
+
+def seated(seat: str, node: Handler) -> Handler:
+    return lambda request: httpx.Response(200, json=node(request).json() | {"node": seat}) if request.url.path == "/v1/fates" else node(request)
+
+
+@pytest.mark.parametrize("other", ["relay 3", "follower"])
+def test_only_distinct_members_end_a_payment(other: str) -> None:
+    ledger = Ledger(relays=10)
+    liar = seated("relay 3", ledger.liar("never"))
+    with pytest.raises(Undecided, match="too few nodes"):
+        pay(liar, seated(other, ledger.liar("never")), timeout=300)
+    assert [fate.id for fate in pay(liar, seated("relay 3", ledger), seated("relay 4", ledger))] == list(ledger.taken)
+
+
+def test_a_payment_stops_at_a_node_that_takes_no_items() -> None:
+    with pytest.raises(NotPaid, match="wrong_role"):
+        pay(Ledger().turning_down(404, "wrong_role"), timeout=200)

@@ -16,10 +16,12 @@ from tidewater import (
     Wallet,
 )
 
+NETWORKS = {4: "a88c2943b378acbb", 10: "3ae38d594e8532d1"}  # of the geneses that `says` serves
 
-def bundle_of(*nonces):
+
+def bundle_of(*nonces, seats=4):
     expiry = int(1000 * time.time()) + 20_000
-    return Bundle(tuple(Body(struct.pack(">B8xQ32xQ50x", 1, expiry, nonce)) for nonce in nonces), b"proof")
+    return Bundle(tuple(Body(struct.pack(">B8sQ32xQ50x", 1, bytes.fromhex(NETWORKS[seats]), expiry, nonce)) for nonce in nonces), b"proof")
 
 
 def problem(status, code):
@@ -203,11 +205,11 @@ def test_a_refusal_for_the_fee_tells_what_to_offer(says):
     assert (raised.value.reason.min_fee, raised.value.reason.suggested_fee) == (7, 2**63)
 
 
-def test_each_question_about_an_item_shows_its_expiry(says):
+def test_each_question_about_an_item_has_its_bytes(says):
     relay, (first, second) = says(fate("never")), bundle_of(1, 2).bodies
     with Wallet(relay.url) as wallet:
         wallet.fates([first, second])
-    assert json.loads(relay.requests[0].body)["items"] == [{"id": first.id, "expiry_ms": first.expiry_ms}, {"body": second.hex()}]
+    assert json.loads(relay.requests[0].body)["items"] == [{"body": first.hex()}, {"body": second.hex()}]
 
 
 def test_another_networks_never_is_not_believed(says, down):
@@ -226,7 +228,7 @@ def test_another_networks_never_is_not_believed(says, down):
     (True, [fate("unknown"), fate("pruned")], "pruned"),
     (False, [FOREIGN, fate("included")], "included"),
     (False, [fate("pruned"), FOREIGN], "pruned"),
-    (False, [fate("never"), None], "never"),
+    (False, [fate("never"), None], "unseen"),
 ])  # fmt: skip
 def test_one_nodes_ignorance_leads_to_the_next(says, whole, answers, state):
     (body,) = bundle_of(1).bodies
@@ -303,3 +305,26 @@ def test_a_clock_that_is_far_off_either_way_is_refused(says, lead, said):
         wallet.check_clock()
         with pytest.raises(ValueError, match=said):
             wallet.check_clock()
+
+
+def test_waiting_takes_no_one_relays_word_of_ten(says):
+    def relays(*states):
+        return [says(knows(problem(422, "expires_too_soon"), fate(state)), seats=10).url for state in states]
+
+    with pytest.raises(Undecided, match="too few nodes"):
+        Wallet(relays("never")).wait(bundle_of(1, seats=10))
+    with pytest.raises(Undecided):
+        Wallet(says(fate("never"), seats=4).url).wait(bundle_of(1, seats=10), timeout=30)  # it serves a genesis that allows no liar
+    for wallet, state in [
+        (Wallet(relays("never", "included", "included")), "included"),
+        (Wallet(relays("never", "never")), "never"),
+        (Wallet(relays("never"), trusted=relays("never")), "never"),
+    ]:
+        assert wallet.wait(bundle_of(1, seats=10))[0].state == state
+
+
+def test_a_liar_that_names_two_seats_at_one_place_counts_once(says):
+    seats = iter(range(100))
+    liar = says(lambda request: (200, fate("never")(request)[1] | {"node": f"relay {next(seats)}"}), seats=10)
+    (told,) = Wallet([liar.url, liar.url.replace("127.0.0.1", "localhost")]).fates(bundle_of(1, seats=10).bodies)
+    assert (told.state, told.too_few_nodes) == ("unknown", True)

@@ -44,31 +44,32 @@ type question struct {
 	Body   string    `json:"body"`
 }
 
-func parseQuestion(entry []byte, network item.Network) (chain.Question, error) {
+// parseQuestion also reports whether it has the whole item, which alone shows the expiry and the network that go with an ID.
+func parseQuestion(entry []byte, network item.Network) (_ chain.Question, whole bool, _ error) {
 	var q question
 	if err := decodeOne(bytes.NewReader(entry), &q); err != nil {
-		return chain.Question{}, err
+		return chain.Question{}, false, err
 	}
 	switch {
 	case q.Body != "" && q.ID == nil && q.Expiry == 0:
 		encoded, err := text.Hex(q.Body)
 		if err != nil {
-			return chain.Question{}, err
+			return chain.Question{}, false, err
 		}
 		body, err := item.Parse(encoded)
 		if err != nil {
-			return chain.Question{}, err
+			return chain.Question{}, false, err
 		}
 		if of := body.Decode().Network; of != network { // it would be told `never`
-			return chain.Question{}, fmt.Errorf("the item is for network %v, and this is %v", of, network)
+			return chain.Question{}, false, fmt.Errorf("the item is for network %v, and this is %v", of, network)
 		}
-		return chain.Question{ID: body.ID(), Expiry: max(0, body.Expiry())}, nil
+		return chain.Question{ID: body.ID(), Expiry: max(0, body.Expiry())}, true, nil
 	case q.Body != "" || q.ID == nil:
-		return chain.Question{}, errors.New("give either id and expiry_ms, or body")
+		return chain.Question{}, false, errors.New("give either id and expiry_ms, or body")
 	case q.Expiry != 0 && q.Expiry < leastExpiry:
-		return chain.Question{}, fmt.Errorf("expiry_ms is %d; want the item's expiry in Unix milliseconds", q.Expiry)
+		return chain.Question{}, false, fmt.Errorf("expiry_ms is %d; want the item's expiry in Unix milliseconds", q.Expiry)
 	}
-	return chain.Question{ID: *q.ID, Expiry: q.Expiry}, nil
+	return chain.Question{ID: *q.ID, Expiry: q.Expiry}, false, nil
 }
 
 // A questionList has an array, since a slice would grow with every two bytes of a hostile list.
@@ -79,27 +80,27 @@ type questionList struct {
 var questionLists = sync.Pool{New: func() any { return new(questionList) }}
 
 // readQuestions counts a request among the uploads, as so many proofs as it may be long.
-func (s *Server) readQuestions(w http.ResponseWriter, r *http.Request) ([]chain.Question, error) {
+func (s *Server) readQuestions(w http.ResponseWriter, r *http.Request) (_ []chain.Question, whole []bool, _ error) {
 	c, size := callerOf(r), int(min(uint64(r.ContentLength), maxQuestionsBytes))
 	defer s.uploads.Enter(c.source(), 1+size/proof.Size, s.hangUp(c, "upload")).Leave()
 	request := questionLists.Get().(*questionList)
 	defer questionLists.Put(request)
 	defer clear(request.Items[:])
 	if err := readJSON(http.MaxBytesReader(w, r.Body, maxQuestionsBytes), request); err != nil {
-		return nil, core.Reject(codeBadRequest, `want {"items": [{"id": …, "expiry_ms": …}, …]}: %.200v`, err)
+		return nil, nil, core.Reject(codeBadRequest, `want {"items": [{"id": …, "expiry_ms": …}, …]}: %.200v`, err)
 	}
 	n := slices.IndexFunc(request.Items[:], func(entry json.RawMessage) bool { return entry == nil })
 	if n <= 0 {
-		return nil, core.Reject(codeBadRequest, "items: want 1 to %d entries", chain.MaxQuestions)
+		return nil, nil, core.Reject(codeBadRequest, "items: want 1 to %d entries", chain.MaxQuestions)
 	}
-	questions := make([]chain.Question, n)
+	questions, whole := make([]chain.Question, n), make([]bool, n)
 	for i, entry := range request.Items[:n] {
 		var err error
-		if questions[i], err = parseQuestion(entry, s.network()); err != nil {
-			return nil, core.Reject(codeBadRequest, "items[%d]: %.200v", i, err)
+		if questions[i], whole[i], err = parseQuestion(entry, s.network()); err != nil {
+			return nil, nil, core.Reject(codeBadRequest, "items[%d]: %.200v", i, err)
 		}
 	}
-	return questions, nil
+	return questions, whole, nil
 }
 
 // readJSON takes exactly one value, with no unknown field. It returns io.EOF for an empty body.
@@ -116,7 +117,7 @@ func decodeOne(utf8 io.Reader, value any) error {
 }
 
 func (s *Server) postFates(w http.ResponseWriter, r *http.Request) error {
-	questions, err := s.readQuestions(w, r)
+	questions, whole, err := s.readQuestions(w, r)
 	if err != nil {
 		return err
 	}
@@ -124,10 +125,13 @@ func (s *Server) postFates(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	answer := client.Fates{Items: make([]client.Fate, len(fates))}
+	answer := client.Fates{Node: s.Seat, Items: make([]client.Fate, len(fates))}
 	for i, f := range fates {
 		told := &answer.Items[i]
 		*told = client.Fate{ID: questions[i].ID, State: fateStates[f.Outcome], Final: f.Ends(), Missed: f.Missed, Expiry: cmp.Or(f.Expiry, questions[i].Expiry)}
+		if !whole[i] && (f.Outcome == chain.Never || f.Missed) { // with its true expiry, the item may yet come
+			told.State, told.Final, told.Missed, told.NeedsBody = client.StateUnseen, false, false, true
+		}
 		if f.Outcome == chain.Final {
 			told.Height, told.Evidence = f.Height, fmt.Sprintf("/v1/batches/%d/items/%v", f.Height, told.ID)
 		}

@@ -37,6 +37,28 @@ func (*fake) Evidence(_ context.Context, id item.ID) ([]byte, error) { return id
 
 const anExpiry = 1799073660000
 
+// bodyWith returns an item to which the fake gives an outcome.
+func bodyWith(t *testing.T, outcome chain.Outcome, amount uint64) item.Body {
+	for it := (item.Item{Kind: item.Transaction, Network: testGenesis().Network(), Expiry: anExpiry, Amount: amount}); ; it.Nonce++ {
+		if body := must(it.Encode())(t); body.ID()[0] == byte(outcome) {
+			return body
+		}
+	}
+}
+
+// With its true expiry, or on its own network, the item may yet be included.
+func TestAnIDIsNotToldNever(t *testing.T) {
+	for _, role := range []func(*Server){func(s *Server) { s.Relay = nil }, func(s *Server) { s.Builder = nil }} {
+		r, body := newRig(t, role), bodyWith(t, chain.Never, 0)
+		_, answer := r.send("POST", "/v1/fates", strings.NewReader(fmt.Sprintf(`{"items":[{"id":"%v","expiry_ms":%d},{"body":"%x"}]}`, body.ID(), anExpiry, []byte(body))))
+		var told client.Fates
+		want := []client.Fate{{ID: body.ID(), State: client.StateUnseen, Expiry: anExpiry, NeedsBody: true}, {ID: body.ID(), State: client.StateNever, Final: true, Expiry: anExpiry}}
+		if must(0, json.Unmarshal(answer, &told))(t); !slices.Equal(told.Items, want) {
+			t.Errorf("it says %s", answer)
+		}
+	}
+}
+
 func TestEitherRoleTellsFatesInOrder(t *testing.T) {
 	for _, role := range []func(*Server){func(s *Server) { s.Relay = nil }, func(s *Server) { s.Builder = nil }} {
 		r := newRig(t, role)
@@ -44,11 +66,12 @@ func TestEitherRoleTellsFatesInOrder(t *testing.T) {
 		var questions []client.Question
 		var want []client.Fate
 		for i := range 2500 {
-			f := client.Fate{ID: item.ID{byte(1 + i%5), byte(i)}, State: states[i%5], Final: i%5 == 2 || i%5 == 4, Expiry: anExpiry}
+			body := bodyWith(t, chain.Outcome(1+i%5), uint64(i))
+			f := client.Fate{ID: body.ID(), State: states[i%5], Final: i%5 == 2 || i%5 == 4, Expiry: anExpiry}
 			if f.State == client.StateIncluded {
 				f.Height, f.Evidence = 12, "/v1/batches/12/items/"+f.ID.String()
 			}
-			questions, want = append(questions, client.Question{ID: f.ID, Expiry: f.Expiry}), append(want, f)
+			questions, want = append(questions, client.About(body)...), append(want, f)
 		}
 		if got := must(r.client.Fates(t.Context(), questions))(t); !slices.Equal(got, want) {
 			t.Errorf("the first fates are %+v, want %+v", got[:5], want[:5])

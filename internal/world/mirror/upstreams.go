@@ -76,8 +76,7 @@ type upstreams struct {
 
 func newUpstreams(addresses []string, metrics promauto.Factory, log *slog.Logger) *upstreams {
 	u := &upstreams{log: log, http: &http.Client{
-		Transport:     termsTransport{client.HTTPClient().Transport.(*http.Transport).Clone()},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }, // only the operator says whom it calls
+		Transport: termsTransport{client.HTTPClient().Transport.(*http.Transport).Clone()},
 	}}
 	u.failures = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "upstream_failures_total", Help: "A follower's requests and streams that failed: refused, false, or other, such as no answer or too few signatures.",

@@ -66,7 +66,7 @@ class Story:
 
 
 class Question(NamedTuple):
-    """Asks for an item's fate. Without the true expiry, the answer can't be a true `never`."""
+    """Asks for an item's fate. An ID shows neither the expiry nor the network, so only a `Body` can be told `never`."""
 
     id: str
     expiry_ms: int | None = None
@@ -74,7 +74,7 @@ class Question(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Fate:
-    """What the network made of an item. `included` and `never` are final, and only after `never` is it safe to sign another."""
+    """What the network made of an item. `included` and `never` are final, and only after a `Wallet`'s `never` is it safe to sign another."""
 
     id: str
     state: Literal["pending", "unseen", "included", "never", "pruned", "unknown"]
@@ -82,10 +82,22 @@ class Fate:
     height: int | None
     evidence: str | None
     """The path of the evidence of inclusion, for `Node.download` and `tidewater verify`."""
+    needs_body: bool = False
+    """Says of an unseen ID that a node can say no more without the item's `Body`."""
+    too_few_nodes: bool = False
+    """A wallet's word on an unknown item: some node says `never`, and the wallet has too few to bear that out."""
 
     @classmethod
     def of(cls, said: Json) -> "Fate":
-        return cls(said["id"], _state(said), typed(said.get("final", False), bool), optional(said.get("height"), int), optional(said.get("evidence"), str))
+        return cls(said["id"], _state(said), typed(said.get("final", False), bool), optional(said.get("height"), int), optional(said.get("evidence"), str), said.get("needs_body") is True)
+
+
+class Testimony(NamedTuple):
+    """Fates from one address, with who it says that it is, and where it led. Either may be empty."""
+
+    fates: list[Fate]
+    seat: str
+    place: str
 
 
 @dataclass(frozen=True, slots=True)

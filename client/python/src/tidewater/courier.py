@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from .errors import NotAccepted, Problem, ProverError, Undecided
-from .failover import REJECTIONS
+from .failover import rejects
 from .items import MIN_LIFE, Body, Bundle, Payment
 from .prover import Prover
 
@@ -84,7 +84,7 @@ class Courier:
             log.warning("item %s is not accepted yet: %s", parcel.bodies[0].id, failure.__cause__)
             problems = [cause, *cause.others] if isinstance(cause := failure.__cause__, Problem) else []
             # A parcel that was proven late has only met the end of its life.
-            if (first and parcel.life_left > MIN_LIFE + FIRST_PAUSE or rejected) and sum(problem.status in REJECTIONS for problem in problems) == self._relays:
+            if (first and parcel.life_left > MIN_LIFE + FIRST_PAUSE or rejected) and sum(map(rejects, problems)) == self._relays:
                 parcel.rejection = problems[0]
             return problems
         return None

@@ -29,7 +29,7 @@ from .items import (
     encode,
 )
 from .node import Node
-from .panel import Panel, poll
+from .panel import REMEDY, TOO_FEW, Panel, poll
 from .prover import Prover
 from .record import Issue, Record
 from .turn import in_turns
@@ -123,6 +123,8 @@ class Errand:
                     unfit.append(f"{relay.name} is of network {status.get('network')}, and not of {self._sample.network}")
                 elif status.get("role") == "builder":
                     unfit.append(f"{relay.name} is a builder, and only relays take items")
+                elif status.get("role") == "follower" and all(panel.role == "relay" for panel in self.panels()):
+                    unfit.append(f"{TOO_FEW}: {relay.name} is a follower, which has no seat and counts only if it is trusted")
                 elif not status.get("ready") or not isinstance(time_ms := status.get("time_ms"), int) or abs(time_ms) >= 2**63:
                     log.warning("%s is not ready: %s", relay.name, status.get("not_ready"))
                 elif complaint := clock_complaint(relay, status, self.lifetime - MIN_LIFE):
@@ -178,6 +180,8 @@ class Errand:
             endings = {issue: end for issue in waiting if issue.body in said and (end := said[issue.body].ending)}
             if endings:
                 self.record.add([replace(issue, state="never" if end.state == "never" else "included", height=end.height) for issue, end in endings.items()])
+            elif said[waiting[0].body].short:
+                raise ValueError(f"{TOO_FEW}: some of the addresses are followers or of another kind, or lead to one node. {REMEDY}")
             elif not self.record.read() and all(issue.body in said and said[issue.body].forgotten for issue in waiting):
                 raise Forgotten(f"the nodes have forgotten the fate of item {waiting[0].body.id}, so no other is issued; ask a trusted builder that keeps more batches")
         never = {issue.body for issue in self.record.lines if issue.state == "never"}

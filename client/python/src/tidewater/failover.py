@@ -39,7 +39,7 @@ class Failover:
         while True:
             first = self._first
             for relay in self.relays[first:] + self.relays[:first]:
-                if _rejects(errors.get(relay)):
+                if rejects(errors.get(relay)):
                     continue
                 try:
                     answer = call(relay)
@@ -63,8 +63,8 @@ class Failover:
             time.sleep(pause)
 
 
-def _rejects(error: Problem | NoAnswer | None) -> bool:
-    return isinstance(error, Problem) and error.status in REJECTIONS
+def rejects(error: Problem | NoAnswer | None) -> bool:
+    return isinstance(error, Problem) and (error.status in REJECTIONS or error.code == "wrong_role")
 
 
 def _weight(error: Problem | NoAnswer) -> int:
@@ -74,7 +74,7 @@ def _weight(error: Problem | NoAnswer) -> int:
         return FOR_NOW
     if error.code in ("expired", "order_broken"):
         return OF_THE_LEDGER
-    return OF_THE_ITEMS if _rejects(error) and error.code not in ("wrong_network", "bad_request", "oversized") else OF_THE_NODE
+    return OF_THE_ITEMS if rejects(error) and error.code not in ("wrong_network", "bad_request", "oversized", "wrong_role") else OF_THE_NODE
 
 
 def _pause(error: Problem | NoAnswer) -> float:

@@ -4,22 +4,25 @@ import json
 import re
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, Literal, Self, TypeVar
 
 import httpx
 
-from .answers import Fate, Fees, Json, PoolItem, Question, Story
+from .answers import Fate, Fees, Json, PoolItem, Question, Story, Testimony, typed
 from .errors import PROBLEM_TYPE, NoAnswer, Problem, Unreachable
 from .expect import HeldBody, Unsent
+from .genesis import network_of
 from .items import Body, Bundle, Kind, hash_text
 from .pace import Pace
 
 T = TypeVar("T")
 Ack = Literal["replicated", "logged"]
 MAX_PAGE = 5000
-MAX_PROBLEM_BYTES = 64 << 10
+# A node may lie, so the bytes that it can make a client hold, and wait for, follow from the question.
+MAX_PROBLEM_BYTES, SMALL_BYTES, FATE_BYTES, ENTRY_BYTES = 64 << 10, 8 << 10, 512, 2 << 10
+STATUS_BYTES, GENESIS_BYTES = 1 << 20, 16 << 20  # for thousands of links, and tens of thousands of seats
 MAX_ANSWER_BYTES = 1 << 30  # above a batch of every item that a builder can hold
 
 
@@ -104,7 +107,7 @@ class Node:
         def read(said: Json) -> list[Story]:
             return [Story.of(story | {"halt": said.get("halt")}) for story in _about(ids, [said] if len(ids) == 1 else said["items"])]
 
-        return self._json(read, "POST", path, query, headers=headers | {"Content-Type": "application/octet-stream"}, **options)
+        return self._json(read, "POST", path, query, most=SMALL_BYTES + ENTRY_BYTES * len(ids), headers=headers | {"Content-Type": "application/octet-stream"}, **options)
 
     def story(self, item_id: str) -> Story:
         """What this node knows of an item. A 404 does not mean that it was never included: `fates` tells that."""
@@ -112,18 +115,46 @@ class Node:
         return self._json(lambda said: Story.of(*_about([item_id], [said])), "GET", f"/v1/items/{item_id}")
 
     def fates(self, items: Sequence[Question | Body], *, wait: int = 0) -> list[Fate]:
-        """Asks any node about 1 to 1,000 items. It may hold its answer for `wait` seconds, while every item is pending."""
-        ids = [hash_text(item.id) for item in items]
-        asked = [{"id": i, "expiry_ms": item.expiry_ms} if item.expiry_ms else {"id": i} for i, item in zip(ids, items)]
-        # A node rejects the body of another network's item, where it would say `never` of the ID. One for each network is enough.
-        for at, body in {item.network: (at, item) for at, item in enumerate(items) if isinstance(item, Body)}.values():
-            asked[at] = {"body": body.hex()}
+        """Asks any node about 1 to 1,000 items. It may hold its answer for `wait` seconds, while every item is pending.
 
-        def read(said: Json) -> list[Fate]:
-            return [Fate.of(fate) for fate in _about(ids, said["items"])]
+        Only a `Body` can be told `never`, and that is this node's word alone: see `Wallet.fates`.
+        """
+        return self.testimony(items, wait=wait).fates
+
+    def testimony(self, items: Sequence[Question | Body], *, wait: int = 0) -> Testimony:
+        """Is `fates`, with who has told them."""
+        ids, places = [hash_text(item.id) for item in items], [""]
+        asked = [{"body": item.hex()} if isinstance(item, Body) else {"id": i, "expiry_ms": item.expiry_ms or 0} for i, item in zip(ids, items)]
+
+        def read(said: Json) -> Testimony:
+            told = zip(items, map(Fate.of, _about(ids, said["items"])))
+            # Nodes of earlier releases say `never` of an ID.
+            fates = [Fate(fate.id, "unseen", False, None, None, True) if fate.state == "never" and not isinstance(item, Body) else fate for item, fate in told]
+            return Testimony(fates, typed(said.get("node", ""), str), places[-1])
 
         headers = {"Content-Type": "application/json"} | ({"Prefer": f"wait={wait}"} if wait else {})
-        return self._json(read, "POST", "/v1/fates", content=json.dumps({"items": asked}), headers=headers, timeout=self.timeout + wait)
+        return self._json(
+            read, "POST", "/v1/fates", content=json.dumps({"items": asked}), headers=headers, timeout=self.timeout + wait,
+            most=SMALL_BYTES + FATE_BYTES * len(ids), opened=lambda answer: places.append(self._place_of(answer)),
+        )  # fmt: skip
+
+    def _place_of(self, answer: httpx.Response) -> str:
+        """Where an answer came from, since two names may lead to one server. Through a proxy that is not known."""
+        named, stream = httpx.URL(self._base), answer.extensions.get("network_stream")
+        with suppress(OSError):
+            if isinstance(reached := stream and stream.get_extra_info("server_addr"), tuple) and reached[1] == (named.port or {"http": 80, "https": 443}.get(named.scheme)):
+                return f"{'127.0.0.1' if reached[0] == '::1' else reached[0].removeprefix('::ffff:')}:{reached[1]}{named.path}"
+        return ""
+
+    def genesis(self, network: str) -> Json:
+        """The genesis of the network with that ID. It raises `NoAnswer` if the node serves another."""
+
+        def read(said: Json) -> Json:
+            if network_of(said) != network:
+                raise ValueError(f"it is not of network {network}")
+            return said
+
+        return self._json(read, "GET", "/v1/genesis", most=GENESIS_BYTES)
 
     def fees(self) -> Fees:
         """Asks a relay what fee to offer."""
@@ -133,23 +164,24 @@ class Node:
         """Lists a builder's pending items, all or one account's, a page at a time."""
         query: Json = {"sender": sender and hash_text(sender), "recipient": recipient and hash_text(recipient), "limit": MAX_PAGE}
         while True:
-            items, query["cursor"] = self._json(lambda page: (list(map(PoolItem.of, page["items"])), page.get("next")), "GET", "/v1/pool", query)
+            items, query["cursor"] = self._json(lambda page: (list(map(PoolItem.of, page["items"])), page.get("next")), "GET", "/v1/pool", query, most=ENTRY_BYTES * MAX_PAGE)
             yield from items
             if not query["cursor"]:
                 return
 
     def status(self) -> Json:
         """The node's account of itself."""
-        return self._json(dict, "GET", "/v1/status")
+        return self._json(dict, "GET", "/v1/status", most=STATUS_BYTES)
 
     def download(self, path: str) -> bytes:
         """Fetches any other path of the API, such as a fate's `evidence`. That and a batch come with the attestation that shows them to be final, if the node can get it."""
         return self.call("GET", path, headers={"Prefer": "attestation"})
 
     def call(
-        self, method: str, path: str, query: Json | None = None, *, timeout: float | None = None, trace: Callable[[str, Json], None] | None = None, **options: Any
-    ) -> bytes:
-        """Returns the whole body of a success."""
+        self, method: str, path: str, query: Json | None = None, *, timeout: float | None = None, most: int = MAX_ANSWER_BYTES,
+        trace: Callable[[str, Json], None] | None = None, opened: Callable[[httpx.Response], None] = lambda _: None, **options: Any,
+    ) -> bytes:  # fmt: skip
+        """Returns the whole body of a success, which may have at `most` so many bytes."""
         pace = Pace(timeout := timeout or self.timeout)
         pace.moved(len(options.get("content", b"")))
 
@@ -161,9 +193,10 @@ class Node:
         def fetch() -> bytes:
             with self._open(method, path, query, timeout=httpx.Timeout(timeout, pool=None), extensions={"trace": traced}, **options) as answer:
                 pace.begin()  # not every transport traces
+                opened(answer)
                 if not _succeeded(answer, query):
                     raise self._error(answer, self._read(answer, MAX_PROBLEM_BYTES, pace))
-                return self._read(answer, MAX_ANSWER_BYTES, pace)
+                return self._read(answer, most, pace)
 
         try:
             return pace.run(fetch)
@@ -193,7 +226,10 @@ class Node:
     def _open(self, method: str, path: str, query: Json | None, **options: Any) -> Iterator[httpx.Response]:
         params = {name: value for name, value in (query or {}).items() if value}
         # From HTTPX 0.28 on, even empty parameters replace the query in a path.
+        options["headers"] = options.get("headers", {}) | {"Accept-Encoding": "identity"}
         with self._blamed(path), self._http.stream(method, self._base + path, params=params or None, follow_redirects=False, **options) as answer:
+            if answer.headers.get("Content-Encoding", "identity") != "identity":  # HTTPX would unpack it, to any size
+                raise NoAnswer(f"{self.name} answered {answer.status_code} with compression, as no node does")
             yield answer
 
     @contextmanager
@@ -207,8 +243,8 @@ class Node:
         except (ValueError, LookupError, TypeError, AttributeError, ArithmeticError, RecursionError) as error:
             raise NoAnswer(f"{self.name} did not answer {path} as a node does: {error!r}") from error
 
-    def _json(self, read: Callable[[Json], T], method: str, path: str, query: Json | None = None, **options: Any) -> T:
-        body = self.call(method, path, query, **options)
+    def _json(self, read: Callable[[Json], T], method: str, path: str, query: Json | None = None, *, most: int = SMALL_BYTES, **options: Any) -> T:
+        body = self.call(method, path, query, most=most, **options)
         with self._blamed(path):
             return read(json.loads(body))
 

@@ -1,14 +1,34 @@
 """A bound on a whole call. HTTPX bounds only each read and write, so a node that trickles its answer could hold a call for ever."""
 
-from collections.abc import Callable
+import math
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
-from contextvars import copy_context
+from contextlib import contextmanager
+from contextvars import ContextVar, copy_context
 from threading import Thread
 from typing import TypeVar
 
 T = TypeVar("T")
 
 LEAST_RATE = 10_000  # bytes a second, which is a little under what a relay asks of an upload
+GRACE = 5.0  # seconds that a call still gets at its caller's deadline, so that a short timeout leaves one try
+
+_deadline = ContextVar("deadline", default=math.inf)
+
+
+@contextmanager
+def until(deadline: float) -> Iterator[None]:
+    """No call within the block earns time past the deadline, by `time.monotonic`."""
+    token = _deadline.set(min(deadline, _deadline.get()))
+    try:
+        yield
+    finally:
+        _deadline.reset(token)
+
+
+def time_left() -> float:
+    return _deadline.get() - time.monotonic()
 
 
 class Pace:
@@ -41,8 +61,8 @@ class Pace:
 
         Thread(target=copy_context().run, args=[work], daemon=True).start()
         self._begun.result()
-        waited = 0.0
-        while (allowed := self._timeout + self._bytes / LEAST_RATE) > waited:
+        waited, most = 0.0, max(min(self._timeout, GRACE), time_left())
+        while (allowed := min(most, self._timeout + self._bytes / LEAST_RATE)) > waited:
             if wait([outcome], allowed - waited).done:
                 return outcome.result()
             waited = allowed

@@ -1,15 +1,19 @@
 """No evidence shows a `never`, so a wallet must hear an ending from more nodes than may lie."""
 
 import logging
-from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextvars import copy_context
 from dataclasses import dataclass
 from threading import Thread
+from typing import NamedTuple
 
-from .answers import Fate, Json
+from .answers import Fate, Json, Testimony
 from .errors import NoAnswer, Problem
 from .items import MAX_BUNDLE, Body
 from .node import Node
+
+TOO_FEW = "too few nodes to ask how a payment has ended"
+REMEDY = "Name a node of your own as trusted, or give more builders or relays"
 
 log = logging.getLogger(__name__)
 
@@ -19,44 +23,62 @@ class Panel:
     """Some nodes of one kind, and the most liars that the fault model allows among them."""
 
     kind: str
+    role: str  # that its members must have, if any
     nodes: list[Node]
     liars: int
 
 
 def panels_of(genesis: Json, relays: list[Node], builders: list[Node], trusted: list[Node]) -> list[Panel]:
     """Those that have an honest node. Liars are counted from seats, since those are fixed, and only nodes could say which are taken."""
-    kinds = ("trusted nodes", trusted, 0), ("builders", builders, (len(genesis["builders"]) - 1) // 3), ("relays", relays, len(genesis["relays"]) // 10)
-    panels = [Panel(kind, list({node.address: node for node in nodes}.values()), liars) for kind, nodes, liars in kinds]
+    kinds = ("trusted nodes", "", trusted, 0), ("builders", "builder", builders, (len(genesis["builders"]) - 1) // 3), ("relays", "relay", relays, len(genesis["relays"]) // 10)
+    panels = [Panel(kind, role, list({node.address: node for node in nodes}.values()), liars) for kind, role, nodes, liars in kinds]
     if not (able := [panel for panel in panels if len(panel.nodes) > panel.liars]):
         counts = "; ".join(f"{panel.kind}: {len(panel.nodes)} of {panel.liars + 1}" for panel in panels)
-        raise ValueError(f"too few nodes to ask how a payment has ended. The wallet needs enough of one kind, and has {counts}. Name a node of your own as trusted, or give more builders or relays")
+        raise ValueError(f"{TOO_FEW}. The wallet needs enough of one kind, and has {counts}. {REMEDY}")
     return able
+
+
+class Word(NamedTuple):
+    """What one address has said of an item. Its seat and its place are the address itself if they are not known."""
+
+    fate: Fate
+    member: bool  # of the panel's kind, for all that it says
+    seat: str
+    place: str
 
 
 class Poll:
     """What each panel has said of one item. Nodes that gave no answer, or `unknown`, are left out."""
 
-    def __init__(self, said: list[tuple[Panel, list[Fate]]]) -> None:
-        self._said = [(panel, Counter((str(fate.state), fate.final, fate.height) for fate in fates if fate.state != "pruned")) for panel, fates in said]
-        self._pruned = [(panel, sum(fate.state == "pruned" for fate in fates)) for panel, fates in said]
-        self._fates = [fate for _, fates in said for fate in fates]
+    def __init__(self, said: list[tuple[Panel, list[Word]]]) -> None:
+        self._said = said
+        self._fates = [word.fate for _, words in said for word in words]
 
     @property
     def ending(self) -> Fate | None:
         """The final fate that more of some panel tell than may lie, unless a panel disputes it."""
-        for end in self._fates:
-            alike = end.state, True, end.height
-            borne_out = any(told[alike] > panel.liars for panel, told in self._said)
-            # Honest nodes come to agree, so this costs only a wait. It guards a network that is too small to be allowed a liar.
-            disputed = any(told.total() - told[alike] >= max(panel.liars + 1, told[alike]) for panel, told in self._said)
-            if end.state in ("included", "never") and borne_out and not disputed:
-                return end
-        return None
+        return next((end for end in self._fates if end.state in ("included", "never") and self._stands(end)), None)
+
+    def _stands(self, end: Fate) -> bool:
+        def alike(fate: Fate) -> bool:
+            return (fate.state, fate.final, fate.height) == (end.state, True, end.height)
+
+        votes = [(panel, _count(words, alike), _count(words, lambda fate: not alike(fate) and fate.state != "pruned")) for panel, words in self._said]
+        # Honest nodes come to agree, so a dispute costs only a wait. It guards a network that is too small to be allowed a liar.
+        return any(ayes > panel.liars for panel, ayes, _ in votes) and not any(noes >= max(panel.liars + 1, ayes) for panel, ayes, noes in votes)
+
+    @property
+    def short(self) -> bool:
+        """Whether the answers show that no panel has enough members."""
+        return not any(_count(words, bool) + len(panel.nodes) - len(words) > panel.liars for panel, words in self._said)
 
     @property
     def forgotten(self) -> bool:
         """Whether so many have pruned the item's batches that no panel is left to tell its ending."""
-        return not self.ending and not any(pruned <= panel.liars < len(panel.nodes) - pruned for panel, pruned in self._pruned)
+        return not self.ending and not self.short and not any(
+            _count(words, lambda fate: fate.state == "pruned") <= panel.liars < _count(words, lambda fate: fate.state != "pruned") + len(panel.nodes) - len(words)
+            for panel, words in self._said
+        )
 
     @property
     def carried(self) -> bool:
@@ -64,20 +86,31 @@ class Poll:
         return bool(self._fates) and all(fate.state in ("pending", "included") for fate in self._fates)
 
 
+def _count(words: list[Word], says: Callable[[Fate], bool]) -> int:
+    """Two addresses are one member if they name one seat, or lead to one place. Only those that agree are compared, so a liar takes no vote by naming another's seat."""
+    agreeing = [word for word in words if word.member and says(word.fate)]
+    return min(len({word.seat for word in agreeing}), len({word.place for word in agreeing}))
+
+
 def poll(panels: list[Panel], bodies: Sequence[Body], wait: int = 0) -> list[Poll]:
     """Asks all the nodes at once. They may hold their answers for `wait` seconds, while every item is pending."""
 
-    def ask(node: Node, told: dict[str, Fate]) -> None:
+    def ask(node: Node, told: dict[str, tuple[Fate, Testimony]]) -> None:
         try:
             for at in range(0, len(bodies), MAX_BUNDLE):
-                told |= {fate.id: fate for fate in node.fates(bodies[at : at + MAX_BUNDLE], wait=0 if at else wait) if fate.state != "unknown"}
+                answer = node.testimony(bodies[at : at + MAX_BUNDLE], wait=0 if at else wait)
+                told |= {fate.id: (fate, answer) for fate in answer.fates if fate.state != "unknown"}
         except (Problem, NoAnswer) as error:
-            log.info("%s failed: %s", node.name, error)
+            log.warning("%s tells no fates: %s", node.name, error)
 
-    said: dict[Node, dict[str, Fate]] = {node: {} for panel in panels for node in panel.nodes}
-    asking = [Thread(target=ask, args=pair, daemon=True) for pair in said.items()]  # a pool would take no work once the main thread has ended
+    def word(panel: Panel, node: Node, fate: Fate, answer: Testimony) -> Word:
+        return Word(fate, not answer.seat or answer.seat.startswith(panel.role), answer.seat or node.address, answer.place or node.address)
+
+    said: dict[Node, dict[str, tuple[Fate, Testimony]]] = {node: {} for panel in panels for node in panel.nodes}
+    # A pool would take no work once the main thread has ended.
+    asking = [Thread(target=copy_context().run, args=[ask, *pair], daemon=True) for pair in said.items()]
     for thread in asking:
         thread.start()
     for thread in asking:
         thread.join()
-    return [Poll([(panel, [said[node][i] for node in panel.nodes if i in said[node]]) for panel in panels]) for i in (body.id for body in bodies)]
+    return [Poll([(panel, [word(panel, node, *said[node][i]) for node in panel.nodes if i in said[node]]) for panel in panels]) for i in (body.id for body in bodies)]

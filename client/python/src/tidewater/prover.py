@@ -38,6 +38,7 @@ from .orders import (
     Payer,
     outcomes_of,
 )
+from .pace import GRACE, time_left
 from .turn import in_turns
 
 Path = str | os.PathLike[str]
@@ -153,8 +154,11 @@ class CommandProver(Prover):
         return run.stdout
 
     def _run(self, arguments: list[str], lines: str) -> subprocess.CompletedProcess[bytes]:
+        most = max(GRACE, left) if math.isfinite(left := time_left()) else None
         try:
-            return subprocess.run([self._program, *arguments, "--genesis", self._genesis], input=lines.encode(), capture_output=True, check=False)
+            return subprocess.run([self._program, *arguments, "--genesis", self._genesis], input=lines.encode(), capture_output=True, check=False, timeout=most)
+        except subprocess.TimeoutExpired as error:
+            raise ProverError("the signer or the prover has not answered in time") from error
         except OSError as error:
             raise ProverError(f"{error}; put tidewater on the PATH, or pass its path as program") from error
 

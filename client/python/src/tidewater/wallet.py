@@ -26,7 +26,8 @@ from .failover import MIN_PAUSE, Failover
 from .items import DEFAULT_LIFETIME, MAX_LIFE, MIN_LIFE, Body, Bundle, Payment
 from .node import Ack, Node, nodes_of
 from .orders import Order, Outcome, Payer
-from .panel import panels_of
+from .pace import LEAST_RATE, until
+from .panel import REMEDY, TOO_FEW, Panel, panels_of, poll
 from .prover import Prover
 from .record import Record
 
@@ -75,13 +76,14 @@ class _NeverValid(NotAccepted):
 class Wallet:
     """Gets items included through any of some relays. It stays with one for as long as that works. Threads may share it.
 
-    `builders` and `trusted` are more nodes that `pay` asks how an item has ended. A trusted node is one whose word alone is believed, such as your own.
+    `builders` and `trusted` are more nodes that it asks how an item has ended. A trusted node is one whose word alone is believed, such as your own.
     """
 
     def __init__(self, relays: Nodes, *, ack: Ack = "replicated", builders: Nodes = (), trusted: Nodes = ()) -> None:
         self.relays, self.ack = nodes_of(relays), ack
         self.builders, self.trusted = (nodes_of(nodes) if nodes or nodes == "" else [] for nodes in (builders, trusted))
         self._failover = Failover(self.relays)
+        self._panels: dict[str, list[Panel]] = {}  # by network
 
     def check_clock(self) -> None:
         """Raises `ValueError` if this machine's clock is so far from a relay's that it would take none of the items signed here.
@@ -154,13 +156,13 @@ class Wallet:
 
         A line whose item expires while a later line's is included is paid after that line. The fates' heights show it.
         """
-        with undecided_unless_unpaid(record):
+        with undecided_unless_unpaid(record), until(deadline := time.monotonic() + timeout):
             network, current = json.loads(Path(genesis).read_bytes()), self.relays.index(self._failover.current)
             relays = self.relays[current:] + self.relays[:current]
             # A relay that accepts may be lying, so each round of sends begins at the next relay.
             senders = (Wallet(relays[at:] + relays[:at], ack=self.ack).submit for at in cycle(range(len(relays))))
             panels = partial(panels_of, network, relays, self.builders, self.trusted)
-            return Errand(record, payments, prover, network, lifetime, time.monotonic() + timeout, relays, panels, senders).run()
+            return Errand(record, payments, prover, network, lifetime, deadline, relays, panels, senders).run()
 
     def submit(self, bundle: Bundle, *, after: str | None = None, timeout: float = math.inf) -> list[Story]:
         """Tries one relay after another until one accepts the bundle, all that can be reached reject it, or its life or `timeout` runs out.
@@ -191,7 +193,8 @@ class Wallet:
                 raise
 
         try:
-            return self._failover.first_success(attempt, deadline)
+            with until(deadline + SLOW_UPLOAD + len(bytes(bundle)) / LEAST_RATE):  # an upload that has begun may end
+                return self._failover.first_success(attempt, deadline)
         except (Problem, NoAnswer) as error:
             raise (Undecided if doubt else _NeverValid if invalid_at == set(self.relays) else NotAccepted)(error) from error
 
@@ -199,7 +202,7 @@ class Wallet:
         """Asks any relay about any number of items. If none answers within `timeout`, it raises a relay's error.
 
         It says `pruned` or `unknown` only if no relay knows more. Give each item's `Body` if you have it, since an ID shows neither the
-        expiry nor the network. To a `Question`, it says `never` only if every relay that answers does.
+        expiry nor the network. It says `never` only of a `Body`, and on the word of as many nodes as `pay` needs. With fewer it says `unknown`.
         """
         fates: list[Fate] = []
         for at in range(0, len(items), MAX_QUESTIONS):
@@ -207,9 +210,30 @@ class Wallet:
         return fates
 
     def _fates(self, items: Sequence[Question | Body], deadline: float, wait: int = 0) -> list[Fate]:
+        with until(deadline):
+            fates = self._fates_at_any(items, deadline, wait)
+            claimed = {i: item for i, (item, fate) in enumerate(zip(items, fates)) if fate.state == "never" and isinstance(item, Body)}
+            panels = self._panels_of(next(iter(claimed.values())).network) if claimed else []
+            for (i, body), said in zip(claimed.items(), poll(panels or [], list(claimed.values()))):
+                fates[i] = said.ending or Fate(body.id, "unknown", False, None, None, too_few_nodes=panels is not None and said.short)
+        return fates
+
+    def _panels_of(self, network: str) -> list[Panel] | None:
+        """Returns None if no node can supply the network's genesis just now, which says how many may lie."""
+        for node in *self.trusted, *self.relays, *self.builders:
+            try:
+                if network not in self._panels:
+                    self._panels[network] = panels_of(node.genesis(network), self.relays, self.builders, self.trusted)
+            except (Problem, NoAnswer) as error:
+                log.warning("%s gives no genesis: %s", node.name, error)
+            except ValueError:  # no panel is large enough
+                self._panels[network] = []
+        return self._panels.get(network)
+
+    def _fates_at_any(self, items: Sequence[Question | Body], deadline: float, wait: int) -> list[Fate]:
         teller, fates = self._failover.first_success(lambda relay: (relay, relay.fates(items, wait=wait)), deadline)
         for relay in self.relays:
-            unsettled = [i for i, fate in enumerate(fates) if fate.state in ("pruned", "unknown") or fate.state == "never" and not isinstance(items[i], Body)]
+            unsettled = [i for i, fate in enumerate(fates) if fate.state in ("pruned", "unknown") or fate.needs_body]
             if relay is teller or not unsettled:
                 continue
             try:
@@ -228,7 +252,7 @@ class Wallet:
 
         If its relay is slow to have the item replicated, it submits the bundle to the next.
         So after a crash, or `Undecided`, this is all that a saved bundle needs. It raises `Undecided` after `timeout`,
-        by default ten minutes past the expiry, or if the builders no longer keep the batches that could tell.
+        by default ten minutes past the expiry, if the builders no longer keep the batches that could tell, or if it has too few nodes to believe a `never`.
         """
         return self._wait(bundle, lambda: self._resubmit(bundle, after), timeout)
 
@@ -289,6 +313,8 @@ class Wallet:
             ended |= {body: fate for body, fate in zip(waiting, fates) if fate.final}
             if not (waiting := [body for body in waiting if body not in ended]):
                 return [ended[body] for body in bundle.bodies]
+            if any(fate.too_few_nodes for fate in fates) and bundle.life_left < 0:
+                raise Undecided(f"a node says that an item has expired, and may be lying: {TOO_FEW}. {REMEDY}")
             if fates[0].state == "pruned" or time.monotonic() > deadline:
                 raise Undecided(next(f"item {fate.id} is {fate.state}" for fate in fates if not fate.final))
             if time.monotonic() > overdue and bundle.life_left > MIN_LIFE and len(self.relays) > 1:
@@ -297,7 +323,7 @@ class Wallet:
                     resubmit()
                     seen = time.monotonic()
                 overdue = time.monotonic() + OVERDUE
-            if fates[0].state != "unseen":
+            if fates[0].state not in ("unseen", "unknown"):
                 seen = time.monotonic()
             elif time.monotonic() - seen > UNSEEN_PATIENCE and bundle.life_left > MIN_LIFE:
                 resubmit()
@@ -317,7 +343,9 @@ class Wallet:
 
 
 def _credence(item: Question | Body, fate: Fate) -> int:
-    """Ranks nodes' answers. Without the item, `never` may be another network's word, and any other answer goes before it."""
+    """Ranks nodes' answers. Without the item, a node that has not found it may be another network's."""
+    if fate.needs_body:
+        return -1
     if isinstance(item, Body):
         return {"unknown": -1, "unseen": 1, "pending": 2, "never": 3, "included": 4}.get(fate.state, 0)
     return {"unseen": 1, "pruned": 2, "pending": 3, "included": 4}.get(fate.state, 0)
