@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/mempool/bequest"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -154,25 +153,29 @@ func (p *Pool) inherit(e bequest.Received) {
 	if len(segments) == 0 {
 		return
 	}
-	g, covered := &gift{e.From, bytes}, core.Covered{}
+	g, taken := &gift{e.From, bytes}, []*Orphan(nil)
 	for _, a := range bequest.Under(nil, e.Input, segments) {
 		if p.appeals(e.From) && !p.mayReserve(e.From, a.Segment) {
 			continue
 		}
 		o := p.find(a.Segment)
-		if o != nil {
-			o.Asset, o.Secondhand, o.gift = a, false, g
-		} else {
+		switch {
+		case o == nil:
 			o = &Orphan{Asset: a, Secondhand: !former, gift: g}
 			p.add(o)
-			covered.Segments = append(covered.Segments, a.Segment)
+		case !p.pinned(o):
+			o.Asset, o.Secondhand, o.gift = a, false, g
+		case p.pins.fit(g):
+			o.Asset, o.Secondhand, o.gift = a, false, g
+			p.pins.add(o)
+		default:
+			o.Secondhand = false
 		}
 		p.reserve(o)
 		p.showUp(a.Segment)
+		taken = append(taken, o)
 	}
-	if covered.Segments != nil {
-		p.mesh.Emit(covered)
-	}
+	p.announce(taken)
 	p.makeRoom()
 	p.thinOut()
 }
@@ -188,14 +191,14 @@ func (p *Pool) excuse(e bequest.Received) {
 	}
 }
 
-// thinOut forgets the newest unreserved orphans of the origins that have most.
+// thinOut forgets the newest orphans of the origins that have most, unless they are reserved or announced.
 func (p *Pool) thinOut() {
 	if len(p.orphans) <= inheritedOrphans {
 		return
 	}
 	counts, places, most := map[genesis.Seat]int{}, map[*Orphan]int{}, inheritedOrphans
 	for _, o := range p.orphans {
-		if seat := genesis.SeatOf(o.Name()); o.Reserved {
+		if seat := genesis.SeatOf(o.Name()); o.Reserved || p.pinned(o) {
 			most = max(0, most-1)
 		} else if !o.Own() {
 			counts[seat]++
@@ -208,14 +211,14 @@ func (p *Pool) thinOut() {
 	}
 }
 
-// makeRoom forgets the oldest bequests of whichever giver has the most here, but for their reserved orphans.
+// makeRoom forgets the oldest bequests of whichever giver has the most here, but for their reserved orphans. Those with an announced orphan stay.
 func (p *Pool) makeRoom() {
 	for {
 		var most bequest.Giver
-		total, held, oldest := 0, map[bequest.Giver]int{}, map[bequest.Giver]*gift{}
+		total, held, oldest := p.pins.bytes, map[bequest.Giver]int{}, map[bequest.Giver]*gift{}
 		counted := map[*gift]bool{nil: true}
 		for _, o := range p.orphans {
-			if counted[o.gift] || o.Reserved {
+			if counted[o.gift] || o.Reserved || p.pins.gifts[o.gift] {
 				continue
 			}
 			counted[o.gift], total, oldest[o.from] = true, total+o.bytes, cmp.Or(oldest[o.from], o.gift)
@@ -223,7 +226,7 @@ func (p *Pool) makeRoom() {
 				most = o.from
 			}
 		}
-		if total <= inheritedBytes {
+		if total <= inheritedBytes || len(oldest) == 0 {
 			return
 		}
 		p.drop(func(o *Orphan) bool { return o.gift == oldest[most] && !o.Reserved })

@@ -36,8 +36,9 @@ type Orphan struct {
 	Secondhand bool
 	*gift      // nil if it is the builder's own
 
-	senders set.Bitmap // the builders that have sent it while it was reserved
-	secured bool
+	senders   set.Bitmap // the builders that have sent it while it was reserved
+	secured   bool
+	announced bool // see announce.go
 }
 
 // A gift is the bequest that an orphan came in. All of it may stay in memory while any of its orphans does.
@@ -65,6 +66,7 @@ type Pool struct {
 
 	allowances *allowances
 	reserved   reservations
+	pins       pins
 }
 
 // merged is some orphans under one new proof.
@@ -74,7 +76,7 @@ type merged struct{ proof.Aggregate }
 func New(cfg core.Config, m *mesh.Mesh) *Pool {
 	return &Pool{
 		cfg: cfg, mesh: m, byName: map[set.Name][]*Orphan{}, byItem: map[item.ID][]place{}, givers: map[bequest.Giver]*giver{},
-		allowances: newAllowances(cfg.Genesis), reserved: newReservations(),
+		allowances: newAllowances(cfg.Genesis), reserved: newReservations(), pins: pins{gifts: map[*gift]bool{}},
 	}
 }
 
@@ -216,6 +218,7 @@ func (p *Pool) Tick(available map[item.Hash]bool, spare bool) (expired []*set.Se
 	expired = p.Drop(func(s *set.Segment) bool { return s.Expiry() <= p.mesh.Time() })
 	p.allowances.tick(p.mesh.Rated(), p.mesh.Row(), spare)
 	p.tickReservations()
+	p.tickPins()
 	p.merge(available)
 	return expired
 }
