@@ -77,16 +77,17 @@ func TestAReservedOrphanOutlastsItsGiversOtherBequests(t *testing.T) {
 	give(s, hostileBuilder, twins)
 	maker := burstStage{Stage: s}
 	bodies := maker.segment(ripeName(s, 0), item.MaxBundle).Bodies()
-	var first *set.Segment
+	var rivals []*set.Segment
 	for version := range uint16(240) { // 150 MB, with their proofs
-		rival := []*set.Segment{fixture.Must(set.NewSegment(ripeName(s, hostileTenth[0]), version, bodies))}
-		if version == 2 {
-			first = rival[0]
-		}
-		s.Post(len(s.Nodes)-1, bequest.Received{From: bequest.Giver{Seat: hostileBuilder}, Bequest: bequest.Bequest{Input: maker.prove(rival).Input()}})
+		rivals = append(rivals, fixture.Must(set.NewSegment(ripeName(s, hostileTenth[0]), version, bodies)))
+		s.Post(len(s.Nodes)-1, bequest.Received{From: bequest.Giver{Seat: hostileBuilder}, Bequest: bequest.Bequest{Input: maker.prove(rivals[version:]).Input()}})
 	}
-	if s.Settle(); slices.Contains(s.Builder().Orphans(first.Name()), first) {
-		t.Error("the builder has not forgotten the first rival that had no room")
+	s.Settle()
+	for _, announced := range stage.Effects[core.Covered](s.Nodes[len(s.Nodes)-1]) {
+		rivals = slices.DeleteFunc(rivals, func(rival *set.Segment) bool { return slices.Contains(announced.Segments, rival) })
+	}
+	if len(rivals) == 0 || slices.Contains(s.Builder().Orphans(rivals[0].Name()), rivals[0]) {
+		t.Error("the builder has not forgotten the first rival that it had no room to announce")
 	}
 	if len(s.Builder().Orphans(twins[0].Name())) == 0 {
 		t.Error("the builder has forgotten the twin's segment")
