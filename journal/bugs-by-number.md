@@ -344,7 +344,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [647](bugs/bug-647-refused-after-a-cut.md) | refusals within the rating after a cut | closed |
 | [648](bugs/bug-648-a-removed-relays-items-are-judged-again.md) | other relays may refuse what a removed relay had accepted | open |
 | [700](bugs/bug-700-a-busy-relay-needs-a-quorum.md) | a busy relay needs a quorum of the builders to say `replicated` | open |
-| [701](bugs/bug-701-out-of-reach-twice.md) | with a slow prover and many builders, an item can miss its two blocks | open |
+| [701](bugs/bug-701-out-of-reach-twice.md) | with a slow prover and many builders, an item can miss its two blocks | fixed |
 | [702](bugs/bug-702-a-have-of-no-seat.md) | one builder's announcement crashed all the others | closed |
 | [710](bugs/bug-710-twins-split-the-builders.md) | with no chain, a twin's item can miss the builders that had its rival | open |
 | [711](bugs/bug-711-one-builder-in-reach.md) | a relay whose only link is to one builder says `unconfirmed` too often | closed |

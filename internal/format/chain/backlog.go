@@ -13,6 +13,9 @@ import (
 // proposingPerItem is what a round allows for each item of a backlog: to apply the last block, and to choose, fold, draft and send the next, on busy cores.
 const proposingPerItem = 12 * time.Microsecond
 
+// BehindAfter is how long a relay goes on accepting items while the chain does not serve it. That bounds a backlog.
+func BehindAfter(g *genesis.Genesis) time.Duration { return 30*time.Second + 2*g.BlockInterval() }
+
 // LeastBlock is the rated load of two intervals, or of two timeouts. A proposer that can draft so much in its turn leaves room for it,
 // so no hostile round can make blocks too small for the load.
 func LeastBlock(rated *genesis.Genesis) int {
@@ -23,7 +26,7 @@ func LeastBlock(rated *genesis.Genesis) int {
 func drainTime(rated *genesis.Genesis) time.Duration {
 	timeout, rating := ProposeTimeout(rated.Founding(), 0), float64(rated.RatedItemsPerS)
 	block := float64(min(rated.BlockItems(), max(LeastBlock(rated), int(timeout/proposingPerItem))))
-	backlog := 1.25 * rating * (30*time.Second + 2*rated.BlockInterval()).Seconds() // what admission allows before relays are behind
+	backlog := 1.25 * rating * BehindAfter(rated).Seconds() // admission allows 125%
 	gain := block/(timeout+votingTime).Seconds() - rating
 	if backlog <= block {
 		return 0

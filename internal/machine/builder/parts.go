@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/mempool/fold"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -22,6 +23,15 @@ func (b *Builder) mostParts() int {
 		return 1
 	}
 	return max(1, b.cfg.Cores-sparedCores)
+}
+
+// gatherParts chooses a proposal's inputs. Rows that the last block owed can't wait for another, so they may have as many as half of a first round
+// has time for. It is no more, since hostile relays can put a cell of their own under every export.
+func (b *Builder) gatherParts(live snapshot) *fold.Gathering {
+	folder, parts := b.mesh.Folder(), b.mostParts()
+	g, most := b.gather(live, parts), parts*folder.Within(chain.ProposeTimeout(b.cfg.Genesis, 0)/2)
+	folder.Insist(g, b.lastOwed(), b.mesh.Claims(), max(most, (parts+parts/2)*b.mesh.InputBudget()))
+	return g
 }
 
 // partsFor is the number of parts that would be quickest for so many inputs.

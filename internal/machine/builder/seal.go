@@ -210,7 +210,7 @@ func (b *Builder) snapshot(pick func(*pool.Row) set.Bitmap) (live snapshot) {
 	return live
 }
 
-// gather chooses the inputs of so many folds. Rows that the last block owed may have half as many more: hostile relays can put a cell of their own under every export.
+// gather chooses the inputs of so many folds.
 func (b *Builder) gather(live snapshot, folds int) *fold.Gathering {
 	wanted := make([]wire.Cells, len(live))
 	for i, r := range live {
@@ -219,7 +219,6 @@ func (b *Builder) gather(live snapshot, folds int) *fold.Gathering {
 	folder, claims := b.mesh.Folder(), b.mesh.Claims()
 	g := folder.Gather(wanted, claims, folds*min(sealInputs+b.cfg.Genesis.ShardCount(), b.mesh.InputBudget()-1))
 	folder.Insist(g, b.mesh.Row()-owedTicks, claims, folds*b.mesh.InputBudget())
-	folder.Insist(g, b.lastOwed(), claims, (folds+folds/2)*b.mesh.InputBudget())
 	return g
 }
 
