@@ -7,8 +7,6 @@ const (
 	rememberedItems = 32 << 10
 	// leastWeighed is what a smaller block counts as, since most of its time goes in what every block costs.
 	leastWeighed = rememberedItems / 16
-	// draftsInATurn is how many drafts of a block its proposer must have time for: one to choose and fold it, one to draft it, and one for its way.
-	draftsInATurn = 3
 )
 
 // A Sizer says how many items a builder's next block may have. It goes by the drafts that the builder has made, of its own blocks
@@ -16,6 +14,9 @@ const (
 //
 // Invariant: other builders' rounds halve a block at most once a height, and never to under a quarter of a full one. Each height without a late round doubles it.
 type Sizer struct {
+	// Cores is the builder's. Drafting is spread over them, and the rest of a turn is not.
+	Cores int
+
 	perItem time.Duration
 	most    int  // or 0
 	shrunk  bool // at this height
@@ -31,9 +32,12 @@ func (s *Sizer) PerItem() time.Duration { return s.perItem }
 
 // Room is how many items a proposer has time for, and at least 1. For the sake of a [LeastBlock] it gives up half of its margin, and heeds no late round.
 func (s *Sizer) Room(l Limits, least int, left time.Duration) int {
-	timely := int(min(left, OutlivesHalts) / max(1, draftsInATurn*s.perItem))
+	timely := int(min(left, OutlivesHalts) / max(1, s.draftsInATurn()*s.perItem))
 	return max(1, min(s.ceiling(l), timely), min(l.Items, least, 2*timely))
 }
+
+// draftsInATurn is how many drafts of a block its proposer must have time for. To choose and fold it, and to send it, each take about as long as a draft on one core.
+func (s *Sizer) draftsInATurn() time.Duration { return 1 + 2*DraftTime(1)/DraftTime(s.Cores) }
 
 func (s *Sizer) ceiling(l Limits) int {
 	if s.most == 0 {

@@ -77,3 +77,13 @@ func TestOnlyItsOwnSlownessKeepsAProposerUnderTheRatedLoad(t *testing.T) {
 		t.Errorf("with 300 ms left it takes %d items, at %v each", room, s.PerItem())
 	}
 }
+
+// These are the times of a real builder of eight cores, for a block of 380,000 items.
+func TestABlockFitsARoundOfTheLeastLength(t *testing.T) {
+	const items, drafting, rest, turn = 380_000, 200 * time.Millisecond, 900 * time.Millisecond, 1200 * time.Millisecond
+	s := chain.Sizer{Cores: 8}
+	s.Drafted(items, drafting)
+	if takes := (drafting + rest) * time.Duration(s.Room(fullSize, 0, turn)) / items; takes > turn*3/4 || takes < turn/2 {
+		t.Errorf("its block takes %v of a turn of %v", takes, turn)
+	}
+}

@@ -1,0 +1,69 @@
+package validator
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// pacedPool takes some time for each item that it has room for. Its proposals are empty, and dated ahead by some time.
+type pacedPool struct {
+	heldPool
+	*ruin
+	perItem, ahead time.Duration
+	rooms          []int
+}
+
+func (p *pacedPool) Aggregate(ctx context.Context, e core.Propose) (proof.Aggregate, error) {
+	if p.rooms = append(p.rooms, e.Room); !wait.For(ctx, time.Duration(e.Room)*p.perItem) {
+		return proof.Aggregate{}, ctx.Err()
+	}
+	a := p.Network.Aggregate()
+	a.Cutoff = fixture.Now.Add(p.ahead)
+	return a, nil
+}
+
+func (p *pacedPool) propose(t *testing.T) (*chain.Block, error) {
+	p.v.Pool = p
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	return p.v.Propose(ctx, 0)
+}
+
+func TestAProposerThatRanOutOfTimeTakesLessAtTheNextHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pacedPool{ruin: newRuin(), perItem: 4 * time.Microsecond}
+		if _, err := p.propose(t); err == nil {
+			t.Fatalf("a block of %v items was ready in time", p.rooms)
+		}
+		p.v.proposals.endHeight(p.v.Limits)
+		if _, err := p.propose(t); err != nil {
+			t.Errorf("it had room for %v items: %v", p.rooms, err)
+		}
+	})
+}
+
+func TestAProposerTakesLessAfterALargeGoodBlockHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pacedPool{ruin: newRuin()}
+		p.v.proposals.noteGood(0, p.v.Limits.Items)
+		if _, err := p.propose(t); err != nil || p.rooms[0] != p.v.Limits.Items/2 {
+			t.Errorf("it had room for %v items: %v", p.rooms, err)
+		}
+	})
+}
+
+func TestADraftThatIsStillHeldWhenItsTurnEndsIsProposed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := (&pacedPool{ruin: newRuin(), ahead: 1600 * time.Millisecond}).propose(t); err != nil {
+			t.Error(err)
+		}
+	})
+}
