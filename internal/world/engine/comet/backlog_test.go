@@ -59,7 +59,11 @@ func TestAProposerWhoseDraftIsTooOldKeepsItsTurn(t *testing.T) {
 	}
 	c.start()
 	c.advance(2, c.seats...)
-	c.seats[0].wantNoRoundLost(6)
+	for range 6 { // the first proposer also has the fifth turn
+		if c.advance(1, c.seats...); c.seats[0].round().LastCommit.GetRound() > 0 {
+			t.Errorf("a round was lost at height %d", c.seats[0].height())
+		}
+	}
 }
 
 // causes is a Meter.
