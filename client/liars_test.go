@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -71,6 +72,14 @@ func TestALiarThatNamesTwoSeatsAtOnePlaceCountsOnce(t *testing.T) {
 	if fates, err := w.Fates(t.Context(), About(s.Body)); err != nil || fates[0].State != StateUnknown || !fates[0].TooFewNodes {
 		t.Errorf("got %+v, %v", fates, err)
 	}
+}
+
+func TestALiarWithTwoServersCountsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := ledgerOf(10, 4, 0)
+		_, err := l.wallet(seated("relay 3", l.liar(StateNever)), seated("relay 4", l.liar(StateNever))).Pay(within(t, 5*time.Second), invoice(t))
+		knownbug.Expect(t, 2153, l.paid() > 1, "%d items are included: %v", l.paid(), err)
+	})
 }
 
 func TestAFollowerThatIsNotTrustedIssuesNothing(t *testing.T) {

@@ -56,7 +56,8 @@ func TestAPageOnAnAllowedOriginRepeatsAPaymentOnlyByAnExplicitChoice(t *testing.
 	fillIn(ctx, t, relay.URL, noBuilder, prover)
 	sendInVain(1)
 
-	await(ctx, t, sendLogged+` && all("li button").length == 2 && (all("li button").forEach(button => (button.click(), button.click())), true)`)
+	await(ctx, t, sendLogged)
+	await(ctx, t, `all("li button").length == 2 && (all("li button").forEach(button => (button.click(), button.click())), true)`)
 	await(ctx, t, `all("ol")[0].textContent.split("It is paid").length > 2`)
 	sendInVain(2)
 }

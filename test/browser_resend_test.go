@@ -72,7 +72,7 @@ func TestAPageOnAnAllowedOriginCallsNoResendSafeOnceThePaymentHasEnded(t *testin
 			sendWith(ctx, t, "document", "relay", stalled)
 			awaitHold(ctx, t, holding)
 			sendWith(ctx, t, "document", "relay", relay)
-			await(ctx, t, `all("ol")[0].textContent.includes("that is final")`)
+			await(ctx, t, `all("ol")[0].textContent.includes("that is final") || `+believeTheExpiry)
 			letGo()
 			wantSaid(t, afterFailure(ctx, t, 1), want)
 		})

@@ -169,6 +169,9 @@ func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
 		codes <- code
 	}
 	for i, fee := range []int{900, 1, 2, 1, 1, 3} {
+		if fee == 3 {
+			await(ctx, t, believeTheExpiry)
+		}
 		await(ctx, t, fmt.Sprintf(`(all("[name=fee]")[0].value = %d, all("button")[0].click(), true)`, fee))
 		await(ctx, t, fmt.Sprintf(`all("ol")[0].textContent.split("Failed").length > %d`, i+1))
 	}

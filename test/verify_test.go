@@ -56,7 +56,10 @@ func verifyFile(ctx context.Context, file []byte, flags ...string) (status int, 
 func TestVerifyFailsAFinalBatchThatWasChanged(t *testing.T) {
 	ctx := start(t)
 	file := finalBatch(ctx, t)
-	wantSaid(t, tidewater(ctx, t, file, "verify", "-"), "\nNot shown to be final: without a checkpoint")
+	if status, out := verifyFile(ctx, file); status != 3 {
+		t.Errorf("with no checkpoint, verify exited with %d, and said %q", status, out)
+	}
+	wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--signed-only"), "\nNot shown to be final: without a checkpoint")
 	checkpoint := tidewater(ctx, t, nil, "checkpoint", "--api", devnet.Relays[0])
 	wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--checkpoint", string(bytes.TrimSpace(checkpoint))), "\nFinal: ")
 	certificate, _, err := batch.CutCertificate(file)
@@ -110,8 +113,9 @@ func TestWithACheckpointOnlyAFinalFileExitsWithZero(t *testing.T) {
 		}{
 			{attested, []string{"--checkpoint", early}, 0, "Final: "},
 			{attested, []string{"--checkpoint", late.String()}, 0, "Final: "},
-			{attested, nil, 0, "Signed: "},
-			{plain, nil, 0, "Signed: "},
+			{attested, nil, 3, "Signed: "},
+			{plain, nil, 3, "Signed: "},
+			{plain, []string{"--signed-only"}, 0, "Signed: "},
 			{plain, []string{"--checkpoint", late.String()}, 3, "Signed: "},
 			{plain, []string{"--checkpoint", late.String(), "--signed-only"}, 0, "Signed: "},
 			{plain, []string{"--checkpoint", late.String(), "--heads-from", devnet.Builders[0]}, 0, "Final: "},
@@ -146,7 +150,7 @@ func TestAFileCannotChooseAnEasierQuestion(t *testing.T) {
 		}
 		wantInvalid(ctx, t, "one item's evidence in place of its batch", evidence, flags...)
 	}
-	tidewater(ctx, t, file, "verify", "-", "--height", fmt.Sprint(height))
+	tidewater(ctx, t, file, "verify", "-", "--signed-only", "--height", fmt.Sprint(height))
 	wantInvalid(ctx, t, "another batch", file, "--height", fmt.Sprint(height+1))
 
 	verifier, err := verify.New(devnet.genesis)
@@ -164,6 +168,7 @@ func TestEvidenceOfInclusionVouchesForItsItemAlone(t *testing.T) {
 	verifier, err := verify.New(devnet.genesis)
 	check(t, err)
 	file := finalBatch(ctx, t)
+	verifier = verifier.SignedOnly()
 	b, err := verifier.Batch(file)
 	check(t, err)
 	id := idsIn(t, file)[0]
@@ -172,7 +177,7 @@ func TestEvidenceOfInclusionVouchesForItsItemAlone(t *testing.T) {
 	if got, err := verifier.Inclusion(evidence, id); err != nil || got != (verify.Inclusion{ID: id, Height: b.Height, Time: b.Time, Finality: b.Finality}) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	wantSaid(t, tidewater(ctx, t, evidence, "verify", "-", "--item", id.String()), "includes item "+id.String())
+	wantSaid(t, tidewater(ctx, t, evidence, "verify", "-", "--signed-only", "--item", id.String()), "includes item "+id.String())
 	wantInvalid(ctx, t, "another item", evidence, "--item", item.ID{1}.String())
 	_, err = builder(0).Inclusion(ctx, b.Height, item.ID{1})
 	wantCode(t, err, "not_found")

@@ -28,7 +28,7 @@ func TestSubmitFailsOverAndWaitsForABatchThatHoldsTheItem(t *testing.T) {
 		}
 		file, err := builder(0).FinalBatch(ctx, event.Batch.Height)
 		check(t, err)
-		tidewater(ctx, t, file, "verify", "-")
+		tidewater(ctx, t, file, "verify", "-", "--signed-only")
 		if !slices.ContainsFunc(idsIn(t, file), func(id item.ID) bool { return id.String() == match[1] }) {
 			t.Errorf("batch %s lacks item %s", match[2], match[1])
 		}

@@ -67,6 +67,8 @@ func (s *story) wallet(checkpoint uint64) *verify.Verifier {
 
 func verdict(v *verify.Verifier, file []byte) string {
 	switch got, err := v.Inclusion(file, item.ID{}); {
+	case errors.Is(err, verify.ErrOnlySigned) && errors.Is(err, verify.ErrUnknown):
+		return "signed"
 	case errors.Is(err, verify.ErrUnknown):
 		return "unknown"
 	case err != nil:
@@ -74,7 +76,24 @@ func verdict(v *verify.Verifier, file []byte) string {
 	case got.Final:
 		return "final"
 	}
-	return "signed"
+	return "passed, though not final"
+}
+
+func TestARenewedCheckpointShowsNoBatchToBeFinal(t *testing.T) {
+	s := newStory(lately(), 3)
+	own := s.At(3).Checkpoint
+	renewed := own
+	renewed.AsOf = item.TimeOf(time.Now())
+	heads := func(from uint64, _ int) ([]byte, error) { return s.Notices[from].Head.Append(nil), nil }
+	for checkpoint, want := range map[verify.Checkpoint]string{own: "final", renewed: "signed", own.Naming(7): "signed"} {
+		v := fixture.Must(fixture.Must(verify.New(s.g)).Trusting(checkpoint, s.Source)).Tracing(heads)
+		for _, height := range []uint64{1, 3} {
+			bare, _ := s.included.Evidence(s.Notices[height].Certificate(), item.ID{})
+			if got, attested := verdict(v, bare), verdict(v, s.evidence(height, s.attest(height, height, founders))); got != want || attested != "final" {
+				t.Errorf("batch %d is %s, and %s with an attestation; want %s and final", height, got, attested, want)
+			}
+		}
+	}
 }
 
 func TestOnlyAQuorumsAttestationOfThatBatchMakesItFinalOffline(t *testing.T) {

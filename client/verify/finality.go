@@ -13,7 +13,7 @@ import (
 
 // Finality is what a commit that a light client believes has shown.
 type Finality struct {
-	// Final means that hashes lead to the batch from a checkpoint, or that a quorum of the builders which the checkpoint names, or of
+	// Final means that hashes lead to the batch from a checkpoint that is not an operator's renewal, or that a quorum of the builders which the checkpoint names, or of
 	// their successors, attest that it is witnessed. A commit is not enough: a batch that was replaced has one too.
 	Final bool
 	// Caveat says why a commit falls short of that.
@@ -76,14 +76,27 @@ func (j *judge) Verify(head chain.Head, commit []byte) error {
 		return markUnknown(err)
 	case !j.of.anchored:
 		j.Caveat = "without a checkpoint, nothing shows that they were still the builders when they signed"
-	case linked, unattested == nil && trust.Expired(now()) == nil:
+	case linked && !renewed(j.of.anchor.Checkpoint), unattested == nil && trust.Expired(now()) == nil:
 		j.Final = true
+	case linked:
+		j.Caveat = fmt.Sprintf("the checkpoint is from --renew, so its own batch may yet be replaced, and %v", cmp.Or(unattested, trust.Expired(now())))
 	case vouched:
 		j.Caveat = "the builders have changed since, though over a third of the present ones are among those who signed"
 	default:
 		j.Caveat = fmt.Sprintf("a batch that was replaced has such signatures too, and %v", cmp.Or(unattested, trust.Expired(now())))
 	}
 	return nil
+}
+
+// renewed reports whether a checkpoint has an operator's word in it. A node's own is of a witnessed batch, and that need not be.
+func renewed(c Checkpoint) bool { return c.AsOf != c.Time || len(c.Starts()) > 0 }
+
+// shortfall fails unless the commit has shown all that the verifier asks.
+func (j *judge) shortfall() error {
+	if j.Final || j.of.signedOnly {
+		return nil
+	}
+	return fmt.Errorf("%w: %w, but %s", ErrUnknown, ErrOnlySigned, j.Caveat)
 }
 
 // verifyAttested is for a commit that only another program's engine can read.

@@ -31,7 +31,7 @@ func TestWhatAWalletConcludesAsTheBuildersAreReplaced(t *testing.T) {
 	check := func(what string, c verify.Checkpoint, height uint64, final bool, want error) {
 		t.Helper()
 		v := fixture.Must(fixture.Must(verify.New(g)).Trusting(c, h.Source))
-		if got, err := v.Inclusion(evidence(height), item.ID{}); !errors.Is(err, want) || got.Final != final || err == nil && !final && got.Caveat == "" {
+		if got, err := v.SignedOnly().Inclusion(evidence(height), item.ID{}); !errors.Is(err, want) || got.Final != final || err == nil && !final && got.Caveat == "" {
 			t.Errorf("%s: got %+v, %v", what, got, err)
 		}
 	}
@@ -121,7 +121,7 @@ func TestAReplacedBatchIsNotFinal(t *testing.T) {
 	offline := fixture.Must(fixture.Must(verify.New(g)).Trusting(truth.Checkpoint, truth.Source))
 	judge := func(v *verify.Verifier, of *chaintest.History) (bool, error) {
 		file, _ := included.Evidence(of.Notices[1].Certificate(), item.ID{})
-		got, err := v.Inclusion(file, item.ID{})
+		got, err := v.SignedOnly().Inclusion(file, item.ID{})
 		return got.Final, err
 	}
 	online := offline.Tracing(func(from uint64, _ int) ([]byte, error) { return truth.Notices[from].Head.Append(nil), nil })

@@ -3,7 +3,7 @@
 // The genesis file is enough to check a proof. It is not enough to show that a batch is final, with or without the
 // roster's history: builders who have left can sign anything, and leave their own leaving out of the history.
 // That takes a [Checkpoint] from a node that the user trusts, and the attestation that client.Node.FinalBatch and
-// client.Node.Inclusion ask for, or else [Verifier.Tracing]. Without those a file can pass, and not be [Finality.Final].
+// client.Node.Inclusion ask for, or else [Verifier.Tracing]. Without those a file fails with [ErrUnknown], unless the verifier is [Verifier.SignedOnly].
 //
 // Whoever serves a file chooses its kind. So each method answers one question, and fails for a file that answers a lesser one.
 //
@@ -12,6 +12,7 @@
 package verify
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -34,6 +35,8 @@ var (
 	ErrNoChain = errors.New("this network has no chain, so nothing on it is final")
 	// ErrUnknown means that a file may be true or false, for all that the verifier knows. One of the errors below says why.
 	ErrUnknown = errors.New("not shown to be final")
+	// ErrOnlySigned means that a quorum signed a batch, and that nothing shows that it was not replaced. [Finality.Caveat] says what is missing.
+	ErrOnlySigned = errors.New("a quorum signed it")
 	// ErrOldRoster means that the builders may have changed after the history that the verifier was given.
 	ErrOldRoster = chain.ErrOldRoster
 	// ErrExpired means that the verifier needs a newer checkpoint.
@@ -70,6 +73,8 @@ type Verifier struct {
 	anchored bool
 	anchor   chain.Trust       // in the highest checkpoint, and in no head above it
 	heads    chain.TrailSource // or nil
+
+	signedOnly bool
 }
 
 // New returns the verifier of a network that has the stand-in prover. It knows only of genesis.
@@ -125,6 +130,13 @@ func (v *Verifier) Tracing(heads func(from uint64, most int) ([]byte, error)) *V
 	return &next
 }
 
+// SignedOnly returns a verifier that asks only whether a quorum signed a batch, which may have been replaced since. Use it where the files' source is trusted.
+func (v *Verifier) SignedOnly() *Verifier {
+	next := *v
+	next.signedOnly = true
+	return &next
+}
+
 // A Batch has been checked: one proof covers its items, none is repeated or expired at its time, and a quorum signed it.
 type Batch struct {
 	*batch.Batch
@@ -132,7 +144,7 @@ type Batch struct {
 	Finality
 }
 
-// Batch checks the file of a batch on the chain, and keeps it. It never succeeds without a commit.
+// Batch checks the file of a batch on the chain, and keeps it. It succeeds only if the batch is shown to be final.
 // The caller must see that Height is the one that it asked for.
 // With ErrUnknown it still returns the batch, whose proof has been checked.
 func (v *Verifier) Batch(file []byte) (Batch, error) {
@@ -162,7 +174,7 @@ func (v *Verifier) Batch(file []byte) (Batch, error) {
 	if err != nil {
 		return Batch{}, err
 	}
-	return Batch{b, j.Finality}, doubt
+	return Batch{b, j.Finality}, cmp.Or(doubt, j.shortfall())
 }
 
 // Sealed checks only the proof of a batch that is on no chain: one that a builder sealed for its owner, or any on a network
@@ -190,7 +202,7 @@ type Inclusion struct {
 	Finality
 }
 
-// Inclusion checks evidence that an item was included.
+// Inclusion checks evidence that an item is in a final batch. With ErrOnlySigned it still returns what was signed.
 func (v *Verifier) Inclusion(file []byte, of item.ID) (Inclusion, error) {
 	if !v.chain {
 		return Inclusion{}, ErrNoChain
@@ -206,7 +218,7 @@ func (v *Verifier) Inclusion(file []byte, of item.ID) (Inclusion, error) {
 	if id != of {
 		return Inclusion{}, fmt.Errorf("it is evidence for item %v, and not %v", id, of)
 	}
-	return Inclusion{id, head.Height, head.Date(), j.Finality}, nil
+	return Inclusion{id, head.Height, head.Date(), j.Finality}, j.shortfall()
 }
 
 // Coverage checks a builder's evidence of coverage, and returns the one or more items that its proof covers. They may never be included.

@@ -60,6 +60,9 @@ func (c *quickChain) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		for _, q := range asked.Items {
 			if q.Body != "" {
 				q.Question = client.About(fixture.Must(text.Hex(q.Body)))[0]
+			} else if q.Expiry < 1e11 {
+				w.WriteHeader(http.StatusBadRequest)
+				return
 			}
 			f := client.Fate{ID: q.ID, State: client.StateUnseen}
 			if c.items[q.ID] {
@@ -226,4 +229,15 @@ func TestEqualOrdersThatStateOneNonceShareNoItem(t *testing.T) {
 func firstLine(out string) []byte {
 	line, _, _ := strings.Cut(out, "\n")
 	return []byte(line)
+}
+
+// A node rejects a whole request if one ID has an expiry before 1973, which it takes for seconds.
+func TestAnOrderFrom1970Lapses(t *testing.T) {
+	inPayersFolder(t)
+	mustExecute(t, "keygen", "sender")
+	mustExecute(t, "sign", "--sender", "sender.key", "--start", "1970-01-01T00:05:00Z", "--deadline", "1000s", "--out", "order")
+	out, err := execute(t, "submit", "--relay", newQuickChain(t).url, "--signed", "order", "--timeout", "1m")
+	if !strings.Contains(out, `"state":"lapsed"`) {
+		t.Errorf("it printed %q: %v", out, err)
+	}
 }

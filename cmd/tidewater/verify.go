@@ -34,7 +34,7 @@ type verifyCmd struct {
 	ProofOnly bool `help:"Ask only whether a proof covers the items, of coverage or a batch that was sealed for its owner. That shows no inclusion."`
 	// SignedOnly passes files that were saved with no attestation; there is no gain to measure. It is off since exit 0 would
 	// be taken for finality. Give it where the file's source is trusted. See journal/attestations.md.
-	SignedOnly bool   `help:"With --checkpoint, ask only whether a quorum signed the batch. It may have been replaced since."`
+	SignedOnly bool   `help:"Ask only whether a quorum signed the batch. It may have been replaced since."`
 	Genesis    string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	Roster     string `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`
 	HeadsFrom  string `placeholder:"URL" help:"A builder's API address, for a file from before the checkpoint. It supplies the heads that link the two, and need not be trusted."`
@@ -46,14 +46,14 @@ type verifyCmd struct {
 // unknownStatus is the exit status for a file that may be true or false.
 const unknownStatus = 3
 
-const remedyForSigned = `fetch it again with the header "Prefer: attestation", and give the newest --roster; or give a later --checkpoint and --heads-from a builder; or ask less, with --signed-only`
+const remedyForSigned = `give a --checkpoint, fetch it with the header "Prefer: attestation", and give the newest --roster; or give a later --checkpoint and --heads-from a builder; or ask less, with --signed-only`
 
 func (verifyCmd) Help() string {
 	return `It asks whether the file is a whole batch of the chain; with --item, whether it shows that item to be in one.
 Only --proof-only, or a network with no chain, asks less.
 
-With --checkpoint it asks whether that batch is final. For that, fetch the file with the header "Prefer: attestation", or give --heads-from.
-Without --checkpoint it asks only whether a quorum signed, since builders who have left can sign whatever they like.
+It also asks whether that batch is final, unless you give --signed-only. That needs a --checkpoint, since builders who have left
+can sign whatever they like. Fetch the file with the header "Prefer: attestation", or give --heads-from.
 
 It exits with 0 if the answer is yes, with 1 if the file is false, and with 3 if it can't tell.`
 }
@@ -99,7 +99,8 @@ type finding struct {
 	words  string
 	items  []item.ID
 	height uint64 // if a commit binds it
-	final  bool
+	// committed is true if a quorum signed, and final if the batch is also shown to stay.
+	committed, final bool
 }
 
 func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
@@ -134,7 +135,7 @@ func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
 	if store.IsStored(file) {
 		return exitError{fmt.Errorf("%s is from a node's folder, where a batch is kept without its commit, so it may be true or false: get the batch from a builder's /v1/batches/HEIGHT", c.File.Name()), unknownStatus}
 	}
-	found, err := c.check(verifier, file, c.ProofOnly || g.BlockInterval() == 0)
+	found, err := c.check(verifier.SignedOnly(), file, c.ProofOnly || g.BlockInterval() == 0)
 	if errors.Is(err, verify.ErrProver) {
 		return exitError{fmt.Errorf("%s may be true or false: %w", c.File.Name(), err), unknownStatus}
 	}
@@ -156,7 +157,7 @@ func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
 	if _, err = fmt.Fprintln(words, found.words); err != nil {
 		return err
 	}
-	if c.Checkpoint != (verify.Checkpoint{}) && !c.SignedOnly && !found.final {
+	if found.committed && !found.final && !c.SignedOnly && !c.ProofOnly {
 		return exitError{fmt.Errorf("%s is %w: %s", c.File.Name(), verify.ErrUnknown, remedyForSigned), unknownStatus}
 	}
 	if !c.List {
@@ -217,7 +218,7 @@ func checkBatch(v *verify.Verifier, file []byte) (finding, error) {
 	}
 	f := proven(b.Batch)
 	if err == nil {
-		f.height, f.final = b.Height, b.Final
+		f.height, f.committed, f.final = b.Height, true, b.Final
 		f.words += sayFinality(b.Finality, fmt.Sprintf("them, and no others, in that order, as batch %d", b.Height))
 	}
 	return f, err
@@ -235,7 +236,7 @@ func checkInclusion(v *verify.Verifier, file []byte, id item.ID) (finding, error
 	if err != nil {
 		return finding{}, err
 	}
-	return finding{sayFinality(in.Finality, fmt.Sprintf("batch %d, of %s, and it includes item %v", in.Height, utc(in.Time), in.ID)), []item.ID{in.ID}, in.Height, in.Final}, nil
+	return finding{sayFinality(in.Finality, fmt.Sprintf("batch %d, of %s, and it includes item %v", in.Height, utc(in.Time), in.ID)), []item.ID{in.ID}, in.Height, true, in.Final}, nil
 }
 
 func checkCoverage(v *verify.Verifier, file []byte) (f finding, err error) {

@@ -50,12 +50,27 @@ export function reopen(which: string): Entry | null {
 
 export const has = (which: string, entry: Entry): boolean => find(which)?.items[0] === entry.items[0];
 
-/** Another page may have ended this payment too, and begun the next one like it. That one stays. */
+/** An item begins with a byte for its kind, and eight for its network. */
+export const networkOf = (entry: Entry): string => entry.items[0].slice(2, 18);
+
+const receiptKey = (network: string, which: string): string => `paid ${network} ${which}`;
+
+/** Another page may have ended this payment too, and begun the next one like it. That one stays. A payment that was made leaves a receipt. */
 export function close(which: string, entry: Entry): void {
   if (!has(which, entry)) return;
-  const key = keyOf(which);
+  const [key, receipt] = [keyOf(which), receiptKey(networkOf(entry), which)];
+  const paid = find(which)?.paidIn !== undefined;
+  if (paid) localStorage[receipt] = localStorage[key];
   localStorage.removeItem(key);
-  void save(key);
+  void (paid ? save(receipt, key) : save(key));
+}
+
+/** Enters again a payment that was made on this network, unless it is the one that the user has chosen to repeat. It reports whether it did. */
+export function recall(network: string, which: string, repeated?: string): boolean {
+  const receipt: Entry | null = JSON.parse(localStorage.getItem(receiptKey(network, which)) ?? "null");
+  if (!receipt || receipt.items[0] === repeated || find(which)) return false;
+  markPaid(which, receipt, receipt.paidIn!);
+  return true;
 }
 
 /** A payment that was made stays in the books, so that only the user's explicit choice makes an equal one. */

@@ -4,7 +4,8 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { save } from "./durable.js"; // which first puts back what a crash has undone
 
-export type Payment = { targets: string[]; amount: bigint; fee: bigint };
+/** repeats is the first item of an equal payment that was made, if the user has chosen to pay the same again. */
+export type Payment = { targets: string[]; amount: bigint; fee: bigint; repeats?: string };
 
 const transaction = 1;
 const lifetimeMs = 110_000;

@@ -6,16 +6,21 @@ export function addLine(name: string, text: string): HTMLLIElement {
   return document.querySelector("ol")!.appendChild(Object.assign(document.createElement("li"), { textContent: `${text} (${name})` }));
 }
 
-/** The button goes at its first click, so a double click is one choice. */
+/** The button goes at its first click. The second half of a double click is no choice, though it may land on another button. */
 export function addButton(line: HTMLLIElement, text: string, chosen: () => unknown): void {
   const button = line.appendChild(Object.assign(document.createElement("button"), { textContent: text }));
-  button.addEventListener("click", () => (button.remove(), chosen()), { once: true });
+  button.addEventListener("click", (click) => {
+    if (click.detail > 1 || !button.isConnected) return;
+    button.remove();
+    chosen();
+  });
 }
 
 /** Lines that are true only until a payment ends, by its first item. */
 const advice = new Map<string, HTMLLIElement>();
 
 export function advise(entry: Entry, text: string): HTMLLIElement {
+  withdrawAdvice(entry);
   const line = addLine(entry.name, text);
   advice.set(entry.items[0], line);
   return line;

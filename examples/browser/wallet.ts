@@ -124,7 +124,7 @@ async function fateOf(node: string, item: string, hear: (ending: Ending) => void
 
 /** Returns the body of a submission. The prover sees no secret, and can prove only what was signed. */
 async function prove(prover: string, signed: Blob, items: number): Promise<Blob> {
-  const response = await fetch(new URL(items === 1 ? "/prove" : "/bundle", prover), { method: "POST", body: signed });
+  const response = await fetch(new URL(items === 1 ? "/prove" : "/bundle", prover), { method: "POST", body: signed, signal: AbortSignal.timeout(silenceMs + 1000 * items) });
   if (!response.ok) throw new Error(`the prover says: ${await response.text()}`);
   return response.blob();
 }
@@ -160,6 +160,7 @@ async function signAndProve({ relay, prover }: Nodes, payment: Payment, signed: 
   if (!signed.entry) {
     // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
     const { network } = await call<Status>(new URL("/v1/status", relay));
+    if (!signed.entry && books.recall(network, whichOf(payment), payment.repeats)) throw new Error("an equal payment was made");
     const entry = !signed.entry && !books.find(whichOf(payment)) && { name: nameOf(payment), fee: `${payment.fee}`, items: draft(network, payment) };
     if (!entry || !(await books.begin(whichOf(payment), entry))) throw new Error("another page has just signed this payment");
     signed.entry = entry;
@@ -181,10 +182,7 @@ async function send(nodes: Nodes, ack: string, payment: Payment, signed: Signed,
     say(`The relay has item ${items.map(idOf).join(" and item ")} on its disk${ack === "logged" ? "" : ", and so have over a third of the builders"}.`);
   } catch (error) {
     const code = error instanceof Refusal && error.problem.code;
-    if (code === "expired" && items.length === 1) {
-      signed.taken = 0; // it has ended, at every relay. Of a bundle, that may be true of only one item
-      end(which, signed);
-    }
+    if (code === "expired" && items.length === 1) offerToBelieve(which, signed); // of a bundle, that may be true of only one item
     if (signed.taken === 0 || !(code === "expires_too_soon" || (code === "expired" && items.length > 1))) throw error;
     say("It is too late to send it again, but an earlier copy may be included.");
   } finally {
@@ -201,12 +199,24 @@ async function conclude(builder: string, which: string, signed: Signed, endingOf
   const endings: Ending[] = [];
   for (const item of items) {
     const subject = items.length === 1 ? "It" : `The item for ${targetOf(item)}`;
-    endings.push(await endingOf(item, (story) => say(`${subject} is ${story.state}${story.final ? ", and that is final" : ""}.`)));
+    const tell = ({ state, final }: Ending) => say(state === "expired" ? `${subject} has expired, says one node.` : `${subject} is ${state}${final ? ", and that is final" : ""}.`);
+    let ending = await endingOf(item, tell);
+    if (ending.state === "expired") await fateOf(builder, item, (told) => told.state === "included" && tell((ending = told)));
+    endings.push(ending);
   }
   // With no chain, every story ends so.
   if (endings.some((ending) => ending.state === "undecided")) return say("A builder may have sealed it: look in their batches. To sign that payment again, reload this page and forget it.");
-  end(which, signed, endings.find((ending) => ending.state === "included"));
+  const included = endings.find((ending) => ending.state === "included");
+  if (included) end(which, signed, included);
+  else offerToBelieve(which, signed);
   for (const [i, ending] of endings.entries()) if (ending.state === "included") await describe(builder, idOf(items[i]), ending, say);
+}
+
+/** No evidence shows an expiry, and a node may lie. This page asks only two, so it leaves the payment open until the user trusts them. */
+function offerToBelieve(which: string, { entry }: Signed): void {
+  if (!entry || unsettled.get(which)?.entry?.items[0] !== entry.items[0]) return;
+  const line = advise(entry, "If that node lies, it may be paid, so Send still sends the same item. Try other nodes, unless you trust this one.");
+  addButton(line, "I trust it: let Send make a new payment", () => strike(which, entry));
 }
 
 /** The relay has failed, and may have taken the payment all the same. So this asks the builder, until the payment has ended one way or another. */
@@ -255,10 +265,19 @@ async function pay(nodes: Nodes, ack: string, payment: Payment): Promise<void> {
   const wasPaid = (): boolean => {
     const entry = books.find(which);
     if (entry?.paidIn === undefined) return false;
-    const line = say(`You have already paid this, in batch ${entry.paidIn}. No new payment was made.`);
-    addButton(line, "Pay the same a second time", () => (strike(which, entry), pay(nodes, ack, payment)));
+    const line = say(`You have already paid this, in batch ${entry.paidIn} of network ${books.networkOf(entry)}. No new payment was made.`);
+    addButton(line, "Pay the same a second time", () => {
+      const now = fields(); // the user may have named other nodes since
+      strike(which, entry);
+      void pay(now, now.ack, { ...payment, repeats: entry.items[0] });
+    });
     return true;
   };
+  const earlier = books.find(which);
+  if (earlier?.paidIn !== undefined) {
+    const status = await call<Status>(new URL("/v1/status", nodes.relay), undefined, []).catch(() => null);
+    if (status?.network && status.network !== books.networkOf(earlier)) strike(which, earlier);
+  }
   if (wasPaid()) return;
   const signed = takeUp(payment);
   try {
@@ -270,7 +289,7 @@ async function pay(nodes: Nodes, ack: string, payment: Payment): Promise<void> {
     const open = unsettled.get(which);
     if (open) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
     else if (signed.taken > 0) say("This page has since said how it ended, or been told to forget it. Sending it again would make a new payment.");
-    else say("Nothing was paid.");
+    else say(payment.repeats ? "The second payment was not made. The first stands." : "Nothing was paid.");
     if (open?.entry) await pursue(nodes.builder, which, open, say);
   }
 }
@@ -283,9 +302,10 @@ for (const [which, entry] of books.all()) {
 }
 document.querySelector("#sender")!.textContent = sender;
 const form = document.querySelector("form")!;
+const fields = () => Object.fromEntries(new FormData(form)) as Nodes & Record<"ack" | "target" | "amount" | "fee", string>;
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  const { relay, builder, prover, ack, target, amount, fee } = Object.fromEntries(new FormData(form)) as Record<string, string>;
+  const { relay, builder, prover, ack, target, amount, fee } = fields();
   void pay({ relay, builder, prover }, ack, { targets: target.split(" "), amount: BigInt(amount), fee: BigInt(fee) });
 });
 form.hidden = false; // until now a click would only have reloaded the page

@@ -70,7 +70,7 @@ func (a asker) ask(ctx context.Context, r read) error {
 	case "evidence":
 		var file []byte
 		if file, err = a.node.Inclusion(ctx, r.height, id); err == nil && rand.N(verifyOneIn) == 0 {
-			shown, err := a.verifier.Inclusion(file, id)
+			shown, err := a.verifier.SignedOnly().Inclusion(file, id)
 			right = err == nil && shown.Final && shown.Height == r.height
 		} else {
 			right = true

@@ -38,7 +38,7 @@ func TestBuildersAttestWhatIsWitnessedAndNothingElse(t *testing.T) {
 	judge := func(height uint64) (verify.Batch, []byte) {
 		w.awaitFile(builder, height)
 		file := fixture.Must(builder.FinalBatch(t.Context(), height))
-		return fixture.Must(offline.Batch(file)), file
+		return fixture.Must(offline.SignedOnly().Batch(file)), file
 	}
 	if b, _ := judge(checkpoint.Height + 2); !b.Final {
 		t.Errorf("a batch after the checkpoint: %s", b.Caveat)

@@ -69,7 +69,7 @@ func TestTheChainGoesOnPastAHostileBuildersBlocks(t *testing.T) {
 				return errors.New("no honest builder has seen it")
 			})
 			w.awaitFinal(honest, w.submit(relay))
-			verifier := fixture.Must(verify.New(w.Genesis))
+			verifier := fixture.Must(verify.New(w.Genesis)).SignedOnly()
 			for height := range w.awaitHeight(honest, 1) - 1 {
 				w.awaitFile(honest, height+1)
 				if _, err := verifier.Batch(fixture.Must(honest.FinalBatch(t.Context(), height+1))); err != nil {

@@ -42,7 +42,7 @@ func TestEveryNodeTellsFatesWithEvidenceThatVerifies(t *testing.T) {
 			evidence, err = node.Inclusion(ctx, height, paid.ID())
 			return err
 		})
-		if _, err := fixture.Must(verify.New(w.Genesis)).Inclusion(evidence, paid.ID()); err != nil {
+		if _, err := fixture.Must(verify.New(w.Genesis)).SignedOnly().Inclusion(evidence, paid.ID()); err != nil {
 			t.Errorf("from %s: %v", node.URL(), err)
 		}
 	}

@@ -59,7 +59,7 @@ func TestARaiseLetsALargerSegmentIntoABatchThatVerifiesOffline(t *testing.T) {
 	})
 	w.awaitStatus("its notice", other, func(s client.Status) bool { return s.Height >= story.Height && len(s.Links) == 2 })
 	history := func(after uint32) ([][]byte, error) { return builder.History(t.Context(), after) }
-	offline := fixture.Must(fixture.Must(verify.New(w.Genesis)).Trusting(verify.Checkpoint{}, history))
+	offline := fixture.Must(fixture.Must(verify.New(w.Genesis)).Trusting(verify.Checkpoint{}, history)).SignedOnly()
 	for _, height := range []uint64{2, story.Height} {
 		if _, err := offline.Batch(fixture.Must(builder.FinalBatch(t.Context(), height))); err != nil {
 			t.Errorf("batch %d: %v", height, err)

@@ -61,7 +61,7 @@ func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
 	})
 	w.awaitFile(builder, story.Height) // the relay can tell before the builder has heard that the batch is witnessed
 	// The builders have not changed, so genesis is enough.
-	if _, err := fixture.Must(verify.New(w.Genesis)).Batch(fixture.Must(builder.FinalBatch(t.Context(), story.Height))); err != nil {
+	if _, err := fixture.Must(verify.New(w.Genesis)).SignedOnly().Batch(fixture.Must(builder.FinalBatch(t.Context(), story.Height))); err != nil {
 		t.Error(err)
 	}
 

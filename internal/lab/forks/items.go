@@ -48,7 +48,7 @@ func (r *run) check(head chain.Head, file []byte) {
 	if _, checked := r.items[head]; checked {
 		return
 	}
-	b, err := r.verifier.Batch(file)
+	b, err := r.verifier.SignedOnly().Batch(file)
 	if err != nil {
 		r.end(Invalid, "batch %d: %v", head.Height, err)
 		return

@@ -23,8 +23,10 @@ import (
 const (
 	// maxPassed items are remembered, in about 50 MB. Of an older one a follower tells what a builder would.
 	maxPassed = 1 << 17
-	// shunFor is how long a relay that gave no answer is tried last.
+	// shunFor is how long a relay is tried last after it gave no answer, or one after which a wallet would leave it.
 	shunFor = 10 * time.Second
+	// dialPatience is how long a relay has to take a connection, while there is another to try. A dead machine says nothing.
+	dialPatience = time.Second
 	// passSlack is added to the time that a relay has for its answer.
 	passSlack = time.Second
 	// storyPatience is for a relay's story, which the follower can do without.
@@ -86,10 +88,11 @@ func (p *passer) Pass(ctx context.Context, s api.Passed) ([]core.Story, error) {
 	ctx, cancel := terms{askBytes, s.Client}.within(ctx, core.ReplicatedWithin(p.m.Genesis.Tick())+passSlack)
 	defer cancel()
 	var refusal error = core.Refuse(core.CodeNotReady, "this follower reaches none of its relays; try again, or try another node")
-	for _, r := range p.order(s.From, s.After) {
-		told, undecided, err := r.submit(ctx, s)
+	for relays := p.order(s.From, s.After); len(relays) > 0 && ctx.Err() == nil; relays = relays[1:] { // a relay that had no time is not to blame
+		r := relays[0]
+		told, undecided, err := r.submit(ctx, s, len(relays) > 1)
 		problem := client.AsProblem(err)
-		if problem == nil && err != nil && !errors.Is(err, context.Canceled) {
+		if isUnwell(problem) || problem == nil && err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 			r.failedAt.Store(new(time.Now()))
 		}
 		switch {
@@ -113,10 +116,25 @@ func (p *passer) Pass(ctx context.Context, s api.Passed) ([]core.Story, error) {
 	return nil, refusal
 }
 
+// isUnwell reports whether a relay's answer is of its own trouble, which leaves the items in doubt. No other is then tried, so the retry must find one.
+func isUnwell(p *client.Problem) bool {
+	if p == nil || p.Conclusive() {
+		return false
+	}
+	return p.Code != "unconfirmed" || p.Halt != nil && !p.Halt.Everywhere() // one late answer is no reason to move its clients
+}
+
 // submit is undecided if it failed, and the relay may have the items all the same.
-func (r *relay) submit(ctx context.Context, s api.Passed) (_ []client.Story, undecided bool, _ error) {
+func (r *relay) submit(ctx context.Context, s api.Passed, hasOthers bool) (_ []client.Story, undecided bool, _ error) {
 	var unanswered atomic.Int32 // a request is sent again if a kept connection breaks
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { unanswered.Add(1) }})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(dialPatience, func() {
+		if hasOthers && unanswered.Load() == 0 {
+			cancel()
+		}
+	}).Stop()
 	stories, err := r.WithAck(client.Ack(s.Ack.String())).After(s.After).SubmitBundle(ctx, s.Bodies, s.Proof)
 	if p := client.AsProblem(err); p != nil && p.Conclusive() {
 		unanswered.Add(-1)
