@@ -77,7 +77,15 @@ func TestALiarThatNamesTwoSeatsAtOnePlaceCountsOnce(t *testing.T) {
 func TestALiarWithTwoServersCountsOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := ledgerOf(10, 4, 0)
-		_, err := l.wallet(seated("relay 3", l.liar(StateNever)), seated("relay 4", l.liar(StateNever))).Pay(within(t, 5*time.Second), invoice(t))
+		once := transport(func(req *http.Request) (*http.Response, error) { // it lies about the first item
+			l.mu.Lock()
+			first := len(l.taken) == 1
+			if l.mu.Unlock(); first {
+				return l.liar(StateNever).RoundTrip(req)
+			}
+			return l.RoundTrip(req)
+		})
+		_, err := l.wallet(seated("relay 3", once), seated("relay 4", once)).Pay(within(t, time.Minute), invoice(t))
 		knownbug.Expect(t, 2153, l.paid() > 1, "%d items are included: %v", l.paid(), err)
 	})
 }
