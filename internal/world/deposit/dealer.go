@@ -35,7 +35,7 @@ type Dealer struct {
 	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.
 	withdrawing chan struct{}
-	cutOff      atomic.Pointer[withdrawal] // the last one, if it was
+	cutOff      atomic.Pointer[withdrawal] // see setAside
 	// unchecked is set by each new stream, since its relay may have been away, or lost its disk; and when
 	// one takes pieces again that had refused some, as it does on the same stream while its disk is full.
 	unchecked  atomic.Bool

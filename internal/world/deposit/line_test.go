@@ -267,6 +267,7 @@ func TestAWithdrawalThatIsCutOffGoesOnFromThere(t *testing.T) {
 	const size = 40 << 20
 	inBank(t, func(b *bank) {
 		b.deal(b.dealer(dealerNode), 1, size)
+		b.deal(b.dealer(dealerNode), 2, 1000)
 		d, l := b.dealer(dealerNode), newLine(25e6/8)
 		b.behind(l, unbroken, ownRelays...)
 		_, want := contents(1, size)
@@ -274,10 +275,14 @@ func TestAWithdrawalThatIsCutOffGoesOnFromThere(t *testing.T) {
 			ctx, cancel := context.WithTimeout(b.t.Context(), 3*time.Second)
 			_, file := d.Withdraw(ctx, 1, anything)
 			if cancel(); bytes.Equal(file, want) {
+				if l.carried.Load() > size*7/4*11/10 {
+					break
+				}
 				return
 			}
+			d.Withdraw(b.t.Context(), 2, anything)
 		}
-		t.Errorf("it has not come, and %d bytes have crossed the line", l.carried.Load())
+		t.Errorf("it has not come, or too late, and %d bytes have crossed the line", l.carried.Load())
 	})
 }
 

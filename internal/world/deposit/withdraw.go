@@ -6,12 +6,17 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
-// usefulBytesPerS is the least that all relays together must move, for a withdrawal or a round of mending to go on waiting for them.
-const usefulBytesPerS = 128 << 10
+const (
+	// usefulBytesPerS is the least that all relays together must move, for a withdrawal or a round of mending to go on waiting for them.
+	usefulBytesPerS = 128 << 10
+	// cutOffKeptFor outlasts a builder's pause between two tries.
+	cutOffKeptFor = 3 * time.Minute
+)
 
 // A withdrawal is what has come back of one height. If it is cut off, the next one of that height goes on from there.
 //
@@ -22,6 +27,7 @@ type withdrawal struct {
 	hauls  map[*holder]*haul
 	// beyond is how many more parts it takes than a piece of today's group can have. The batch may have been cut for a smaller group.
 	beyond atomic.Int64
+	forget *time.Timer // once it is set aside
 	broke  atomic.Bool // some piece has come only in part
 }
 
@@ -90,22 +96,32 @@ func (d *Dealer) recall(ctx context.Context, height uint64, holders []*holder, c
 		for ctx.Err() == nil && (moving.Err() == nil || len(answers) > 0) {
 			select {
 			case answer, more := <-answers:
-				if !more && w.broke.Swap(false) {
-					d.cutOff.Store(w)
-				}
 				if !more || !yield(answer) {
+					if !covers || !more && w.broke.Swap(false) { // InReach rebuilds nothing
+						d.setAside(w)
+					}
 					return
 				}
 			case <-moving.Done():
 			}
 		}
+		d.setAside(w)
+	}
+}
+
+// setAside keeps an unfinished withdrawal for a while, unless more has come of another. Those of small batches may come between two tries of a large one.
+func (d *Dealer) setAside(w *withdrawal) {
+	if other := d.cutOff.Load(); other == nil || other.useful(d.leastToRebuild()) <= w.useful(d.leastToRebuild()) {
 		d.cutOff.Store(w)
+		w.forget = time.AfterFunc(cutOffKeptFor, func() { d.cutOff.CompareAndSwap(w, nil) })
 	}
 }
 
 func (d *Dealer) resume(height uint64, holders []*holder) *withdrawal {
-	w := d.cutOff.Swap(nil)
+	w := d.cutOff.Load()
 	if w != nil && w.height == height && !slices.ContainsFunc(holders, func(h *holder) bool { return w.hauls[h] == nil }) {
+		w.forget.Stop()
+		d.cutOff.Store(nil)
 		return w
 	}
 	w = &withdrawal{height: height, hauls: make(map[*holder]*haul)}
@@ -116,21 +132,22 @@ func (d *Dealer) resume(height uint64, holders []*holder) *withdrawal {
 	return w
 }
 
-// meter tells a watch of the bytes that count, if so many relays must have sent as many.
-func (w *withdrawal) meter(ctx context.Context, watch *wait.Watch, enough int) {
-	count := func() (sum int64) {
-		var sent []int64
-		for _, l := range w.hauls {
-			sent = append(sent, l.bytes.Load())
-		}
-		slices.Sort(sent)
-		for _, bytes := range sent {
-			sum += min(bytes, sent[max(0, len(sent)-enough)])
-		}
-		return sum
+// useful counts the bytes that have come, as far as so many relays have sent as many.
+func (w *withdrawal) useful(enough int) (sum int64) {
+	var sent []int64
+	for _, l := range w.hauls {
+		sent = append(sent, l.bytes.Load())
 	}
-	for before := count(); wait.For(ctx, raceStep); {
-		now := count()
+	slices.Sort(sent)
+	for _, bytes := range sent {
+		sum += min(bytes, sent[max(0, len(sent)-enough)])
+	}
+	return sum
+}
+
+func (w *withdrawal) meter(ctx context.Context, watch *wait.Watch, enough int) {
+	for before := w.useful(enough); wait.For(ctx, raceStep); {
+		now := w.useful(enough)
 		watch.Moved(int(now - before))
 		before = now
 	}
