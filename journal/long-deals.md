@@ -19,7 +19,7 @@ A question to the group still has 5 s, since its size is fixed. A withdrawal cou
 ## What is kept
 
 A relay keeps in memory the longest start of a piece that broke off, and a builder checks its hash before going on from there. A retry asks for each piece's seal and each part's hash, so it needs no memory of its own, and works after a restart.
-A builder keeps what has come of the largest withdrawal that was cut off. It first kept the last one. On real processes, small batches were then rebuilt between two tries of a large one, and relays sent 49 MB each where the pieces had about 30.
+A builder keeps what has come of the largest withdrawal that was cut off. It first kept the last one. On real processes, small batches were then rebuilt between two tries of a large one, and relays sent 49 MB each where the pieces had about 30. They now send 37.
 
 We first sent a piece's parts without waiting for each answer. With streams that broke every 700 KB, 114 MB crossed the line for 73 MB of pieces: each later part lost its start to the first one's. Parts now go one after the other.
 
