@@ -285,10 +285,13 @@ func (s *Settlement) Len() (n int) {
 	return n
 }
 
+// noRow is never changed.
+var noRow SettledRow
+
 func (s *Settlement) row(id set.RowID) *SettledRow {
 	i, found := slices.BinarySearchFunc(s.rows, id, func(r SettledRow, id set.RowID) int { return r.Compare(id) })
 	if !found {
-		return &SettledRow{}
+		return &noRow
 	}
 	return &s.rows[i]
 }

@@ -31,8 +31,25 @@ func (b *Builder) postponesBequests() bool { return !b.mesh.Chain().Exists() && 
 // Orphans returns the segments of a name that the builder holds apart from its pool.
 func (b *Builder) Orphans(name set.Name) []*set.Segment { return b.orphans.Named(name) }
 
+// tickOrphans leaves a large estate for the next wake, since the tick's own step has enough to do.
+func (b *Builder) tickOrphans() {
+	if b.will.Len() <= bequest.MaxListed || b.orphansDue != 0 {
+		b.tendOrphans()
+	} else {
+		b.orphansDue = b.mesh.Steady()
+	}
+}
+
+func (b *Builder) wakeOrphans() {
+	if b.orphansDue != 0 && b.orphansDue < b.mesh.Steady() {
+		b.tendOrphans()
+	}
+	b.will.Wake()
+}
+
 // tendOrphans is for each tick.
 func (b *Builder) tendOrphans() {
+	b.orphansDue = 0
 	b.orphans.Unration(b.will.Secured)
 	b.noteExpired(b.orphans.Tick(b.will.Available(), !b.ration.overdrawn))
 	if b.postponesBequests() {

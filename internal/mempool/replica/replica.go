@@ -61,7 +61,6 @@ func New(cfg core.Config, m *mesh.Mesh, orphans *orphan.Pool, synced func([]*set
 // Tick is for each tick. The log is read back only while mayRestore holds, since a builder's peers bring nearly all of it sooner.
 func (l *Log) Tick(mayRestore bool) {
 	l.tickWriter()
-	l.review()
 	l.trim()
 	l.mayRestore = mayRestore
 	l.restore()

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Each record is reviewed once in reviewTicks, or less often if a tick would have over reviewedInTick segments.
-	reviewTicks, reviewedInTick = 4, 16 << 10
+	// Each record is reviewed once in reviewTicks, or less often if a step would have over reviewedInStep segments.
+	reviewTicks, reviewedInStep = 4, 4096
 	// An idle builder writes an empty replica after markTicks, to say how long it has run and what may go.
 	markTicks = 4
 	// longestLead is how far ahead a clock may have been, if what it covered is to be kept until its true time.
@@ -25,10 +25,10 @@ type retention struct {
 	lastFilled uint64 // the last replica that has segments
 }
 
-// review takes out of some records the segments that have been settled or have expired, and looks after the rest.
-func (l *Log) review() {
+// Review is for a few times in a tick. It takes out of some records the segments that have been settled or have expired, and looks after the rest.
+func (l *Log) Review() {
 	first, _ := l.search(l.reviewed + 1)
-	for i, room := 0, reviewedInTick; i < len(l.records) && room > 0; i++ {
+	for i, room := 0, reviewedInStep; i < len(l.records) && room > 0; i++ {
 		if r := l.records[(first+i)%len(l.records)]; !r.writing && l.mesh.Ticks() >= r.reviewAt {
 			l.reviewed, r.reviewAt, room = r.seq, l.mesh.Ticks()+reviewTicks, room-len(r.segments)
 			l.sift(r)
