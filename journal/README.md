@@ -89,6 +89,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [fees](fees.md) | How does paying more get an item in? |
 | [allowances](allowances.md) | What keeps hostile rivals from crowding those items out? |
 | [spent allowances](spent-allowances.md) | Can a vouched item get by with no allowance? |
+| [vouching for a quorum](vouching-for-a-quorum.md) | What would it take for `replicated` to need no allowance? |
 | [proofs in calls](proofs-in-calls.md), [bequests in turns](bequests-in-turns.md) | How do bequests and exports share one proof a tick? |
 | [heirs](heirs.md) | Can other relays do that? *Superseded by [orphans](orphans.md).* |
 | [repair](repair.md) | How does the overlay stay short while peers die? |

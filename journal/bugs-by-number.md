@@ -574,3 +574,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2030](bugs/bug-2030-unknown-while-old-batches-are-fetched.md) | a ready node says `unknown` while it fetches old batches | open |
 | [2050](bugs/bug-2050-a-slow-start-clears-a-copy.md) | one start with a slow clock made a lone builder forget that its folder is a copy | closed |
 | [2051](bugs/bug-2051-a-request-is-cut-off-as-a-wait-ends.md) | on a crowded machine, a request could be cut off as a relay's wait for its turn ended | closed |
+| [2120](bugs/bug-2120-the-chain-never-resumes.md) | after a halt at full size, the chain never resumed | closed |
+| [2190](bugs/bug-2190-an-announced-item-had-no-proof.md) | a builder announced an item, and then had no proof of it | closed |

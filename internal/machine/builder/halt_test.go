@@ -97,7 +97,7 @@ func (s *scene) finalize() {
 	s.after(0, func() { s.step(core.Finalized{Notice: notice}) })
 }
 
-// BenchmarkAHalt reports the CPU time of a builder's loop with a tenth of the pool's limit, the limit, and all that the rating brings in the default life.
+// BenchmarkAHalt reports the CPU time of a builder's loop with a backlog of the pool's limit, of twice that, and of a tenth of each.
 // No step should take 50 ms, and no tick twice as long as with a tenth of its backlog. Run it with -benchtime 1x.
 func BenchmarkAHalt(b *testing.B) {
 	const ticks = 16
