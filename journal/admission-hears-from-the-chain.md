@@ -11,7 +11,7 @@ The backlog of [a halt](bugs/bug-2121-replicated-behind-full-blocks.md) then gre
 2. **The present wait would outlast the item.** The wait is the longer of that for delivery (`lag.go`, which no longer refuses by itself) and that for a block.
 
 The wait for a block is the relay's pending items over the pace at which blocks have taken them in the last 10 s, times 1.5, and one more gap.
-It counts only while every block leaves out a segment that builders had vouched for, so the pace is what the chain can do, and not what it was offered. Two late blocks in a row also show a wait: their gap, times 1.5.
+It counts only while every block leaves out a segment that builders had vouched for, so the pace is what the chain can do, and not what it was offered. Two late blocks in a row also show a wait, since their pace would take too long to show: as many gaps as the pool needs blocks, times 1.5.
 
 | choice | why |
 | --- | --- |
@@ -30,6 +30,7 @@ It counts only while every block leaves out a segment that builders had vouched 
 | Go by the shard's pool and pace. | Not built. Blocks are shared evenly among relays, so a busy relay waits far longer than its shard's mean. |
 | The pace, from two blocks that left something out. | None of 112,840 expired on real processes. But in the simulated `a-lane-of-censors`, two such blocks came by censorship, and 15 items were refused that would have been included. |
 | **The same, but two blocks count only for a wait that breaks the promise, and three always.** | Chosen. That scenario refuses nothing. |
+| For late blocks, one gap whatever the pool holds. | With blocks 10 to 17 s apart and lives of 25 s, 5,220 of 23,300 expired on real processes. Going by the blocks' room too, 3,400 of 16,000 did, all from the 9 s in which the gaps grew from 11 s to 17. |
 | One rule in place of `lag.go`, `arrears.go` and `lifetime.go`. | Only the refusal of `lag.go` could be merged. Its signs tell a shortage from a cut while no block comes. `arrears.go` refuses for lateness, whatever the life, and `lifetime.go` for a long interval in a healthy network. |
 
 ## Cost

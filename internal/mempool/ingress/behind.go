@@ -31,6 +31,7 @@ type queue struct {
 	ticks, finalAt set.Ticks
 	final, tip     uint64 // heights
 
+	date      item.Time        // of the tip
 	gaps      [2]time.Duration // before the last two blocks
 	marks     []mark           // of the last blocks, while each has left something out
 	slowSince item.Time        // the date of the first block in that run
@@ -89,7 +90,7 @@ func (q *queue) note(b block) {
 	if b.height == q.tip || b.previous == 0 {
 		return
 	}
-	q.tip, q.gaps = b.height, [2]time.Duration{q.gaps[1], b.date.Sub(b.previous)}
+	q.tip, q.date, q.gaps = b.height, b.date, [2]time.Duration{q.gaps[1], b.date.Sub(b.previous)}
 	if !slices.ContainsFunc(q.waiting, func(w queued) bool { return w.owedAt != 0 && w.owedAt <= b.date && !b.settles(w.Segment) }) {
 		q.marks = nil
 		return
@@ -111,18 +112,25 @@ func (q *queue) stood(tick set.Cadence) time.Duration {
 	return tick.Of(q.ticks - since - 1)
 }
 
-// wait is the least life with which the last of so many pending items can count on a block, or 0 unless the last blocks were slow.
+// lateWait is the least life with which the last of a pool's items can count on a block, or 0 unless the last two blocks were late.
+// Such blocks are too rare to wait for their pace to show, so it goes by their room.
+func (q *queue) lateWait(pool int, now item.Time, g *genesis.Genesis) time.Duration {
+	gap := min(q.gaps[0], q.gaps[1])
+	if gap <= g.BlockInterval()+g.Tick().Of(genesis.Delivery) {
+		return 0
+	}
+	blocks := 1 + (pool-1)/g.BlockItems()
+	return withMargin(max(gap, q.date.Add(gap*time.Duration(blocks)).Sub(now)))
+}
+
+// fullWait is the same for the last of the relay's own items, or 0 unless the last blocks left something out.
 // The age of the oldest would be too late a sign: where twice as much comes as goes, the newest will wait twice as long.
-func (q *queue) wait(items int, g *genesis.Genesis) (wait time.Duration) {
-	delivery := g.Tick().Of(genesis.Delivery)
-	if gap := min(q.gaps[0], q.gaps[1]); gap > g.BlockInterval()+delivery {
-		wait = withMargin(gap)
-	}
+func (q *queue) fullWait(items int, g *genesis.Genesis) time.Duration {
 	// Two blocks may leave something out because it was late, or their proposers hostile. So two count only for a wait that breaks the promise.
-	if drain := q.drainTime(items); len(q.marks) > 2 || drain > delivery+2*g.BlockInterval() {
-		wait = max(wait, withMargin(drain)+q.gaps[1])
+	if drain := q.drainTime(items); len(q.marks) > 2 || drain > g.Tick().Of(genesis.Delivery)+2*g.BlockInterval() {
+		return withMargin(drain) + q.gaps[1]
 	}
-	return wait
+	return 0
 }
 
 // drainTime is how long the blocks that leave something out need for so many items. If they take none, it is how long that has gone on.
@@ -171,8 +179,9 @@ func (in *Ingress) judgeBacklog(life time.Duration, items int) *core.Refusal {
 		if stood := in.queue.stood(g.Tick()); stood >= behindAfter+2*g.BlockInterval() {
 			return core.Refuse(core.CodePoolFull, "this relay is behind a backlog: no batch has become final, or an item has been pending, for %v; try again later. %s", stood, core.MayBeIncluded)
 		}
-		backlog := in.outbox.Backlog()
-		forBlock = in.queue.wait(backlog.Live+backlog.Unfolded+items, g)
+		own := in.outbox.Backlog()
+		unproven := own.Unfolded + items
+		forBlock = max(in.queue.lateWait(in.mesh.Pending()+unproven, in.mesh.Time(), g), in.queue.fullWait(own.Live+unproven, g))
 	}
 	if wait := max(forBlock, in.lag.wait(in.mesh.Steady(), g)); life < wait {
 		return core.Refuse(core.CodeRelayBusy, "this relay's items are reaching the builders or their blocks late, and one with under %v to live could expire; try again, or try another. %s", wait.Round(time.Second), core.MayBeIncluded)
