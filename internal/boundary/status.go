@@ -1,6 +1,8 @@
 package boundary
 
 import (
+	"iter"
+
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -75,8 +77,8 @@ type Progress interface {
 	Lost([]item.ID)
 	// GiveUp reports items that the relay no longer has.
 	GiveUp([]item.ID)
-	// Decided reports whether the chain has settled the fates of all of some items.
-	Decided([]item.ID) bool
+	// Decided reports whether the chain has settled the fates of all of some items. It stops at the first that is open, since an ID may take hashing.
+	Decided(iter.Seq2[int, item.ID]) bool
 }
 
 // Stories is items' status, as the keeper of a relay's disk sees it. A checkpoint saves stories and segments

@@ -89,10 +89,10 @@ func (t *Tracker) lookForCopies() {
 		e.witnessed, e.stillFor, e.copies = n.Height(), 0, nil
 	}
 	due := uint64(t.interval/t.cadence.Length()) + rumourTicks
-	if e.stillFor < due || bits.OnesCount64(e.stillFor-due+passTicks) > 1 || len(e.copies) > 0 {
+	if e.stillFor < due || bits.OnesCount64(e.stillFor-due+passTicks) > 1 || len(e.copies) > 0 || n == nil {
 		return
 	}
-	for _, s := range t.stories.open {
+	for s := range t.stories.open.in(func(p *page) bool { return p.soonest <= n.Head.LastExpiry }) {
 		if s.pending() && s.through < n.Height() && s.Expiry <= n.Head.LastExpiry {
 			e.copies = append(e.copies, s.ID)
 		}

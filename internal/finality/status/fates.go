@@ -198,7 +198,7 @@ func (t *Tracker) nextQuestions(room int) (questions []chain.Question) {
 
 // heedFates takes the answer to any inquiry. A peer may have held that back, so it speaks for no call that came in a later tick.
 func (t *Tracker) heedFates(told *follower.Told) {
-	if told.Current {
+	if t.pursuit.noteQuorum(told.Current); told.Current {
 		t.notePeak(told.Peak)
 	}
 	said, own := make(map[chain.Question]chain.Reply, len(told.Answers)), make(map[chain.Question]bool)

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -92,7 +93,7 @@ func (t *Tracker) LoseUnsignable() {
 	if !t.mempool.TermIsOver() {
 		return
 	}
-	for _, s := range t.stories.open {
+	for s := range t.stories.open.in(everyPage) {
 		if s.State == core.StateAccepted {
 			t.stories.apply(s, missed)
 		}
@@ -107,17 +108,20 @@ func (t *Tracker) GiveUp(ids []item.ID) {
 }
 
 // Decided reports whether the chain has ended the stories of all of some items.
-func (t *Tracker) Decided(ids []item.ID) bool {
-	return !slices.ContainsFunc(ids, func(id item.ID) bool {
+func (t *Tracker) Decided(ids iter.Seq2[int, item.ID]) bool {
+	for _, id := range ids {
 		s := t.stories.byID[id]
 		if s == nil && t.interval == 0 { // only with no chain does a story end undecided
 			var unread error
 			if s, unread = t.stories.find(id, 0); unread != nil {
-				return true
+				return false
 			}
 		}
-		return s != nil && (!s.Final || s.State == core.StateUndecided)
-	})
+		if s != nil && (!s.Final || s.State == core.StateUndecided) {
+			return false
+		}
+	}
+	return true
 }
 
 // Reconcile makes the stories agree with the items that the disk holds.
@@ -138,7 +142,8 @@ func (t *Tracker) Reconcile(disk core.Recovered) {
 			held[id] = true
 		}
 	}
-	for _, s := range ss.open {
+	for s := range ss.open.in(everyPage) {
+		s.stir()
 		// A sound disk lets go of an item without an ending only when it has expired.
 		if s.doubt = inherited; s.pending() && !held[s.ID] && t.mempool.Live(s.Segment) == nil {
 			t.applyIfAlive(s.ID, missed)

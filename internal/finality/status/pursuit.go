@@ -33,6 +33,8 @@ type pursuit struct {
 	doubted   []*story // at the last look
 	unvouched chase    // those of them that still are
 
+	quorumless bool // the last answer came from no quorum that had caught up
+
 	ticks uint64 // since the relay caught up
 }
 
@@ -55,6 +57,32 @@ func (qs *questions) add(q chain.Question) {
 type chase struct {
 	left []*story
 	call *call // the last, or nil
+
+	vain uint     // passes in a row that have begun with no quorum
+	held []*story // what this one leaves until a quorum answers
+}
+
+// begin starts a pass. With no quorum, as in a halt, asking again settles next to nothing, and builders would look up every
+// relay's whole backlog every few ticks. So the pauses between whole passes double, and the others ask about one story.
+func (c *chase) begin(stories []*story, quorumless bool) {
+	if c.left, c.held = stories, nil; !quorumless || len(stories) == 0 {
+		return
+	}
+	if c.vain++; bits.OnesCount(c.vain) > 1 {
+		c.left, c.held = stories[:1:1], stories[1:]
+	}
+}
+
+// noteQuorum is for each answer.
+func (p *pursuit) noteQuorum(current bool) {
+	if p.quorumless = !current; current {
+		for _, c := range []*chase{&p.unvouched, &p.stalled} {
+			if c.held != nil {
+				c.left = append(c.left, c.held...)
+			}
+			c.vain, c.held = 0, nil
+		}
+	}
 }
 
 // pursue is for each tick. It waits for the relay to catch up, which ends most stories for nothing.
@@ -65,7 +93,8 @@ func (t *Tracker) pursue() {
 		return
 	}
 	if p.ticks++; p.ticks%vouchTicks == 0 && len(p.unvouched.left) == 0 {
-		p.unvouched.left, p.doubted = p.doubted, slices.DeleteFunc(slices.Clone(t.stories.open), func(s *story) bool { return !s.inDoubt() })
+		p.unvouched.begin(p.doubted, p.quorumless)
+		p.doubted = t.stories.open.pick((*page).mayBeInDoubt, (*story).inDoubt)
 	}
 	if t.follower.Ticks()%lookTicks == 0 {
 		maps.DeleteFunc(t.fates.pinned, func(_ item.ID, f chain.Fate) bool { return t.closed(f.Expiry) })
@@ -99,6 +128,11 @@ func (t *Tracker) isOverdue(s *story) bool {
 	return !s.Final && (t.closed(s.Expiry) || s.doubt != none && !s.doubt.undecided() && s.State != core.StateLost || s.State == core.StateUndecided && s.Expiry <= t.lost().Until)
 }
 
+func (t *Tracker) mayBeOverdue(p *page) bool {
+	n := t.tally.Witnessed()
+	return p.mayBeInDoubt() || n != nil && p.mayBeClosed(n.Head) || p.soonest <= t.lost().Until
+}
+
 // closed reports whether a witnessed batch has closed an expiry.
 func (t *Tracker) closed(expiry item.Time) bool {
 	n := t.tally.Witnessed()
@@ -109,10 +143,11 @@ func (t *Tracker) countOverdue() {
 	p := &t.pursuit
 	counted, done := len(p.overdue), func(s *story) bool { return !t.isOverdue(s) }
 	if p.overdue = slices.DeleteFunc(p.overdue, done); p.chased || leastEnded*(counted-len(p.overdue)) < counted {
-		p.stalled.left, p.overdue = p.overdue, nil
+		p.stalled.begin(p.overdue, p.quorumless)
+		p.overdue = nil
 	}
 	if p.chased = len(p.stalled.left) > 0; len(p.overdue) == 0 {
-		p.overdue = slices.DeleteFunc(slices.Clone(t.stories.open), done)
+		p.overdue = t.stories.open.pick(t.mayBeOverdue, t.isOverdue)
 	}
 }
 

@@ -147,6 +147,7 @@ func (t *Tracker) Checked(segment *set.Segment, n boundary.Novelty) {
 		if s == nil || s.Final {
 			continue
 		}
+		s.stir()
 		repeated, cleared := n.Repeated&group != 0, n.Sure&group != 0 && s.doubt.undecided()
 		switch s.suspect = repeated || n.Passed&group == 0; {
 		case repeated:

@@ -9,7 +9,6 @@
 package status
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -115,9 +114,12 @@ func (t *Tracker) Full() bool { return t.stories.overdue >= maxOverdue }
 
 // MayBeAlive reports whether some item is neither in a witnessed batch nor surely past its expiry.
 func (t *Tracker) MayBeAlive() bool {
-	return slices.ContainsFunc(t.stories.open, func(s *story) bool {
-		return s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && (t.mempool.InDoubt() || !s.Final && t.tally != nil && !t.tally.BearsOutClock())
-	})
+	for s := range t.stories.open.in(everyPage) {
+		if s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && (t.mempool.InDoubt() || !s.Final && t.tally != nil && !t.tally.BearsOutClock()) {
+			return true
+		}
+	}
+	return false
 }
 
 // Changed reports whether BeginSave would return any story.

@@ -25,7 +25,7 @@ type stories struct {
 	sweptAt   item.Time                // the time of the last sweep
 	sweptBy   item.Time                // what forgetsBy was at the last sweep
 	byID      map[item.ID]*story
-	open      []*story // not ended, and not on the shelf
+	open      openStories
 	dirty     []*story // changed since the last checkpoint began
 
 	newEnding bool // some story has ended since the last save began
@@ -49,6 +49,7 @@ type story struct {
 	endedAt    item.Time     // by the first sweep since
 	rumoured   int           // ticks for which builders have taken its batch as witnessed, and too few have, or too few have the batch
 	tiedIn     set.Name      // its last replicated segment that later ones wait for. It may have come again, in another
+	page       *page         // while it is open
 	decidedBy  *chain.Notice // says that it is included, and is not witnessed yet
 }
 
@@ -73,13 +74,15 @@ func (ss *stories) begin(id item.ID, expiry item.Time) *story {
 		if s = (&story{Story: core.Story{ID: id, State: core.StateAccepted, Expiry: expiry}}); err != nil {
 			s.doubt = inherited // it may have ended
 		}
-		ss.byID[id], ss.open = s, append(ss.open, s)
+		ss.byID[id] = s
+		ss.open.add(s)
 		ss.touch(s)
 	}
 	return s
 }
 
 func (ss *stories) touch(s *story) {
+	s.stir()
 	if s.filed = false; !s.dirty {
 		s.dirty, ss.dirty = true, append(ss.dirty, s)
 	}
@@ -89,7 +92,7 @@ func (ss *stories) touch(s *story) {
 func (ss *stories) sweep(now, forgetBy item.Time, atExpiry event) {
 	ss.overdue, ss.sweptAt, ss.sweptBy = 0, now, forgetBy
 	ss.sweepShelf(now)
-	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
+	ss.open.sweep(now, func(s *story) bool {
 		if !s.Final && s.Expiry <= now && s.decidedBy == nil && ss.apply(s, atExpiry) {
 			s.Height = 0
 		}
@@ -156,26 +159,27 @@ func (s *story) replicated() bool {
 
 // restore takes in the open stories from disk, of which the last for each item counts.
 func (ss *stories) restore(written []core.Story) {
+	var restored []*story
 	for _, w := range written {
 		if s := ss.byID[w.ID]; s != nil {
 			s.Story = w
 		} else if !w.Final {
 			s = &story{Story: w}
-			ss.byID[w.ID], ss.open = s, append(ss.open, s)
+			ss.byID[w.ID], restored = s, append(restored, s)
 		}
 	}
-	for _, s := range ss.open {
+	for _, s := range restored {
 		if s.State == core.StateLost {
 			ss.lost++
 		}
-	}
-	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
-		if s.Final {
+		switch {
+		case s.Final:
 			delete(ss.byID, s.ID)
-		} else if s.onShelf() {
+		case s.onShelf():
 			s.doubt = inherited
 			ss.putOnShelf(s)
+		default:
+			ss.open.add(s)
 		}
-		return s.Final || s.onShelf()
-	})
+	}
 }

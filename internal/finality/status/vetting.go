@@ -150,8 +150,10 @@ func (v *vetting) Took(ids []item.ID) {
 		case s == nil || !s.pending():
 		case found == follower.Untraced || v.blind && found == follower.Inconclusive:
 			s.doubt, s.through = blind, v.through
+			s.stir()
 		case v.copied[id]:
 			s.doubt, s.suspect = unlikely, true
+			s.stir()
 			v.t.pursuit.awaited.add(s.question())
 		}
 	}

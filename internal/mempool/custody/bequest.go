@@ -22,7 +22,7 @@ func (c *Custody) holdings() []proof.Aggregate {
 // hasLive reports whether some segment of the relay's has neither expired nor been ended by the chain.
 func (c *Custody) hasLive(a proof.Aggregate) bool {
 	for s := range c.ownIn(a.Set) {
-		if s.Expiry() > c.mesh.Time() && !c.status.Decided(s.IDs()) {
+		if s.Expiry() > c.mesh.Time() && !c.status.Decided(s.EachID()) {
 			return true
 		}
 	}

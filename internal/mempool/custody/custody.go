@@ -164,13 +164,9 @@ func (c *Custody) keeps(s *set.Segment) bool {
 	if c.mesh.Live(s.Name()) != nil {
 		return true
 	}
-	var ids []item.ID
-	for _, id := range s.EachID() {
-		ids = append(ids, id)
-	}
 	c.loseIfVoid(s) // it stays all the same, since the amendment may be replaced
 	switch n := c.mesh.Chain().Settling(s); {
-	case c.status.Decided(ids):
+	case c.status.Decided(s.EachID()):
 		return false
 	case c.mesh.Chain().Firm(n):
 		c.status.Dropped(s) // it may not have been live when its notice came

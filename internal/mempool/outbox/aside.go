@@ -62,7 +62,7 @@ func (o *Outbox) Outlived() bool { return o.mesh.Kept() >= item.MaxLifetime }
 // letsGo gives up a run that is set aside, if it may, and reports whether it did. An item that a fast clock accepted stays until its expiry.
 func (o *Outbox) letsGo(w run) bool {
 	stays := slices.ContainsFunc(w.bodies, func(body item.Body) bool { return body.Expiry() > o.mesh.Time() })
-	if !o.status.Decided(w.IDs) && (stays || !o.Outlived() || !o.waitedALifetime(w)) {
+	if !o.status.Decided(slices.All(w.IDs)) && (stays || !o.Outlived() || !o.waitedALifetime(w)) {
 		return false
 	}
 	o.unfolded.remove(w.seqs...)
