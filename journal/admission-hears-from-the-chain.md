@@ -29,7 +29,8 @@ It counts only while every block leaves out a segment that builders had vouched 
 | Refuse a life that is shorter than the oldest segment's wait. | Not built. If r times as much comes as goes, the newest item waits r times as long as the oldest has, so any fixed margin fails at some r. It also refuses all through the draining of a halt, when the oldest is old and the wait is short. |
 | Go by the shard's pool and pace. | Not built. Blocks are shared evenly among relays, so a busy relay waits far longer than its shard's mean. |
 | The pace, from two blocks that left something out. | None of 112,840 expired on real processes. But in the simulated `a-lane-of-censors`, two such blocks came by censorship, and 15 items were refused that would have been included. |
-| **The same, but two blocks count only for a wait that breaks the promise, and three always.** | Chosen. That scenario refuses nothing. |
+| The same, but two blocks count only for a wait that breaks the promise. | In the simulated `a-slow-prover-among-many-builders`, one block took 2 of a relay's 32 items. That pace made a wait of two minutes, and 1.4% were refused for nothing. |
+| **The same, and two blocks show no wait of over three gaps.** | Chosen. Neither scenario refuses anything. |
 | For late blocks, one gap whatever the pool holds. | With blocks 10 to 17 s apart and lives of 25 s, 5,220 of 23,300 expired on real processes. Going by the blocks' room too, 3,400 of 16,000 did, all from the 9 s in which the gaps grew from 11 s to 17. |
 | One rule in place of `lag.go`, `arrears.go` and `lifetime.go`. | Only the refusal of `lag.go` could be merged. Its signs tell a shortage from a cut while no block comes. `arrears.go` refuses for lateness, whatever the life, and `lifetime.go` for a long interval in a healthy network. |
 

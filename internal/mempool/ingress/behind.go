@@ -126,11 +126,15 @@ func (q *queue) lateWait(pool int, now item.Time, g *genesis.Genesis) time.Durat
 // fullWait is the same for the last of the relay's own items, or 0 unless the last blocks left something out.
 // The age of the oldest would be too late a sign: where twice as much comes as goes, the newest will wait twice as long.
 func (q *queue) fullWait(items int, g *genesis.Genesis) time.Duration {
-	// Two blocks may leave something out because it was late, or their proposers hostile. So two count only for a wait that breaks the promise.
-	if drain := q.drainTime(items); len(q.marks) > 2 || drain > g.Tick().Of(genesis.Delivery)+2*g.BlockInterval() {
-		return withMargin(drain) + q.gaps[1]
+	drain := q.drainTime(items)
+	// Two blocks may leave something out because it was late, or their proposers slow or hostile, and one block's pace may be chance.
+	// So two count only for a wait that breaks the promise, and show none of over three gaps.
+	if len(q.marks) < 3 {
+		if drain = min(drain, 3*q.gaps[1]); drain <= g.Tick().Of(genesis.Delivery)+2*g.BlockInterval() {
+			return 0
+		}
 	}
-	return 0
+	return withMargin(drain) + q.gaps[1]
 }
 
 // drainTime is how long the blocks that leave something out need for so many items. If they take none, it is how long that has gone on.
