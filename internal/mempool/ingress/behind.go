@@ -17,6 +17,8 @@ const (
 	owedAfter set.Ticks = 3
 	// paceOver is how far back the chain's pace is taken. It spans several slow blocks, and is well within a short life.
 	paceOver = 10 * time.Second
+	// lateKept gaps are remembered. A late chain loses a round at one height and none at the next, so its last gap says little.
+	lateKept = 8
 )
 
 // A queue is the relay's segments that wait for a block, and how the chain has lately served them. See journal/admission-hears-from-the-chain.md.
@@ -31,10 +33,11 @@ type queue struct {
 	ticks, finalAt set.Ticks
 	final, tip     uint64 // heights
 
-	date      item.Time        // of the tip
-	gaps      [2]time.Duration // before the last two blocks
-	marks     []mark           // of the last blocks, while each has left something out
-	slowSince item.Time        // the date of the first block in that run
+	date      item.Time       // of the tip
+	gap       time.Duration   // before the tip
+	late      []time.Duration // the gaps before the last blocks, while each has been late
+	marks     []mark          // of the last blocks, while each has left something out
+	slowSince item.Time       // the date of the first block in that run
 }
 
 type queued struct {
@@ -86,11 +89,14 @@ func (q *queue) tick(final uint64) {
 }
 
 // note takes the newest block, which may be the same as before.
-func (q *queue) note(b block) {
+func (q *queue) note(b block, g *genesis.Genesis) {
 	if b.height == q.tip || b.previous == 0 {
 		return
 	}
-	q.tip, q.date, q.gaps = b.height, b.date, [2]time.Duration{q.gaps[1], b.date.Sub(b.previous)}
+	q.tip, q.date, q.gap = b.height, b.date, b.date.Sub(b.previous)
+	if q.late = append(q.late[max(0, len(q.late)-lateKept+1):], q.gap); q.gap <= g.BlockInterval()+g.Tick().Of(genesis.Delivery) {
+		q.late = nil
+	}
 	if !slices.ContainsFunc(q.waiting, func(w queued) bool { return w.owedAt != 0 && w.owedAt <= b.date && !b.settles(w.Segment) }) {
 		q.marks = nil
 		return
@@ -115,10 +121,10 @@ func (q *queue) stood(tick set.Cadence) time.Duration {
 // lateWait is the least life with which the last of a pool's items can count on a block, or 0 unless the last two blocks were late.
 // Such blocks are too rare to wait for their pace to show, so it goes by their room.
 func (q *queue) lateWait(pool int, now item.Time, g *genesis.Genesis) time.Duration {
-	gap := min(q.gaps[0], q.gaps[1])
-	if gap <= g.BlockInterval()+g.Tick().Of(genesis.Delivery) {
+	if len(q.late) < 2 {
 		return 0
 	}
+	gap := slices.Sorted(slices.Values(q.late))[len(q.late)-2] // the longest may have been a halt
 	blocks := 1 + (pool-1)/g.BlockItems()
 	return withMargin(max(gap, q.date.Add(gap*time.Duration(blocks)).Sub(now)))
 }
@@ -130,11 +136,11 @@ func (q *queue) fullWait(items int, g *genesis.Genesis) time.Duration {
 	// Two blocks may leave something out because it was late, or their proposers slow or hostile, and one block's pace may be chance.
 	// So two count only for a wait that breaks the promise, and show none of over three gaps.
 	if len(q.marks) < 3 {
-		if drain = min(drain, 3*q.gaps[1]); drain <= g.Tick().Of(genesis.Delivery)+2*g.BlockInterval() {
+		if drain = min(drain, 3*q.gap); drain <= g.Tick().Of(genesis.Delivery)+2*g.BlockInterval() {
 			return 0
 		}
 	}
-	return withMargin(drain) + q.gaps[1]
+	return withMargin(drain) + q.gap
 }
 
 // drainTime is how long the blocks that leave something out need for so many items. If they take none, it is how long that has gone on.
@@ -169,7 +175,7 @@ func (in *Ingress) settled(s *set.Segment) bool { return in.mesh.Chain().Settlin
 func (in *Ingress) noteChain() {
 	in.queue.tick(in.mesh.Chain().Witnessed().Height())
 	if tip := in.mesh.Chain().Tip(); tip != nil {
-		in.queue.note(block{height: tip.Height(), date: tip.Head.Date(), previous: tip.Head.DateBefore(), settles: in.settled})
+		in.queue.note(block{height: tip.Height(), date: tip.Head.Date(), previous: tip.Head.DateBefore(), settles: in.settled}, in.cfg.Genesis)
 	}
 }
 

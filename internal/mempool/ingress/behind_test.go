@@ -13,9 +13,9 @@ func TestLateBlocksShowAWaitByTheirRoom(t *testing.T) {
 	g := &genesis.Genesis{BlockIntervalMs: 1000, RatedItemsPerS: 20, SegmentItems: 64}
 	var q queue
 	date := item.Time(1_000_000)
-	for height := range uint64(2) {
-		q.note(block{height: height + 1, previous: date, date: date.Add(gap)})
-		date = date.Add(gap)
+	for height, before := range []time.Duration{gap, time.Minute, gap / 2} { // neither a halt nor a lucky block sets the pace
+		q.note(block{height: uint64(height + 1), previous: date, date: date.Add(before)}, g)
+		date = date.Add(before)
 	}
 	for _, c := range []struct {
 		pool        int
