@@ -39,7 +39,7 @@ func (c *rosterRaiseCmd) Run(ctx context.Context, k *kong.Context) error {
 // checkWait counts the spare seats too, as genesis does, since a rating can't be lowered when they are filled.
 func checkWait(g *genesis.Genesis, rating int) error {
 	seats := len(g.Builders)
-	if seats == chain.Quorum(seats) || chain.WaitWithBacklog(g.Raised(rating), seats) <= chain.OutlivesHalts {
+	if seats == chain.Quorum(seats) || chain.CoversBacklog(g.Raised(rating), seats) {
 		return nil
 	}
 	return fmt.Errorf("at %d items a second, the turns of under a third of the %d builders' seats, and the backlog that those leave, could keep an item out for over the %v that it lives: go no higher than %d, or give --risk-expiry",

@@ -13,6 +13,9 @@ import (
 // proposingPerItem is what a round allows for each item of a backlog: to apply the last block, and to choose, fold, draft and send the next, on busy cores.
 const proposingPerItem = 12 * time.Microsecond
 
+// hurriedPerItem is what the builders are counted on to need for the same, when a round has no more. Those of eight cores take 3 µs.
+const hurriedPerItem = 5 * time.Microsecond
+
 // BehindAfter is how long a relay goes on accepting items while the chain does not serve it. That bounds a backlog.
 func BehindAfter(g *genesis.Genesis) time.Duration { return 30*time.Second + 2*g.BlockInterval() }
 
@@ -25,7 +28,7 @@ func LeastBlock(rated *genesis.Genesis) int {
 // drainTime is how long the largest backlog takes beyond its first block, in rounds of the least length, while the rated load goes on. It is at most OutlivesHalts.
 func drainTime(rated *genesis.Genesis) time.Duration {
 	timeout, rating := ProposeTimeout(rated.Founding(), 0), float64(rated.RatedItemsPerS)
-	block := float64(min(rated.BlockItems(), max(LeastBlock(rated), int(timeout/proposingPerItem))))
+	block := float64(min(rated.BlockItems(), max(LeastBlock(rated), int(timeout/hurriedPerItem))))
 	backlog := 1.25 * rating * BehindAfter(rated).Seconds() // admission allows 125%
 	gain := block/(timeout+votingTime).Seconds() - rating
 	if backlog <= block {
@@ -37,13 +40,16 @@ func drainTime(rated *genesis.Genesis) time.Duration {
 	return time.Duration((backlog - block) / gain * float64(time.Second))
 }
 
-// WaitWithBacklog is [LongestWait] for an item that must also wait for the backlog of the hostile turns.
-func WaitWithBacklog(rated *genesis.Genesis, builders int) time.Duration {
-	return max(OutlivesHalts, leastWait(rated.Founding(), builders)+drainTime(rated))
+// CoversBacklog reports whether so many builders' [Budget] keeps back the time for a streak's backlog. Then no item waits for longer than [OutlivesHalts].
+// The backlog may have half of the slack, since honest rounds need the rest to take full blocks.
+func CoversBacklog(rated *genesis.Genesis, builders int) bool {
+	g := rated.Founding()
+	free := OutlivesHalts - leastWait(g, builders)
+	return drainTime(rated) <= min(free, (free+spareRounds*leastRound(g))/2)
 }
 
-// MostTimelyRating is the highest to which so many builders can raise the rating before their [WaitWithBacklog] outlasts an item. It may be the first rating.
+// MostTimelyRating is the highest to which so many builders can raise the rating, and still cover its backlog. It may be the first rating.
 func MostTimelyRating(g *genesis.Genesis, builders int) int {
 	first := g.Founding().RatedItemsPerS
-	return first + sort.Search(g.MostRating()-first, func(i int) bool { return WaitWithBacklog(g.Raised(first+1+i), builders) > OutlivesHalts })
+	return first + sort.Search(g.MostRating()-first, func(i int) bool { return !CoversBacklog(g.Raised(first+1+i), builders) })
 }

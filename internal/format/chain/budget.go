@@ -76,9 +76,12 @@ func (b *Budget) Allowance(round, steps int) int {
 	return max(0, b.Growth(round, steps+b.extra)-steps)
 }
 
-// Reserve keeps back from the slack the time that the streak's backlog will take at a rating, as far as the spare rounds allow. See [WaitWithBacklog].
-func (b *Budget) Reserve(itemsPerS int) {
-	b.reserved = min(drainTime(b.g.Raised(itemsPerS)), b.slack-spareRounds*leastRound(b.g))
+// Reserve keeps back from the slack the time that the streak's backlog will take at a rating. If the slack can't cover that, a part
+// would bound nothing, and only shorten honest rounds. See [CoversBacklog].
+func (b *Budget) Reserve(itemsPerS, builders int) {
+	if b.reserved = 0; CoversBacklog(b.g.Raised(itemsPerS), builders) {
+		b.reserved = drainTime(b.g.Raised(itemsPerS))
+	}
 }
 
 // Skips reports whether a round is not worth waiting for: its proposer has had a turn in this streak, and the slack can't pay for another.

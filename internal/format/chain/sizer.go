@@ -46,8 +46,8 @@ func (s *Sizer) ceiling(l Limits) int {
 	return s.most
 }
 
-// Overran notes that the builder's own proposal, of up to so many items, was not ready in time.
-func (s *Sizer) Overran(items int) { s.most, s.shrunk = max(1, items/2), true }
+// Overran notes that the builder's own proposal, of up to so many items, was not ready in time. It may have had little, so three good heights undo this.
+func (s *Sizer) Overran(l Limits, items int) { s.most, s.shrunk = max(1, items/2, l.Items/8), true }
 
 // Failed notes that a round decided nothing, though the builder had found its block good. Other voters may have needed longer.
 // A block that was far from the largest allowed says nothing about sizes.

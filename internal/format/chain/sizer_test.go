@@ -57,7 +57,7 @@ func TestLateRoundsShrinkBlocksOnlySoFarAndGoodOnesRestoreThem(t *testing.T) {
 		s.Decided(fullSize)
 		want("after a height of failed rounds,", items)
 	}
-	s.Overran(100_000)
+	s.Overran(fullSize, 1)
 	s.Decided(fullSize)
 	for _, items := range []int{50_000, 100_000, 200_000, 400_000, 400_000} {
 		want("as heights succeed,", items)
@@ -66,11 +66,11 @@ func TestLateRoundsShrinkBlocksOnlySoFarAndGoodOnesRestoreThem(t *testing.T) {
 }
 
 func TestOnlyItsOwnSlownessKeepsAProposerUnderTheRatedLoad(t *testing.T) {
-	least := chain.LeastBlock(fixture.NewChain(2, 4, time.Second).Genesis)
+	least := chain.LeastBlock(fixture.NewChain(2, 4, time.Second).Genesis.Raised(25_000))
 	var s chain.Sizer
 	s.Drafted(400_000, 4*time.Second)
-	s.Overran(1000)
-	if room := s.Room(fullSize, least, time.Second); room != least || least < 40_000 {
+	s.Overran(fullSize, 1000)
+	if room := s.Room(fullSize, least, time.Second); room != least || least < 50_000 {
 		t.Errorf("a block has room for %d items, and the load needs %d", room, least)
 	}
 	if room := s.Room(fullSize, least, 300*time.Millisecond); time.Duration(room)*s.PerItem() > 200*time.Millisecond {

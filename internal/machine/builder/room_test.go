@@ -75,3 +75,31 @@ func TestALargeSegmentThatTheLastBlockOwedGoesFirst(t *testing.T) {
 		t.Error("the block leaves the large segment out")
 	}
 }
+
+// The engine's requests go before the events that have been posted.
+func TestAProposalThatOvertakesTheLastBlockDoesNotRepeatIt(t *testing.T) {
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	s.Submit(0, s.Body(0))
+	s.Ticks(6)
+	last := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proposal(t, s, builder, core.Propose{})))
+	var first []core.Task
+	s.Intercept = func(_ int, effect core.Effect) core.Effect {
+		if task, ok := effect.(core.Task); ok {
+			first = append(first, task)
+			return nil
+		}
+		return effect
+	}
+	s.Nodes[builder].Effects = nil
+	s.Post(builder, core.Propose{After: 1})
+	s.Settle()
+	s.Intercept = nil
+	s.Post(builder, core.Finalized{Notice: chaintest.Commits{}.Sign(&last.Block)})
+	for _, task := range first {
+		s.Post(builder, task.Run(s.Prover))
+	}
+	s.Settle()
+	if again := countSegments(stage.Effects[core.Proposed](s.Nodes[builder])[0].Aggregate.Set); last.Head.Items != 1 || again > 0 {
+		t.Errorf("it proposes %d segments again, after a block of %d items", again, last.Head.Items)
+	}
+}

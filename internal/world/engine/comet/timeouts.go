@@ -103,7 +103,7 @@ func (s *session) budgetRound() {
 	}
 	s.budget.Begin(proposer)
 	s.budget.Expect(waiting)
-	s.budget.Reserve(s.Relays().Rating)
+	s.budget.Reserve(s.Relays().Rating, len(turns))
 	t.grown, t.check = chain.ProposeTimeout(s.Genesis, s.budget.Allowance(t.round, 0)), nil
 	t.skipped = t.near && (s.budget.Skips(t.round) || t.round < len(turns) && s.isAway(proposer))
 }

@@ -27,6 +27,9 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 	if watch.lap("applying"); err != nil {
 		return nil, err
 	}
+	if ctx.Err() != nil { // as in a round that is skipped, which says nothing of a block's cost
+		return nil, fmt.Errorf("its turn has no time left: %w", ctx.Err())
+	}
 	if v.turningUp() {
 		return nil, errTurningUp
 	}
@@ -63,14 +66,14 @@ func timeLeft(ctx context.Context) time.Duration {
 func (v *Validator) attempt(ctx context.Context, ledger *chain.Ledger, lead time.Duration, watch *stopwatch) (candidate, error) {
 	requests, overrun := v.nextRequests(), v.Tick.Of(chain.MaxAge*set.Ticks(v.proposals.lateDrafts.Load()))
 	e := core.Propose{
-		Unavailable: int(v.proposals.unavailable.Load()), Lead: max(lead, overrun),
+		Unavailable: int(v.proposals.unavailable.Load()), Lead: max(lead, overrun), After: ledger.Tip().Height,
 		Had: func(name set.Name, least set.Term) bool { return ledger.Had(name, least, v.Tick) },
 	}
 	least := chain.LeastBlock(v.Roster.Current().Rated(v.Tick.At(v.Now())))
 	v.proposals.size(func(s *chain.Sizer) { e.Room, e.PerItem = s.Room(v.Limits, least, timeLeft(ctx)), s.PerItem() })
 	aggregate, err := v.Pool.Aggregate(ctx, e)
 	if errors.Is(err, context.DeadlineExceeded) {
-		v.proposals.size(func(s *chain.Sizer) { s.Overran(e.Room) })
+		v.proposals.size(func(s *chain.Sizer) { s.Overran(v.Limits, e.Room) })
 	}
 	if watch.lap("folding"); err != nil {
 		return candidate{}, err

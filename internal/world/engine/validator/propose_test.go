@@ -67,3 +67,18 @@ func TestADraftThatIsStillHeldWhenItsTurnEndsIsProposed(t *testing.T) {
 		}
 	})
 }
+
+func TestATurnThatIsSkippedShrinksNoBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pacedPool{ruin: newRuin(), perItem: time.Nanosecond}
+		p.v.Pool = p
+		skipped, cancel := context.WithTimeout(t.Context(), 0)
+		defer cancel()
+		if _, err := p.v.Propose(skipped, 0); err == nil {
+			t.Fatal("it proposed in no time")
+		}
+		if _, err := p.propose(t); err != nil || p.rooms[len(p.rooms)-1] != p.v.Limits.Items {
+			t.Errorf("it had room for %v items: %v", p.rooms, err)
+		}
+	})
+}
