@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"math"
 	"sort"
 	"time"
 
@@ -30,14 +31,9 @@ func drainTime(rated *genesis.Genesis) time.Duration {
 	timeout, rating := ProposeTimeout(rated.Founding(), 0), float64(rated.RatedItemsPerS)
 	block := float64(min(rated.BlockItems(), max(LeastBlock(rated), int(timeout/hurriedPerItem))))
 	backlog := 1.25 * rating * BehindAfter(rated).Seconds() // admission allows 125%
-	gain := block/(timeout+votingTime).Seconds() - rating
-	if backlog <= block {
-		return 0
-	}
-	if backlog-block >= gain*OutlivesHalts.Seconds() {
-		return OutlivesHalts
-	}
-	return time.Duration((backlog - block) / gain * float64(time.Second))
+	round := timeout + votingTime
+	gain := max(1, block-rating*round.Seconds())
+	return min(OutlivesHalts, time.Duration(math.Ceil(max(0, backlog-block)/gain))*round)
 }
 
 // CoversBacklog reports whether so many builders' [Budget] keeps back the time for a streak's backlog. Then no item waits for longer than [OutlivesHalts].

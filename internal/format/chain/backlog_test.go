@@ -29,7 +29,8 @@ func TestHostileTurnsLeaveTheTimeForTheirBacklog(t *testing.T) {
 			b.Spend(round, took+2*chain.Voting)
 			waited += took + 4*chain.Voting // with those of a round that is skipped
 		}
-		for backlog := 800_000; backlog > 38_000; backlog -= 240_000 - 38_000 {
+		waited += chain.ProposeTimeout(g, 0) // until the first block's date
+		for backlog := 800_000 - 240_000; backlog > 0; backlog -= 240_000 - 38_000 {
 			waited += 1900 * time.Millisecond
 		}
 		if waited > chain.OutlivesHalts {
