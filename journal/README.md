@@ -117,6 +117,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [lost-batches](lost-batches.md) | How can the chain go on without a batch, and include nothing twice? *Its barring of items is superseded by [the tags of bug 18](bugs/bug-18-a-lost-batch-bars-other-items.md).* |
 | [pieces-in-turns](pieces-in-turns.md) | How few builders need store each batch at relays? Withdrawn: the fault model needs all. |
 | [long-deals](long-deals.md) | How does a large batch get to relays over a thin line, with no place for a relay that drips? |
+| [a-turn-and-its-block](a-turn-and-its-block.md) | How can an honest turn succeed, whatever is waiting, and a backlog still drain quickly? |
 | [a-budget-for-turns](a-budget-for-turns.md) | How can hostile proposers' turns be kept short, and a slow network still get its time? |
 | [a-starved-proposer](a-starved-proposer.md) | What does the turn of a builder that is short of time cost, and how can it be made cheap? |
 | [a-streak-of-turns](a-streak-of-turns.md) | How can a minority's blocks be kept from outlasting an item, and a dead builder's turn be made cheap? |

@@ -344,7 +344,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [647](bugs/bug-647-refused-after-a-cut.md) | refusals within the rating after a cut | closed |
 | [648](bugs/bug-648-a-removed-relays-items-are-judged-again.md) | other relays may refuse what a removed relay had accepted | open |
 | [700](bugs/bug-700-a-busy-relay-needs-a-quorum.md) | a busy relay needs a quorum of the builders to say `replicated` | open |
-| [701](bugs/bug-701-out-of-reach-twice.md) | with a slow prover and many builders, an item can miss its two blocks | fixed |
+| [701](bugs/bug-701-out-of-reach-twice.md) | with a slow prover and many builders, an item can miss its two blocks | closed |
 | [702](bugs/bug-702-a-have-of-no-seat.md) | one builder's announcement crashed all the others | closed |
 | [710](bugs/bug-710-twins-split-the-builders.md) | with no chain, a twin's item can miss the builders that had its rival | open |
 | [711](bugs/bug-711-one-builder-in-reach.md) | a relay whose only link is to one builder says `unconfirmed` too often | closed |
@@ -576,3 +576,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2051](bugs/bug-2051-a-request-is-cut-off-as-a-wait-ends.md) | on a crowded machine, a request could be cut off as a relay's wait for its turn ended | closed |
 | [2120](bugs/bug-2120-the-chain-never-resumes.md) | after a halt at full size, the chain never resumed | closed |
 | [2190](bugs/bug-2190-an-announced-item-had-no-proof.md) | a builder announced an item, and then had no proof of it | closed |
+| [2122](bugs/bug-2122-a-backlog-costs-honest-turns.md) | a backlog cost honest proposers their turns | closed |
+| [2124](bugs/bug-2124-a-large-bundle-never-fits.md) | a large bundle never fitted in a block | closed |
+| [2220](bugs/bug-2220-a-reserve-took-all-the-slack.md) | the time kept for a backlog left rounds none | closed |
+| [2221](bugs/bug-2221-a-proposal-repeats-the-last-block.md) | a proposal could repeat the last block's segments | closed |

@@ -15,7 +15,7 @@ func ratedEvery(interval time.Duration) *genesis.Genesis {
 // Every hostile round takes all that it may. Then rounds of 1.9 s take 240,000 items each, of the 800,000 that relays have accepted and the 20,000 a second that still come.
 func TestHostileTurnsLeaveTheTimeForTheirBacklog(t *testing.T) {
 	g := ratedEvery(time.Second)
-	for _, builders := range []int{4, 40, 90} {
+	for _, builders := range []int{4, 40, 87} {
 		b, waited := chain.NewBudget(g, builders), g.Tick().Of(1+genesis.Delivery)+g.BlockInterval()
 		for round := range builders - chain.Quorum(builders) {
 			b.Begin(round)
@@ -41,7 +41,7 @@ func TestHostileTurnsLeaveTheTimeForTheirBacklog(t *testing.T) {
 
 // The guarantees have this table.
 func TestHowManyBuildersLeaveTimeForABacklog(t *testing.T) {
-	for interval, most := range map[time.Duration]int{time.Second: 90, 4 * time.Second: 66, 10 * time.Second: 39, 20 * time.Second: 21} {
+	for interval, most := range map[time.Duration]int{time.Second: 87, 4 * time.Second: 66, 10 * time.Second: 39, 20 * time.Second: 21} {
 		g := ratedEvery(interval)
 		if !chain.CoversBacklog(g, most) || chain.CoversBacklog(g, most+1) {
 			t.Errorf("with blocks %v apart, %d builders are not the most", interval, most)
