@@ -66,7 +66,7 @@ func (d *orderDesk) take(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// Its terms are public, so only its signature may get it a place and a record.
-	if _, err := d.service.Wallet.ProveSigned(r.Context(), p.Order.Item(0)); err != nil && !proof.Invalid(err) {
+	if _, err := d.service.Wallet.ProveSigned(r.Context(), p.Order.Item(0)); proof.Failed(err) {
 		turnDown(w, http.StatusServiceUnavailable, err)
 		return
 	} else if err != nil {
