@@ -10,4 +10,4 @@
 
 **Cost.** No upgrade is made without a stop. Two commits of protocol 10 that differ in their messages can still ban each other, if they are mixed against the guide.
 
-**Test.** `internal/node/upgrade_test.go` shows that nodes of two versions don't link, and ban nobody.
+**Test.** `TestADiallerThatCannotLinkIsToldWhyAndLogsItOnce` covers nodes that share no version. The script that found the bug now sees two versions, from f4aad09f too. No test notices a change of the messages that leaves the version as it was.
