@@ -192,7 +192,13 @@ func (n *node) takeBackBatches(height uint64) error {
 		if above <= height {
 			break
 		}
-		encoded, _ := notices.Get(above) // with none, no head will ever name the batch
+		encoded, err := notices.Get(above)
+		if err != nil { // each is then checked against the chain's head before it comes back
+			if err := errors.Join(batches.SetAside(above, store.Unnamed), notices.SetAside(above, store.Unnamed)); err != nil {
+				return err
+			}
+			continue
+		}
 		r := codec.NewReader(encoded)
 		if err := batches.SetAside(above, chain.ReadHead(&r).Hash()); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -94,12 +95,17 @@ func (b *builderRole) review(ctx context.Context, readSince time.Time) error {
 	if b.draining.Load() {
 		return nil // and the status says so
 	}
+	return reviewed(ctx, readSince, b.chain.app.Review)
+}
+
+// reviewed gives a review's failure as a refusal.
+func reviewed(ctx context.Context, readSince time.Time, review func(context.Context, time.Time) error) error {
 	ctx, cancel := context.WithTimeout(ctx, reviewWait)
 	defer cancel()
-	switch err := b.chain.app.Review(ctx, readSince); {
+	switch err := review(ctx, readSince); {
 	case ctx.Err() != nil:
 		return core.Refuse(core.CodeNotReady, "it is looking through its batches' files; try again")
-	case errors.Is(err, validator.ErrUnread):
+	case errors.Is(err, store.ErrUnread):
 		return core.Refuse(core.CodeNotReady, "%v", err)
 	case err != nil:
 		return core.Refuse(core.CodeDisk, "it cannot read a final batch: %v", withoutPath(err))

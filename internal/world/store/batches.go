@@ -71,19 +71,30 @@ func batchName(height uint64) string { return fmt.Sprintf("%020d%s", height, bat
 
 // Put stores an encoded batch durably, in place of any other at that height.
 // After a crash the height has the old batch or the new one, never a part.
-func (b *Batches) Put(height uint64, encoded []byte) error {
+func (b *Batches) Put(height uint64, encoded []byte) error { return b.put(height, encoded, b.stored) }
+
+// putBeside is Put for a file that may lack some of what is set aside at its height, which stays.
+func (b *Batches) putBeside(height uint64, encoded []byte) error {
+	return b.put(height, encoded, b.list)
+}
+
+func (b *Batches) put(height uint64, encoded []byte, list func(height uint64)) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	if err := b.placer.place(batchName(height), batchName(height), encoded); err != nil {
 		return fmt.Errorf("store batch %d: %w", height, err)
 	}
-	b.stored(height)
+	list(height)
 	return nil
 }
 
-// stored lists a height whose file is in place. The caller holds b.writing.
+// stored lists a height whose file is in place, and deletes its rivals. The caller holds b.writing.
 func (b *Batches) stored(height uint64) {
 	b.unstage(func(s staged) bool { return s.height == height })
+	b.list(height)
+}
+
+func (b *Batches) list(height uint64) {
 	heights := b.Heights()
 	if i, found := slices.BinarySearch(heights, height); !found {
 		heights = slices.Insert(heights, i, height)
@@ -114,6 +125,9 @@ func (b *Batches) retain(heights []uint64, oldest uint64) {
 	b.changes.Add(1)
 	maps.DeleteFunc(b.placed, func(height, _ uint64) bool { return len(heights) == 0 || height < heights[0] })
 }
+
+// KeepsMore compares two settings of how many batches to keep, where 0 is all.
+func KeepsMore(keep, other int) bool { return other > 0 && (keep == 0 || keep > other) }
 
 // Changes rises whenever a height is stored or goes.
 func (b *Batches) Changes() uint64 { return b.changes.Load() }
@@ -148,7 +162,7 @@ func (b *Batches) Size(height uint64) int {
 	return int(info.Size())
 }
 
-// Discard forgets a height whose file is damaged or gone.
+// Discard deletes a height's file. One that is damaged is for SetAside.
 func (b *Batches) Discard(height uint64) {
 	b.writing.Lock()
 	defer b.writing.Unlock()

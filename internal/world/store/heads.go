@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // pageHeads share a file, of about 60 KB. That is 34 files a day with blocks of 10 s.
@@ -30,13 +32,12 @@ type Heads struct {
 
 	reading sync.Mutex
 	recent  map[uint64]page // by number: those lately read or written
-	unread  []uint64        // the pages that have been reported so
 }
 
 // A page is some heads, by their heights.
 type page map[uint64]chain.Head
 
-// OpenHeads opens or creates the folder. A page that is found damaged is reported, and is then empty.
+// OpenHeads opens or creates the folder. A page that is found damaged or unreadable is reported, and is set aside until all its heads have come again.
 func OpenHeads(disk vfs.FS, path string, damaged func(error)) (*Heads, error) {
 	pages, err := OpenBatches(disk, path)
 	if err != nil {
@@ -68,34 +69,38 @@ func (h *Heads) Get(height uint64) (chain.Head, bool) {
 func (h *Heads) load(number uint64) (page, error) {
 	h.reading.Lock()
 	defer h.reading.Unlock()
-	if !h.pages.Has(number) {
+	if !h.pages.Has(number) && !h.pages.HasStaged(number) {
 		return nil, nil
 	}
 	if p := h.recent[number]; p != nil {
 		return p, nil
 	}
-	encoded, err := h.pages.Get(number)
-	switch {
-	case IsUnread(err): // it stays until its heads have come again, since it may have the last copy
-		if !slices.Contains(h.unread, number) {
-			h.unread = append(h.unread, number)
-			h.damaged(err)
-		}
-		return nil, nil
-	case isCorrupt(err) || errors.Is(err, ErrNoBatch):
+	encoded, err := h.pages.Load(number, func(err error) {
 		h.damaged(err)
-		h.pages.Discard(number)
-		return nil, nil
-	case err != nil:
+		var tag item.Hash
+		_, _ = rand.Read(tag[:])          // which never fails
+		_ = h.pages.SetAside(number, tag) // or else nothing is written in its place
+	})
+	if err != nil && (!errors.Is(err, ErrNoBatch) || h.pages.Has(number)) {
 		return nil, err
 	}
-	p := page{}
+	p, whole := page{}, true
+	for _, tag := range h.pages.tags(number) {
+		aside, err := h.pages.Staged(number, tag)
+		p.read(aside)
+		whole = whole && !IsUnread(err) && !Failed(err)
+	}
+	if p.read(encoded); whole {
+		h.keep(number, p)
+	}
+	return p, nil
+}
+
+func (p page) read(encoded []byte) {
 	for r := codec.NewReader(encoded); r.OK() && r.More(); {
 		head := chain.ReadHead(&r)
 		p[head.Height] = head
 	}
-	h.keep(number, p)
-	return p, nil
 }
 
 // keep is called with h.reading held.
@@ -148,14 +153,20 @@ func (h *Heads) syncPage(number uint64) error {
 	for _, height := range slices.Sorted(maps.Keys(p)) {
 		encoded = p[height].Append(encoded)
 	}
+	put := h.pages.putBeside
+	if len(p) == pageHeads || number == 0 && len(p) == pageHeads-1 { // there is no head 0
+		put = h.pages.Put
+	}
 	if err == nil {
-		err = h.pages.Put(number, encoded)
+		err = put(number, encoded)
 	}
 	if err != nil {
 		return err
 	}
 	h.reading.Lock()
-	h.keep(number, p)
+	if delete(h.recent, number); !h.pages.HasStaged(number) {
+		h.keep(number, p)
+	}
 	h.reading.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"errors"
 	"math"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -80,5 +83,26 @@ func TestAHeadIsTakenWhileAReadHangs(t *testing.T) {
 	case <-taken:
 	case <-time.After(20 * time.Second):
 		t.Error("it waits for the disk")
+	}
+}
+
+func TestAPageThatCannotBeReadIsNotLostToAWriteOfOneHead(t *testing.T) {
+	disk, bad := vfs.NewMem(), &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && strings.Contains(op.Path, "00000") {
+			return syscall.EIO
+		}
+		return nil
+	})}
+	for height := uint64(1); height <= 2; height++ {
+		h := fixture.Must(OpenHeads(errorfs.Wrap(disk, bad), "/", func(error) {}))
+		h.Put(chain.Head{Height: height})
+		fixture.Must(0, errors.Join(h.SyncBelow(pageHeads), h.Close()))
+		bad.On()
+	}
+	h := fixture.Must(OpenHeads(disk, "/", nil))
+	for height := uint64(1); height <= 2; height++ {
+		if _, found := h.Get(height); !found {
+			t.Errorf("head %d is gone", height)
+		}
 	}
 }

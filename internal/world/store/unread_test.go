@@ -109,7 +109,7 @@ func TestAReadErrorThatPassesLosesNoHead(t *testing.T) {
 	h := fixture.Must(OpenHeads(disk, dir, nil))
 	h.Put(chain.Head{Height: 1})
 	fixture.Must(0, errors.Join(h.SyncBelow(2), h.Close()))
-	for life, disk := range []vfs.FS{fixture.Unreadable(disk, batchSuffix), disk} {
+	for life, disk := range []vfs.FS{fixture.Unreadable(disk, batchSuffix, ".staged"), disk} {
 		h = fixture.Must(OpenHeads(disk, dir, func(error) {}))
 		if _, found := h.Get(1); found != (life == 1) {
 			t.Errorf("in life %d the head is found: %v", life, found)

@@ -23,7 +23,7 @@ const (
 // fetchAhead follows a batch that took some time to fetch. It goes down from there until something fails, or the line is full with one batch at a time.
 func (v *Validator) fetchAhead(ctx context.Context, above uint64, took time.Duration) {
 	for bytes := v.Batches.Size(above); ; {
-		bytes = min(roundBytes, int(float64(2*bytes)*quickRound.Seconds()/max(took, time.Millisecond).Seconds()))
+		bytes = nextRoundBytes(bytes, took)
 		began := time.Now()
 		r := v.planRound(above, bytes)
 		if r.heights < 2 || !v.fetchRound(ctx, r) {
@@ -31,6 +31,10 @@ func (v *Validator) fetchAhead(ctx context.Context, above uint64, took time.Dura
 		}
 		above, bytes, took = above-r.heights, r.bytes, time.Since(began)
 	}
+}
+
+func nextRoundBytes(bytes int, took time.Duration) int {
+	return min(roundBytes, int(float64(2*bytes)*quickRound.Seconds()/max(took, time.Millisecond).Seconds()))
 }
 
 // A round is some heights from a top downwards. Its sizes are estimates.
@@ -44,20 +48,30 @@ func (v *Validator) planRound(above uint64, bytes int) round {
 	r := round{top: above - 1}
 	child, known := v.Head(above)
 	for known && child.Height > 1 && !v.Batches.Has(child.Height-1) && v.wantsUnder(&child, child.Height-1) {
-		if child, known = v.Head(child.Height - 1); !known {
+		if child, known = v.Head(child.Height - 1); !known || !r.grow(child, bytes) {
 			break
 		}
-		size := typicalProof + int(child.Items)*item.TypicalSize
-		if r.bytes+size > bytes {
-			break
-		}
-		r.heights, r.bytes, r.largest = r.heights+1, r.bytes+size, max(r.largest, size)
 	}
-	if r.inRuns() { // the rest go with the next round
+	r.trim()
+	return r
+}
+
+// grow adds a head's batch, unless the round would then have over so many bytes.
+func (r *round) grow(head chain.Head, bytes int) bool {
+	size := typicalProof + int(head.Items)*item.TypicalSize
+	if r.bytes+size > bytes {
+		return false
+	}
+	r.heights, r.bytes, r.largest = r.heights+1, r.bytes+size, max(r.largest, size)
+	return true
+}
+
+// trim leaves to the next round what fills no whole run.
+func (r *round) trim() {
+	if r.inRuns() {
 		whole := r.heights - r.heights%runHeights
 		r.heights, r.bytes = whole, r.bytes*int(whole)/int(r.heights)
 	}
-	return r
 }
 
 func (r round) inRuns() bool { return r.heights >= runHeights && r.largest*runHeights <= runBytes }

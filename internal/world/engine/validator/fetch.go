@@ -31,6 +31,7 @@ const (
 	partService     = "chain-part"     // one shard's part of that, from the builder's relays
 	belowService    = "chain-below"    // the highest batch that the builder has below a height
 	owedService     = "chain-owed"     // the lowest that it has not yet served for long
+	keptService     = "chain-kept"     // the oldest that it has, and how many it is set to keep
 )
 
 func (v *Validator) serve() {
@@ -48,6 +49,7 @@ func (v *Validator) serve() {
 	v.Backbone.Handle(headsService, v.answerHeads)
 	v.Backbone.Handle(belowService, v.answerBelow)
 	v.Backbone.Handle(owedService, v.answerOwed)
+	v.Backbone.Handle(keptService, v.answerKept)
 	v.Backbone.Handle(runService, v.answerRun)
 	v.Backbone.Handle(partService, v.answerPart)
 	v.Backbone.HandleFiles(batchService, v.answerBatch)
@@ -115,7 +117,7 @@ func (f *segmentsFile) Size() int64  { return int64(f.size) }
 func (f *segmentsFile) Close() error { return nil }
 
 func (v *Validator) storedFile(head chain.Head) ([]byte, error) {
-	for _, tag := range []item.Hash{head.Hash(), unnamed} {
+	for _, tag := range []item.Hash{head.Hash(), store.Unnamed} {
 		if file, err := v.Batches.Staged(head.Height, tag); err == nil {
 			return file, nil
 		}

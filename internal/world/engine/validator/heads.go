@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -159,9 +160,6 @@ func (v *Validator) extend(head chain.Head) bool {
 	return true
 }
 
-// unnamed is the tag of a batch that is set aside with no head to name it.
-var unnamed item.Hash
-
 // displace removes what the disk has at the height of one of the chain's heads, unless it is that head's.
 // A batch that can't be read is set aside, and is opened against the head before it comes back.
 func (v *Validator) displace(head chain.Head) error {
@@ -181,7 +179,7 @@ func (v *Validator) displace(head chain.Head) error {
 			v.drop(v.Batches, height)
 		}
 	} else if v.Batches.Has(height) {
-		if err := v.Batches.SetAside(height, unnamed); err != nil {
+		if err := v.Batches.SetAside(height, store.Unnamed); err != nil {
 			return err
 		}
 		v.refill(height)

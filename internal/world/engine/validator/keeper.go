@@ -51,7 +51,8 @@ func (v *Validator) Run(ctx context.Context) {
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	filling.Go(func() { v.repair(ctx) })
-	filling.Go(func() { v.review(ctx) })
+	filling.Go(func() { v.holes.reviewer.Run(ctx, v.read, v.Notices, v.Batches) })
+	filling.Go(func() { v.watchKept(ctx) })
 	filling.Go(func() { v.keepHeads(ctx) })
 	if v.Deposits != nil {
 		filling.Go(func() { v.deal(ctx) })

@@ -87,7 +87,7 @@ func newRuin() *ruin {
 		Log: slog.New(slog.DiscardHandler), Now: func() item.Time { return fixture.Now }, Damaged: func(string, error) {},
 	})
 	for builder := 1; builder < 4; builder++ {
-		for _, service := range []string{noticeService, batchService, runService, partService, belowService, owedService, headsService} {
+		for _, service := range []string{noticeService, batchService, runService, partService, belowService, owedService, keptService, headsService} {
 			r.other(builder).Handle(service, func(int, []byte) ([]byte, error) { return nil, nil })
 		}
 	}

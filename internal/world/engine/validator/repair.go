@@ -26,7 +26,7 @@ type holes struct {
 	unheard atomic.Bool // the last pass lacked something, and some builder has that, or did not say what it has
 	tried   uint64      // see fill
 
-	reviews chan reviewing // see Review
+	reviewer *store.Reviewer
 
 	discarding sync.Mutex
 	going      atomic.Uint64 // the height whose file is being discarded, or 0
@@ -45,14 +45,16 @@ type holes struct {
 func (v *Validator) File(height uint64) ([]byte, error) { return v.read(v.Batches, height) }
 
 func (v *Validator) read(files *store.Batches, height uint64) ([]byte, error) {
-	listed := files.Has(height) // before the read, during which the file may come
-	file, err := files.Get(height)
-	_, corrupt := errors.AsType[*store.CorruptError](err)
-	if listed && (corrupt || errors.Is(err, store.ErrNoBatch) && !v.wasPruned(height) && files.Gone(height)) {
-		v.discard(files, height, err)
-		return nil, fmt.Errorf("height %d: %w", height, store.ErrNoBatch)
-	}
-	return file, err
+	return files.Load(height, func(err error) {
+		if !errors.Is(err, store.ErrNoBatch) || !v.wasPruned(height) {
+			v.discard(files, height, err)
+		}
+	})
+}
+
+// Review is that of store.Reviewer. Missing then counts what it has found.
+func (v *Validator) Review(ctx context.Context, readSince time.Time) error {
+	return v.holes.reviewer.Review(ctx, readSince)
 }
 
 func (v *Validator) wasPruned(height uint64) bool {
@@ -61,20 +63,17 @@ func (v *Validator) wasPruned(height uint64) bool {
 	return height < v.retention.pruned
 }
 
-// discard is drop for a file that is damaged. One that only gave a read error may be the last copy. It is set aside, where each fetch tries it again.
+// discard sets a file aside that is damaged or can't be read, since it may be the last copy. Each fetch tries it again.
 func (v *Validator) discard(files *store.Batches, height uint64, why error) {
 	what := "batch"
 	if files == v.Notices {
 		what = "notice"
 	}
 	v.Damaged(fmt.Sprint(what, " ", height), why)
-	if store.IsUnread(why) {
-		v.unlist(files, height, func(uint64) { _ = files.SetAside(height, unnamed) }) // or else the next read does
-	} else {
-		v.drop(files, height)
-	}
+	v.unlist(files, height, func(uint64) { _ = files.SetAside(height, store.Unnamed) }) // or else the next read does
 }
 
+// drop is for the files of a batch that was replaced.
 func (v *Validator) drop(files *store.Batches, height uint64) { v.unlist(files, height, files.Discard) }
 
 // unlist leaves what is above the applied height to the keeper, which is on its way there.
@@ -110,9 +109,9 @@ func (v *Validator) restored(height uint64) *chain.Notice {
 	if !known {
 		return nil
 	}
-	if encoded, err := v.Notices.Staged(height, unnamed); err == nil {
+	if encoded, err := v.Notices.Staged(height, store.Unnamed); err == nil {
 		if r := codec.NewReader(encoded); chain.ReadHead(&r).Hash() == hash {
-			hash = unnamed
+			hash = store.Unnamed
 		}
 	}
 	if v.Notices.Publish(height, hash) != nil {
@@ -173,6 +172,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 	learnOwed := sync.OnceValue(func() error { return v.learnOwed(ctx) })
 	guides, offers, unheard := v.seatedOthers(), []uint64(nil), false
 	defer func() { v.holes.unheard.Store(unheard || ctx.Err() != nil && v.holes.unheard.Load()) }()
+	v.rescue(ctx, top)
 	for height := top; height >= wanted && ctx.Err() == nil; height-- {
 		if v.walkTo(height); v.Batches.Has(height) && v.Notices.Has(height) && v.Linked(height) {
 			continue
@@ -181,6 +181,10 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 			failure, unheard = cmp.Or(failure, learnOwed()), unheard || learnOwed() != nil
 		}
 		if !v.wants(height) {
+			reclaimed, err := v.reclaim(ctx, height)
+			if failure = cmp.Or(failure, err); reclaimed {
+				continue
+			}
 			break
 		}
 		began := time.Now()
@@ -267,7 +271,7 @@ func (v *Validator) askBelow(ctx context.Context, builder int, height uint64) (u
 	return binary.BigEndian.Uint64(reply), nil
 }
 
-// Missing counts the final batches that this builder is set to keep and lacks, up to a height that it has heard of.
+// Missing counts the final batches that this builder is set to keep and can't serve with their commits, up to a height that it has heard of.
 // It leaves out only those that it has pruned itself, and no builder has. An empty disk can't tell loss from the others' pruning.
 // Until it has heard what the others keep for clients, the next older one counts too.
 func (v *Validator) Missing(heard uint64) int {
@@ -281,18 +285,15 @@ func (v *Validator) Missing(heard uint64) int {
 	if far, _ := behind(v.applied, tip); far || v.keeper.stuck != nil { // the newest is always on its way for a moment
 		to = tip
 	}
-	unsure, owedAtMost := filling && !v.retention.owedKnown, max(v.retention.servedLong+1, v.retention.pruned)
+	unsure, owedAtMost := filling && (!v.retention.owedKnown || v.retention.guessed), max(v.retention.servedLong+1, v.retention.pruned)
+	linked := v.linkedFrom(v.applied)
 	v.mu.Unlock()
-	stored := v.Batches.Heights()
+	stored := v.Batches.SharedHeights()
 	if unsure && len(stored) > 0 {
 		from = min(from, max(min(from, stored[0])-1, owedAtMost))
 	}
-	if from > to {
-		return 0
-	}
-	first, _ := slices.BinarySearch(stored, from)
-	end, _ := slices.BinarySearch(stored, to+1)
-	return int(to-from+1) - (end - first)
+	served := min(max(from, linked), max(from, to+1))
+	return int(served-from) + store.Lacking(served, to, v.Batches, v.Notices)
 }
 
 // Stuck returns why the builder can't vote for any block: it lacks a batch that the next depends on.

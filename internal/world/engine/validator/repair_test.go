@@ -23,8 +23,9 @@ import (
 // The builder's loop asks for the history, and must never wait for a disk.
 func TestADiskThatHangsOverADamagedFileHoldsUpNoQuestion(t *testing.T) {
 	hung, resume := make(chan struct{}), make(chan struct{})
+	var stored atomic.Bool
 	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpRemove {
+		if op.Kind == errorfs.OpRename && stored.Load() {
 			close(hung)
 			<-resume
 		}
@@ -34,6 +35,7 @@ func TestADiskThatHangsOverADamagedFileHoldsUpNoQuestion(t *testing.T) {
 	if err := v.Batches.Put(1, []byte("batch")); err != nil {
 		t.Fatal(err)
 	}
+	stored.Store(true)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer close(resume)
@@ -103,6 +105,7 @@ func TestABatchThatWasReplacedIsNoDamage(t *testing.T) {
 // Its operator goes by that before the builder that has the older ones leaves.
 func TestANewBuilderCountsTheBatchesThatItHasYetToFetch(t *testing.T) {
 	v := &Validator{applied: 5, holes: holes{filling: 3}, Config: Config{Batches: fixture.Must(store.OpenBatches(vfs.NewMem(), "batches"))}}
+	v.Notices = v.Batches
 	for _, height := range []uint64{4, 5} {
 		if err := v.Batches.Put(height, []byte("batch")); err != nil {
 			t.Fatal(err)
@@ -115,6 +118,7 @@ func TestANewBuilderCountsTheBatchesThatItHasYetToFetch(t *testing.T) {
 
 func TestABuilderThatHasYetToCatchUpCountsEveryBatchThatItHasHeardOf(t *testing.T) {
 	v := &Validator{Config: Config{Batches: fixture.Must(store.OpenBatches(vfs.NewMem(), "batches"))}}
+	v.Notices = v.Batches
 	if got := v.Missing(234); got != 234 {
 		t.Errorf("it lacks 234, and says %d", got)
 	}

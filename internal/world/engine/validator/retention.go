@@ -20,8 +20,11 @@ type retention struct {
 	storied      uint64 // no story depends on a batch below this; 0 until a head has shown that of some
 	owed         uint64 // the other builders keep batches from here for clients, whatever their dates; or 0
 	owedKnown    bool   // it has asked them since the ledger began, and enough have answered
+	guessed      bool   // too few of those remember when batches became final: see reclaim
 	pruned       uint64 // what is below this height was deleted on purpose
 	prunedBefore uint64 // the same, by earlier lives
+
+	outkeptBy map[int]bool // see OutkeptBy
 }
 
 // prune deletes what is beyond the setting, and the batches that a relay's story may depend on, and has been served for long.
@@ -39,7 +42,7 @@ func (v *Validator) prune(last chain.Head) {
 	heights = heights[min(from, to):to]
 	if bygone := sort.Search(len(heights), func(i int) bool {
 		head, known := v.storedHead(heights[i])
-		return !known || !last.BygoneBelow(head, core.StoryRetention)
+		return !known || !last.OutlivesBelow(head, core.StoryRetention)
 	}); bygone > 0 {
 		storied = heights[bygone-1]
 	}
@@ -101,7 +104,7 @@ func (v *Validator) wants(height uint64) bool {
 func (v *Validator) wantsUnder(above *chain.Head, height uint64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if above != nil && v.tip.Head.BygoneBelow(*above, core.StoryRetention) {
+	if above != nil && v.tip.Head.OutlivesBelow(*above, core.StoryRetention) {
 		v.retention.storied = max(v.retention.storied, height+1)
 	}
 	return height >= v.retention.oldestWanted(v.Keep, v.tip.Height())

@@ -102,7 +102,7 @@ func TestAReviewHoldsLittleOfASoundFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	before := readMeters()["-MB"]
-	if err := v.reader(v.Batches)(1); err != nil || readMeters()["-MB"]-before > size/4e6 {
+	if err := v.Batches.Check(v.read, 1); err != nil || readMeters()["-MB"]-before > size/4e6 {
 		t.Errorf("it allocated %.0f MB: %v", readMeters()["-MB"]-before, err)
 	}
 }

@@ -110,7 +110,7 @@ func (v *Validator) learnOwed(ctx context.Context) error {
 	if !enough {
 		return err
 	}
-	v.retention.owedKnown = true
+	v.retention.owedKnown, v.retention.guessed = true, len(sure) <= liars
 	return nil
 }
 

@@ -83,7 +83,7 @@ func (v *Validator) dealtBelow(ctx context.Context, height uint64) uint64 {
 			continue
 		}
 		above := v.ownNotice(height + 1)
-		if above == nil || dealt == 0 && v.Tip().Head.Bygone(above.Head, core.StoryRetention) {
+		if above == nil || dealt == 0 && v.Tip().Head.Outlives(above.Head, core.StoryRetention) {
 			break
 		}
 		_, _ = v.seekRest(ctx, height, nil, v.named(height)) // any part has the head
