@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
@@ -79,6 +80,7 @@ func RunFollower(ctx context.Context, opts Options, upstreams Upstreams) (err er
 	served := api.Config{
 		Seat: mirror.Role, Genesis: g, Cores: opts.Cores, Registry: metrics.registry, Log: opts.Log, Limits: opts.followersLimits(), LocalPaths: []string{opts.Dir, opts.ProverSocket},
 		Token: opts.Token, Origins: opts.Origins, Certificate: opts.Certificate, Gateway: opts.Gateway, Debug: opts.profiles(),
+		Review:  func(ctx context.Context, readSince time.Time) error { return reviewed(ctx, readSince, m.Review) },
 		Measure: func(s *core.Status) { s.Disk = disk.status(opts.Dir) },
 	}
 	m.Expose(&served)

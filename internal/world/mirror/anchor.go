@@ -191,11 +191,12 @@ func (a *anchor) extend(attestation chain.Attestation, height uint64) chain.Atte
 }
 
 // fetchOlder asks for the top of a height's run, so that one attestation serves for all of the run.
-func (a *anchor) fetchOlder(ctx context.Context, t chain.Trust, height uint64) (attestation chain.Attestation, err error) {
+func (a *anchor) fetchOlder(ctx context.Context, t chain.Trust, height uint64) (sound chain.Attestation, err error) {
+	var first sync.Once
 	below := (height - 1) / chain.MaxAttested * chain.MaxAttested
 	top := min(below+chain.MaxAttested, a.m.Witnessed())
 	err = a.m.upstreams.ask(ctx, small(func(ctx context.Context, node *client.Node) (err error) {
-		var reaching chain.Attestation
+		var attestation, reaching chain.Attestation
 		var reaches bool
 		for _, asked := range []uint64{top, height} { // a follower may answer for the top with a newer one, which has no room to reach the height
 			if attestation, err = fetchAttestation(ctx, node, asked); err != nil {
@@ -212,10 +213,13 @@ func (a *anchor) fetchOlder(ctx context.Context, t chain.Trust, height uint64) (
 		if _, err := chain.ParseAttestation(attestation.Bytes()); err != nil {
 			return falsely(err)
 		}
-		return t.CheckAttestation(attestation, a.m.network)
+		if err = t.CheckAttestation(attestation, a.m.network); err == nil {
+			first.Do(func() { sound = attestation })
+		}
+		return err
 	}))
 	if err != nil {
 		err = fmt.Errorf("%w: %w", attest.ErrUnreached, err)
 	}
-	return attestation, err
+	return sound, err
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -22,7 +24,9 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// An archive is a follower's disk. All that it has is final, and all can be fetched again.
+// An archive is a follower's disk. All that it has is final, and may be the last copy.
+//
+// Invariant: a batch is deleted only because the setting says so. No failed read is leave for that, nor any upstream's word.
 type archive struct {
 	batches, certificates *store.Batches
 	heads                 *store.Heads
@@ -30,12 +34,14 @@ type archive struct {
 	log                   *slog.Logger
 	diskErrors            prometheus.Counter
 
-	tip    atomic.Pointer[chain.Notice] // the highest batch that is served, with no settlement; nil before the first
-	recent atomic.Pointer[batch.Batch]  // one that is being indexed
-	floor  atomic.Uint64                // batches below this are pruned, here or at every upstream
-	fork   atomic.Pointer[string]
-	damage atomic.Int64
-	unfit  atomic.Pointer[error] // why the last write failed, or nil
+	tip     atomic.Pointer[chain.Notice] // the highest batch that is served, with no settlement; nil before the first
+	recent  atomic.Pointer[batch.Batch]  // one that is being indexed
+	floor   atomic.Uint64                // batches below this are pruned, here or at every upstream
+	guessed atomic.Uint64                // a floor below which an upstream that was silent may have more
+	oldest  atomic.Uint64                // the lowest batch that it has had, by any of its files
+	fork    atomic.Pointer[string]
+	damage  atomic.Int64
+	unfit   atomic.Pointer[error] // why the last write failed, or nil
 
 	// Each hole that may have opened adds to opened. searched is what that was when the last search for older batches began.
 	opened, searched atomic.Uint64
@@ -62,28 +68,77 @@ func openArchive(cfg Config) (a *archive, err error) {
 		}
 		return nil
 	}
-	if note, err := a.batches.Note(); err == nil {
-		a.fork.Store(new(string(note)))
-	}
 	a.floor.Store(1)
 	a.opened.Add(1)
-	a.recall()
+	if err := errors.Join(a.recallFork(), a.recall()); err != nil {
+		return nil, errors.Join(err, a.close())
+	}
 	return a, nil
 }
 
-// recall finds the tip, and the heads that a crash has lost.
-func (a *archive) recall() {
-	for _, height := range slices.Backward(a.batches.Heights()) {
+// recallFork needs only the note's name, since nothing else is noted.
+func (a *archive) recallFork() error {
+	switch note, err := a.batches.Note(); {
+	case err == nil:
+		a.fork.Store(new(string(note)))
+	case store.Failed(err):
+		return err
+	case !errors.Is(err, fs.ErrNotExist):
+		a.fork.Store(new(fmt.Sprint(chain.ErrForked, ", by a note that can't be read")))
+	}
+	return nil
+}
+
+// recall finds the tip, and the heads that a crash has lost. Batches above the tip stay, and are withheld until the tip has reached them again.
+func (a *archive) recall() error {
+	a.restore()
+	a.oldest.Store(math.MaxUint64)
+	for _, files := range []*store.Batches{a.batches, a.certificates} {
+		for _, heights := range [][]uint64{files.SharedHeights(), files.Aside()} {
+			if len(heights) > 0 {
+				lower(&a.oldest, heights[0])
+			}
+		}
+	}
+	if aside := len(a.batches.Aside()) + len(a.certificates.Aside()); aside > 0 {
+		a.damaged("files that are set aside")(fmt.Errorf("%d still can't be read", aside))
+	}
+	stored := a.batches.Heights()
+	for _, height := range slices.Backward(stored) {
 		if _, known := a.heads.Get(height); known && a.tip.Load() != nil {
-			return
+			break
 		}
 		encoded, err := a.certificate(height)
+		if store.Failed(err) {
+			return err
+		}
 		if n, malformed := chain.ParseCertificate(encoded); err == nil && malformed == nil {
 			a.heads.Put(n.Head)
 			a.tip.CompareAndSwap(nil, n)
-		} else if a.tip.Load() == nil { // the index must have nothing above the tip
-			a.batches.Discard(height)
 		}
+	}
+	if len(stored) > 0 && stored[len(stored)-1] > a.tip.Load().Height() {
+		top := stored[len(stored)-1]
+		a.damaged("certificates")(fmt.Errorf("batches %d to %d have none", a.tip.Load().Height()+1, top))
+		a.index.Withheld = func(height uint64) error {
+			if a.tip.Load().Height() < height && height <= top {
+				return errLacks(height)
+			}
+			return nil
+		}
+	}
+	return nil
+}
+
+// restore takes back the files that a read error has set aside, if it has passed.
+func (a *archive) restore() {
+	a.batches.Restore()
+	a.certificates.Restore()
+}
+
+func lower(height *atomic.Uint64, to uint64) {
+	for was := height.Load(); to < was && !height.CompareAndSwap(was, to); {
+		was = height.Load()
 	}
 }
 
@@ -157,6 +212,7 @@ func (a *archive) keep(ctx context.Context, n *chain.Notice, b *batch.Batch) err
 		err = a.batches.Put(b.Height, file)
 	}
 	if err == nil {
+		lower(&a.oldest, b.Height)
 		_ = a.index.Add(ctx, b.Height) // or else a query has to, and fails if it can't
 	}
 	a.recent.CompareAndSwap(b, nil)
@@ -169,21 +225,18 @@ func (a *archive) file(height uint64) ([]byte, error) { return a.read(a.batches,
 
 func (a *archive) certificate(height uint64) ([]byte, error) { return a.read(a.certificates, height) }
 
-// read forgets a file that is damaged or gone, and then fails with store.ErrNoBatch.
+// read sets a file aside that is damaged, unreadable or gone, and then fails with store.ErrNoBatch.
 func (a *archive) read(files *store.Batches, height uint64) ([]byte, error) {
 	if !files.Has(height) {
 		return nil, store.ErrNoBatch
 	}
-	data, err := files.Get(height)
-	if err == nil || store.Failed(err) {
-		return data, err
-	}
-	if height >= a.floor.Load() { // or else it has just been pruned
-		a.opened.Add(1)
-		files.Discard(height)
-		a.damaged(fmt.Sprint("batch ", height))(err)
-	}
-	return nil, store.ErrNoBatch
+	return files.Load(height, func(err error) {
+		if !errors.Is(err, store.ErrNoBatch) || height >= a.floor.Load() { // or else it has just been pruned
+			a.opened.Add(1)
+			_ = files.SetAside(height, store.Unnamed) // or else the next read does
+			a.damaged(fmt.Sprint("batch ", height))(err)
+		}
+	})
 }
 
 // run returns the consecutive stored heights that end at the tip, which the caller must not change, and the first. With none, that is above the tip.
@@ -200,18 +253,19 @@ func (a *archive) run() (heights []uint64, first uint64) {
 
 // prune deletes the batches below a height, and the heads below another.
 func (a *archive) prune(batches, heads uint64) {
-	a.floor.Store(batches)
-	if stored := a.batches.SharedHeights(); len(stored) > 0 && stored[0] < batches {
-		a.batches.Prune(batches)
+	if a.oldest.Load() < batches {
 		a.certificates.Prune(batches)
+		a.batches.Prune(batches)
 		a.heads.Prune(min(batches, heads))
+		a.oldest.Store(batches)
 	}
 }
 
-// missing counts the batches from the floor to the tip that are not stored.
+// missing counts the batches from the floor to the tip that lack a file. While the floor is a guess, the next older one counts too.
 func (a *archive) missing() int {
-	floor, tip, stored := a.floor.Load(), a.tip.Load().Height(), a.batches.SharedHeights()
-	from, _ := slices.BinarySearch(stored, floor)
-	to, _ := slices.BinarySearch(stored, tip+1)
-	return max(0, int(tip+1-floor)-(to-from))
+	floor := a.floor.Load()
+	if 1 < floor && floor <= a.guessed.Load() {
+		floor--
+	}
+	return store.Lacking(floor, a.tip.Load().Height(), a.batches, a.certificates)
 }

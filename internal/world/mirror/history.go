@@ -11,11 +11,14 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
 	// searchEvery is how often upstreams are asked again for the batches that none of them had.
 	searchEvery = 10 * time.Second
+	// rescueEvery is for a long search, during which an upstream may come back.
+	rescueEvery = time.Minute
 	// missPause follows each such batch, since an upstream that is catching up lacks thousands.
 	missPause = 100 * time.Millisecond
 )
@@ -27,6 +30,7 @@ func (m *Mirror) tendHistory(ctx context.Context) {
 		changed, opened := a.changed.Next(), a.opened.Load()
 		if a.filling() || !whole && time.Since(searchedAt) >= searchEvery {
 			var heard bool
+			a.restore()
 			if whole, heard = m.search(ctx); heard {
 				a.searched.Store(opened)
 			} else {
@@ -51,7 +55,7 @@ func (m *Mirror) tendHistory(ctx context.Context) {
 
 // keepsBelow reports whether the batch below a head is to be kept: by the setting, or since a client may still ask for the fate of one of its items.
 func (m *Mirror) keepsBelow(tip, head chain.Head) bool {
-	return m.Keep == 0 || head.Height+uint64(m.Keep) > tip.Height+1 || !tip.BygoneBelow(head, core.StoryRetention)
+	return m.Keep == 0 || head.Height+uint64(m.Keep) > tip.Height+1 || !tip.OutlivesBelow(head, core.StoryRetention)
 }
 
 // search goes down from the tip, and fetches what is lacking. It has heard unless it had to stop because no upstream answered.
@@ -60,33 +64,59 @@ func (m *Mirror) search(ctx context.Context) (whole, heard bool) {
 	if whole = true; tip == nil {
 		return true, true
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	awaitRescue, rescuedAt := func() {}, time.Time{}
+	defer func() { cancel(); awaitRescue() }()
 	for head, err := range m.descend(ctx, tip.Height(), tip.Head.Hash()) {
 		if err != nil {
 			return false, client.AsProblem(err) != nil
 		}
-		if !a.has(head.Height) {
-			n, b, err := m.fetch(ctx, head, false)
-			switch {
-			case prunedEverywhere(err) && !slices.ContainsFunc(a.batches.SharedHeights(), func(h uint64) bool { return h <= head.Height }):
-				a.floor.Store(head.Height + 1)
-				return whole && noneKeeps(err), true
-			case prunedEverywhere(err): // but the older batches here are still served, and an upstream that is down may close the hole
-				return false, true
-			case client.AsProblem(err) != nil:
-				whole = false
-				wait.For(ctx, missPause)
-			case err != nil || a.keep(ctx, n, b) != nil:
-				return false, false
-			default:
-				a.floor.Store(min(a.floor.Load(), head.Height)) // an upstream that was down, or lied, has it after all
+		if !a.has(head.Height) && rescuedAt.IsZero() {
+			awaitRescue, rescuedAt = m.startRescue(ctx, tip.Head), time.Now()
+		}
+		if !a.has(head.Height) && m.WholeFor(item.ID{}, tip.Head.Cleared()+1) == nil { // readiness does not wait for it
+			if awaitRescue(); time.Since(rescuedAt) >= rescueEvery {
+				rescuedAt = time.Time{}
 			}
 		}
+		switch err := m.fill(ctx, head); {
+		case prunedEverywhere(err) && head.Height < a.oldest.Load():
+			if a.guessed.Store(head.Height + 1); noneKeeps(err) {
+				a.guessed.Store(0)
+			}
+			a.floor.Store(head.Height + 1)
+			return whole && noneKeeps(err), true
+		case prunedEverywhere(err): // but the older batches here are still served, and an upstream that is down may close the hole
+			awaitRescue()
+			return false, true
+		case client.AsProblem(err) != nil:
+			whole = false
+			wait.For(ctx, missPause)
+		case err != nil:
+			return false, false
+		}
 		if !m.keepsBelow(tip.Head, head) {
+			a.guessed.Store(0)
 			a.floor.Store(head.Height)
 			break
 		}
 	}
 	return whole, true
+}
+
+// fill brings a head's batch to the disk, unless it is there.
+func (m *Mirror) fill(ctx context.Context, head chain.Head) error {
+	if m.archive.has(head.Height) {
+		return nil
+	}
+	n, b, err := m.fetch(ctx, head, false)
+	if err == nil {
+		err = m.archive.keep(ctx, n, b)
+	}
+	if err == nil {
+		lower(&m.archive.floor, head.Height) // an upstream that was down, or lied, has it after all
+	}
+	return err
 }
 
 // prunedEverywhere reports whether some upstream says that it keeps no such batch, and none that it has yet to get it.
@@ -117,6 +147,10 @@ func (m *Mirror) prune(tip chain.Head) {
 		if head, known := m.archive.heads.Get(floor + 1); !known || m.keepsBelow(tip, head) {
 			break
 		}
+	}
+	m.archive.floor.Store(floor)
+	if head, known := m.archive.heads.Get(floor); !known || m.keepsBelow(tip, head) { // that floor is the upstreams'
+		return
 	}
 	period := uint64(m.Genesis.TrustingPeriod() / m.Genesis.BlockInterval())
 	m.archive.prune(floor, tip.Height-min(tip.Height, period))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -21,7 +22,7 @@ const (
 	maxStride = 128
 	// A batch is overdue after two block intervals and lateBy. The source may then be holding batches back, so every upstream is asked each surveyEvery.
 	lateBy, surveyEvery set.Ticks = 10, 4
-	// slowestLine, in items a second, gives a large batch more time to come.
+	// slowestLine, in items a second, gives a large batch more time to come before another upstream is asked as well.
 	slowestLine = 4000
 )
 
@@ -76,6 +77,8 @@ func (m *Mirror) survey(ctx context.Context) {
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	ask := func(at int) {
+		ctx, cancel := context.WithTimeout(ctx, askPatience) // nobody is asked in its place; what takes longer is for climbToClaim
+		defer cancel()
 		_ = m.upstreams.try(ctx, at, small(func(ctx context.Context, node *client.Node) error { // in a halt each fails
 			gained, err := m.anchor.climb(ctx, node)
 			if gained > 1 && at != source {
@@ -175,8 +178,9 @@ func (m *Mirror) descend(ctx context.Context, height uint64, hash item.Hash) fun
 }
 
 // fetchHeads learns a page of heads, and returns the first, whose hash it is given.
-func (m *Mirror) fetchHeads(ctx context.Context, height uint64, hash item.Hash) (first chain.Head, err error) {
-	err = m.upstreams.ask(ctx, small(func(ctx context.Context, node *client.Node) error {
+func (m *Mirror) fetchHeads(ctx context.Context, height uint64, hash item.Hash) (chain.Head, error) {
+	var first atomic.Value
+	err := m.upstreams.ask(ctx, small(func(ctx context.Context, node *client.Node) error {
 		encoded, err := node.Heads(ctx, height, chain.MaxAttested)
 		if err != nil {
 			return err
@@ -185,23 +189,29 @@ func (m *Mirror) fetchHeads(ctx context.Context, height uint64, hash item.Hash) 
 		if len(heads) == 0 || heads[0].Hash() != hash {
 			return falsely(fmt.Errorf("that is not the head of batch %d", height))
 		}
-		first = heads[0]
+		first.Store(heads[0])
 		for next := hash; len(heads) > 0 && heads[0].Hash() == next; next, heads = heads[0].Parent, heads[1:] {
 			m.archive.learn(heads[0])
 		}
 		return nil
 	}))
-	return first, err
+	head, _ := first.Load().(chain.Head)
+	return head, err
 }
 
 // fetch returns the batch of a final head, and its certificate. Clients check that commit, so it must be sound too.
 func (m *Mirror) fetch(ctx context.Context, head chain.Head, urgent bool) (n *chain.Notice, b *batch.Batch, err error) {
 	limits := chain.LimitsOf(m.Genesis)
-	patience := askPatience + time.Duration(head.Items)*time.Second/slowestLine
-	err = m.upstreams.ask(ctx, request{patience, int64(limits.BatchBytes + limits.CertificateBytes() + m.Genesis.ProofSizes().Most), urgent, func(ctx context.Context, node *client.Node) error {
+	var first sync.Once
+	due := askPatience + time.Duration(head.Items)*time.Second/slowestLine
+	err = m.upstreams.ask(ctx, request{due, int64(limits.BatchBytes + limits.CertificateBytes() + m.Genesis.ProofSizes().Most), urgent, func(ctx context.Context, node *client.Node) error {
 		file, err := node.CommittedBatch(ctx, head.Height)
+		if err != nil {
+			return err
+		}
+		notice, opened, err := m.open(head, file)
 		if err == nil {
-			n, b, err = m.open(head, file)
+			first.Do(func() { n, b = notice, opened })
 		}
 		return err
 	}})

@@ -16,7 +16,7 @@ import (
 const (
 	// silentAfter is how long the source may say nothing. It speaks in every tick.
 	silentAfter set.Ticks = 6
-	// listedWithin is for the source's pool. At rated load its feed lasts half as long, so a slower line would get a gap anyway.
+	// listedWithin is for the source's pool. It is put off while bytes come, until all that was in the pool has expired.
 	listedWithin = 30 * time.Second
 )
 
@@ -47,24 +47,36 @@ func (m *Mirror) hear(ctx, session context.Context, node *client.Node) error {
 	defer hangUp(nil)
 	defer context.AfterFunc(session, func() { hangUp(context.Cause(session)) })()
 	patience := m.Genesis.Tick().Of(silentAfter)
-	silence := time.AfterFunc(patience, func() { hangUp(errSilent) })
-	defer silence.Stop()
-	stream, err := node.StreamSegments(ctx)
+	flowing, flow := wait.WhileMoving(ctx, patience, leastBytesPerS)
+	defer flow.Stop()
+	defer context.AfterFunc(flowing, func() { hangUp(errSilent) })()
+	last := time.Now()
+	heard := func() {
+		if time.Since(last) > patience { // this process was paused, and what it reads is old
+			hangUp(errSilent)
+		}
+		last = time.Now()
+	}
+	listing, list := wait.WhileMoving(ctx, listedWithin, leastBytesPerS)
+	defer list.Stop()
+	listing, cancel := context.WithTimeout(listing, chain.Horizon)
+	defer cancel()
+	listed := context.AfterFunc(listing, func() { hangUp(errors.New("it has not sent its whole pool in time")) })
+	defer listed()
+	stream, err := node.StreamSegments(terms{moved: func(bytes int) { heard(); flow.Moved(bytes); list.Moved(bytes) }}.on(ctx))
 	if err == nil {
 		defer stream.Close()
 	}
-	unlisted := time.AfterFunc(listedWithin, func() { hangUp(fmt.Errorf("it has not sent its whole pool in %v", listedWithin)) })
-	defer unlisted.Stop()
-	for last := time.Now(); err == nil; last = time.Now() {
-		silence.Reset(patience)
+	for err == nil && ctx.Err() == nil {
+		last = time.Now()
+		flow.Excuse(patience)
 		var event client.Event
-		if event, err = stream.Next(); time.Since(last) > patience { // this process was paused, and what it reads is old
-			return errSilent
-		} else if err == nil {
+		event, err = stream.Next()
+		if heard(); err == nil && ctx.Err() == nil {
 			err = m.take(node, event)
 		}
 		if event.Listed != nil {
-			unlisted.Stop()
+			listed()
 		}
 	}
 	if ctx.Err() != nil {

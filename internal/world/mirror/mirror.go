@@ -59,6 +59,7 @@ type Mirror struct {
 	archive   *archive
 	pool      *pool
 	herald    *herald
+	reviewer  *store.Reviewer
 
 	news     wait.Signal // an upstream has told of a final batch
 	endings  wait.Signal // the tip has risen
@@ -67,7 +68,7 @@ type Mirror struct {
 
 // Open reads what a folder has. It asks nobody, and answers only what is final, until Run.
 func Open(cfg Config) (*Mirror, error) {
-	m := &Mirror{Config: cfg, network: cfg.Genesis.Network(), pool: newPool(), herald: &herald{feed: api.NewFeed()}}
+	m := &Mirror{Config: cfg, network: cfg.Genesis.Network(), pool: newPool(), herald: &herald{feed: api.NewFeed()}, reviewer: store.NewReviewer()}
 	m.upstreams = newUpstreams(cfg.From, cfg.Metrics, cfg.Log)
 	var err error
 	if m.archive, err = openArchive(cfg); err != nil {
@@ -97,10 +98,19 @@ func (m *Mirror) Expose(cfg *api.Config) {
 // Run follows the upstreams until ctx ends.
 func (m *Mirror) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, job := range []func(context.Context){m.listen, m.keepUp, m.tendHistory, m.archive.index.Run} {
+	for _, job := range []func(context.Context){m.listen, m.keepUp, m.tendHistory, m.review, m.archive.index.Run} {
 		running.Go(func() { job(ctx) })
 	}
 	running.Wait()
+}
+
+func (m *Mirror) review(ctx context.Context) {
+	m.reviewer.Run(ctx, m.archive.read, m.archive.certificates, m.archive.batches)
+}
+
+// Review is that of store.Reviewer. The status then counts what it has found.
+func (m *Mirror) Review(ctx context.Context, readSince time.Time) error {
+	return m.reviewer.Review(ctx, readSince)
 }
 
 // Close releases the folder. Run must have returned.

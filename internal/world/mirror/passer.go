@@ -85,7 +85,7 @@ func (p *passer) order(from fair.Source, after item.ID) []*relay {
 
 // Pass implements api.Passer.
 func (p *passer) Pass(ctx context.Context, s api.Passed) ([]core.Story, error) {
-	ctx, cancel := terms{askBytes, s.Client}.within(ctx, core.ReplicatedWithin(p.m.Genesis.Tick())+passSlack)
+	ctx, cancel := terms{mostBytes: askBytes, client: s.Client}.within(ctx, core.ReplicatedWithin(p.m.Genesis.Tick())+passSlack)
 	defer cancel()
 	var refusal error = core.Refuse(core.CodeNotReady, "this follower reaches none of its relays; try again, or try another node")
 	for relays := p.order(s.From, s.After); len(relays) > 0 && ctx.Err() == nil; relays = relays[1:] { // a relay that had no time is not to blame
