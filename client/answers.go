@@ -230,6 +230,8 @@ type Chain struct {
 	Unsure       string `json:"unsure,omitempty"`         // why finality may wait for every node
 	NotFinal     string `json:"not_final,omitempty"`      // what an overdue batch waits for, and what an operator can do
 	Missing      int    `json:"batches_missing"`          // finalized batches that a builder should serve, and lacks
+	Keep         *int   `json:"keep_batches,omitempty"`   // the node's setting, where 0 is all
+	OutkeptBy    []int  `json:"outkept_by,omitempty"`     // the builders that are set to keep more
 	// LostHeight is the latest batch that the chain has had to go on without. While it lacks a notice too, it includes no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`
 	LostUntil  item.Time `json:"lost_until,omitempty"`

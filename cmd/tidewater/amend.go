@@ -25,7 +25,7 @@ type rosterSubmitCmd struct {
 	Timeout time.Duration `default:"10m" help:"How long to wait."`
 	// BatchesLost lets a hostile or dead builder be removed while some batches are gone for good. It is off since the leaver may have the only copies.
 	// Give it only once no builder can supply them. There is no gain to measure. See journal/bugs/bug-138-history-leaves-with-a-builder.md.
-	BatchesLost bool `help:"Vacate a builder's seat though the builder at --api lacks batches. Any that only the leaver has go with it."`
+	BatchesLost bool `help:"Vacate a builder's seat though --api is no builder, lacks batches, or keeps fewer than the leaver. Any that only the leaver has go with it."`
 
 	since item.Time     // if an earlier command had the request granted, only a batch from then on shows that it still stands
 	alone time.Duration // for which the builder could hear of no block, since its key was ended
@@ -36,6 +36,7 @@ var errShutOut = errors.New("this builder is shut out or cut off, and can't tell
 
 var (
 	errUsedUp   = errors.New("the request is used up")
+	errNoHeir   = errors.New("the builder that leaves may have the only copies of some batches")
 	errNotFinal = errors.New("it is decided, but the node knows of no final batch that shows it in force")
 )
 
@@ -86,7 +87,7 @@ func (c *rosterSubmitCmd) insist(ctx context.Context, k *kong.Context, builder *
 			_, err := fmt.Fprintf(k.Stdout, "Granted by amendment %d, in block %d, and %s.\n", r.Granting(q).Number, r.Granting(q).Height, force)
 			return err
 		}
-		if errors.Is(err, errShutOut) || errors.Is(err, errUsedUp) {
+		if errors.Is(err, errShutOut) || errors.Is(err, errUsedUp) || errors.Is(err, errNoHeir) {
 			return fmt.Errorf("--api %s: %w", shown(c.API), err)
 		}
 		if news := advice(r, q); news != "" && news != told {
@@ -173,14 +174,24 @@ func (c *rosterSubmitCmd) checkWitness(ctx context.Context, builder *client.Node
 }
 
 // checkHeir holds back a request that vacates a builder's seat, and word of its success, until the builder that is asked, which stays, has every batch that it keeps.
+// That must be as many as the leaver keeps. No other node's count says anything of what the builders have.
 func (c *rosterSubmitCmd) checkHeir(ctx context.Context, builder *client.Node, r *roster.Roster, q *roster.Request) error {
 	leaves := func(c roster.Change) bool { return !r.Genesis().IsRelay(c.Node) && c.Member.Vacant() }
 	if c.BatchesLost || !slices.ContainsFunc(q.Changes, leaves) {
 		return nil
 	}
-	switch status, err := builder.Status(ctx); {
-	case err != nil || status.Chain == nil:
+	status, err := builder.Status(ctx)
+	if err != nil || status.Chain == nil {
 		return err
+	}
+	keepsMore := func(c roster.Change) bool {
+		return leaves(c) && slices.Contains(status.Chain.OutkeptBy, c.Node-len(r.Genesis().Relays))
+	}
+	switch {
+	case status.Role != "builder":
+		return fmt.Errorf("%w, and a %s can't tell; submit to a builder that stays, or give --batches-lost", errNoHeir, status.Role)
+	case slices.ContainsFunc(q.Changes, keepsMore):
+		return fmt.Errorf("%w, since it keeps more than this one; submit to a builder whose keep_batches is as high, or give --batches-lost", errNoHeir)
 	case status.Chain.Missing > 0:
 		return fmt.Errorf("this builder lacks %d batches, which could go with the one that leaves; keep the leaver's folder, and wait, ask another, or give --batches-lost", status.Chain.Missing)
 	case status.Chain.NotVoting != "": // it may not have counted them yet

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -89,6 +90,25 @@ func TestSubmitDoesNotSucceedWhileTheLeaverMayHaveTheOnlyBatches(t *testing.T) {
 		})
 		if done, err := new(rosterSubmitCmd).press(t.Context(), node, r, q, nil); done == lacks {
 			t.Errorf("the builder lacks a batch: %v; done is %v, and the error %v", lacks, done, err)
+		}
+	}
+}
+
+func TestOnlyABuilderThatKeepsAsManyBatchesAnswersForOneThatLeaves(t *testing.T) {
+	r, q := roster.New(fixture.NewChain(1, 4, time.Second).Genesis), &roster.Request{Changes: []roster.Change{{Node: 2}}}
+	for status, refused := range map[string]bool{
+		`{"role": "follower", "chain": {}}`:                 true,
+		`{"role": "relay", "chain": {}}`:                    true,
+		`{"role": "builder", "chain": {"outkept_by": [1]}}`: true,
+		`{"role": "builder", "chain": {"outkept_by": [2]}}`: false,
+	} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(status)) }))
+		defer node.Close()
+		for _, lost := range []bool{false, true} {
+			submit := rosterSubmitCmd{BatchesLost: lost}
+			if _, err := submit.press(t.Context(), client.NewNode(node.URL, nil), r, q, nil); errors.Is(err, errNoHeir) != (refused && !lost) {
+				t.Errorf("at %s, with --batches-lost=%v: %v", status, lost, err)
+			}
 		}
 	}
 }
