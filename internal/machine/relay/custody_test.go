@@ -583,6 +583,31 @@ func TestAnItemThatAFalseTimeLeftInNoBatchDoesNotWaitForThatTime(t *testing.T) {
 	}
 }
 
+// Bug 2275.
+func TestAnItemThatAFalseTimeHasPassedDoesNotWaitForThatTimeEither(t *testing.T) {
+	t.Parallel()
+	const ahead = time.Minute
+	for _, restart := range []bool{false, true} {
+		s := newTimed(4, 4)
+		skewAll(s.Stage, ahead)
+		s.restartAll()
+		s.seconds(6)
+		body := lasting(s.Stage, ahead+8*time.Second)
+		accept(t, s.Stage, 0, body)
+		s.Ticks(24)
+		if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateUndecided {
+			t.Fatalf("by the false time the story is %+v", story)
+		}
+		if skewAll(s.Stage, 0); restart {
+			s.restartAll()
+		}
+		s.Ticks(12) // until the nodes have followed their clocks
+		if s.seconds(6); !s.included[body.ID()] {
+			t.Errorf("with restart %v, the item is in no batch 12 s after the clocks were mended", restart)
+		}
+	}
+}
+
 func TestAnItemInTheLogIsNotBundledWithOneThatMustWaitForItsRow(t *testing.T) {
 	t.Parallel()
 	const ahead = time.Minute

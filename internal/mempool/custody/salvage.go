@@ -104,9 +104,13 @@ func (c *Custody) rename(s *set.Segment, under proof.Input) {
 	c.salvage(s, under, func(_ int, id item.ID, _ item.Body) bool { return c.onlyIn(s, id) })
 }
 
-// onlyIn reports whether an item is pending, and in no later segment of the relay's than one.
+// onlyIn reports whether an item is pending, and in no later segment of the relay's than one. It takes up again the story of one that only a fast clock had expire.
 func (c *Custody) onlyIn(s *set.Segment, id item.ID) bool {
 	story, _ := c.status.Story(id)
+	if story.State == core.StateUndecided && story.Segment == s.Name() {
+		c.status.Resume(id)
+		story, _ = c.status.Story(id)
+	}
 	return story.State == core.StateCovered && story.Segment == s.Name()
 }
 

@@ -6,13 +6,12 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
-	// A relay is behind, and takes no new item, once the chain has not served it for behindAfter and two block intervals.
-	behindAfter = 30 * time.Second
 	// owedAfter its vouchers, every honest proposer has a segment, and it is ripe.
 	owedAfter set.Ticks = 3
 	// paceOver is how far back the chain's pace is taken. It spans several slow blocks, and is well within a short life.
@@ -186,7 +185,7 @@ func (in *Ingress) noteChain() {
 func (in *Ingress) judgeBacklog(life time.Duration, items int) *core.Refusal {
 	g, forBlock := in.cfg.Genesis, time.Duration(0)
 	if in.mesh.Chain().Exists() && in.mesh.Pending() > 0 && !in.cfg.AcceptsBehind {
-		if stood := in.queue.stood(g.Tick()); stood >= behindAfter+2*g.BlockInterval() {
+		if stood := in.queue.stood(g.Tick()); stood >= chain.BehindAfter(g) {
 			return core.Refuse(core.CodePoolFull, "this relay is behind a backlog: no batch has become final, or an item has been pending, for %v; try again later. %s", stood, core.MayBeIncluded)
 		}
 		own := in.outbox.Backlog()
