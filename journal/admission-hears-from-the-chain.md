@@ -11,7 +11,7 @@ The backlog of [a halt](bugs/bug-2121-replicated-behind-full-blocks.md) then gre
 2. **The present wait would outlast the item.** The wait is the longer of that for delivery (`lag.go`, which no longer refuses by itself) and that for a block.
 
 The wait for a block is the relay's pending items over the pace at which blocks have taken them in the last 10 s, times 1.5, and one more gap.
-It counts only while every block leaves out a segment that builders had vouched for, so the pace is what the chain can do, and not what it was offered. Two late blocks in a row also show a wait, since their pace would take too long to show: as many gaps as the pool needs blocks, times 1.5.
+It counts only while every block leaves out a segment that builders had vouched for, and two have left out the same one. So the pace is what the chain can do, and not what it was offered. Two late blocks in a row also show a wait, since their pace would take too long to show: as many gaps as the pool needs blocks, times 1.5.
 
 | choice | why |
 | --- | --- |
@@ -30,8 +30,10 @@ It counts only while every block leaves out a segment that builders had vouched 
 | Go by the shard's pool and pace. | Not built. Blocks are shared evenly among relays, so a busy relay waits far longer than its shard's mean. |
 | The pace, from two blocks that left something out. | None of 112,840 expired on real processes. But in the simulated `a-lane-of-censors`, two such blocks came by censorship, and 15 items were refused that would have been included. |
 | The same, but two blocks count only for a wait that breaks the promise. | In the simulated `a-slow-prover-among-many-builders`, one block took 2 of a relay's 32 items. That pace made a wait of two minutes, and 1.4% were refused for nothing. |
-| **The same, and two blocks show no wait of over three gaps.** | Chosen. Neither scenario refuses anything. |
+| The same, and two blocks show no wait of over three gaps. | With another seed, three blocks in a row each left out a segment that the next one took, and 6 items were refused. |
+| **The same, once two blocks have left out one and the same segment.** | Chosen. Those four runs refuse one item in all. |
 | For late blocks, one gap whatever the pool holds. | With blocks 10 to 17 s apart and lives of 25 s, 5,220 of 23,300 expired on real processes. Going by the blocks' room too, 3,400 of 16,000 did, all from the 9 s in which the gaps grew from 11 s to 17. |
+| For late blocks, the shorter of the last two gaps. | With gaps of 11 to 19 s and lives of 25 s, 1,960 of 26,680 expired. With the second longest of the last eight, none did, but nearly all were refused. That is the one that we kept. |
 | One rule in place of `lag.go`, `arrears.go` and `lifetime.go`. | Only the refusal of `lag.go` could be merged. Its signs tell a shortage from a cut while no block comes. `arrears.go` refuses for lateness, whatever the life, and `lifetime.go` for a long interval in a healthy network. |
 
 ## Cost

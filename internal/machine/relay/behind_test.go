@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -116,37 +117,44 @@ func TestNeitherAnIdleNetworkNorAFreshStartIsBehind(t *testing.T) {
 	s.wantTaken(1, defaultLife, "after its start")
 }
 
-// Bug 2121. A relay gets eight items for each block, which takes about four.
-func TestARelayTakesOnlyWhatSlowBlocksCanInclude(t *testing.T) {
-	const life, seconds = 20 * time.Second, 60
-	s := newSaga(t)
-	var accepted []item.ID
+// outrun offers relay 0 so many items for each of some blocks, which take about four. It counts those that it accepted, and those that no block ever took.
+func (s *saga) outrun(blocks, perBlock int, life time.Duration) (accepted, expired int) {
+	var ids []item.ID
 	offer := func() {
-		for range 4 {
+		for range perBlock / 2 {
 			s.Pass(time.Millisecond)
 			body := lasting(s.Stage, life)
 			if a, _ := s.Submit(0, body); a.Refusal == nil {
-				accepted = append(accepted, body.ID())
+				ids = append(ids, body.ID())
 			}
 		}
 	}
-	for range seconds {
+	for range blocks {
 		offer()
 		s.Ticks(1)
 		offer()
 		s.blocksOf(1, 0, 4)
 	}
-	s.wantTaken(0, defaultLife, "with a wait that only short lives mind")
-	s.blocksOf(20, 0, 4)
-	expired := 0
-	for _, id := range accepted {
+	s.blocksOf(int(life/time.Second), 0, 4)
+	for _, id := range ids {
 		if s.included[id] == 0 {
 			expired++
 		}
 	}
-	if expired > 0 || len(accepted) < 4*seconds {
-		t.Errorf("blocks had room for %d items; %d were accepted, and %d expired", 4*seconds, len(accepted), expired)
+	return len(ids), expired
+}
+
+// Bug 2121.
+func TestARelayTakesOnlyWhatSlowBlocksCanInclude(t *testing.T) {
+	const blocks = 60
+	if accepted, expired := newSaga(t).outrun(blocks, 8, 20*time.Second); expired > 0 || accepted < 4*blocks {
+		t.Errorf("blocks had room for %d items; %d were accepted, and %d expired", 4*blocks, accepted, expired)
 	}
+}
+
+func TestNoShortLifeIsAcceptedBeforeTheWaitShows(t *testing.T) {
+	accepted, expired := newSaga(t).outrun(20, 8, 4*time.Second)
+	knownbug.Expect(t, 2233, expired > 0, "%d of %d accepted items expired amid honest blocks", expired, accepted)
 }
 
 func TestOnlyTwoLateBlocksInARowRefuseALifeThatTheirGapWouldOutlast(t *testing.T) {

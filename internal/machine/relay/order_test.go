@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -136,6 +137,19 @@ func TestNoItemOfABacklogIsFollowedWithoutALink(t *testing.T) {
 			t.Errorf("item %d may be overtaken: %v; its story is %+v", i, overtaken, story)
 		}
 	}
+}
+
+func TestAnItemIsFollowedOnceItsRepeatIsToldAsReplicated(t *testing.T) {
+	s := newSaga(t)
+	s.Kill(sagaBuilder)
+	body := lasting(s.Stage, 100*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.Ticks(10)
+	s.Start(sagaBuilder)
+	s.Ticks(20)
+	confirm(t, s.Stage, 0, body)
+	story, _, _ := s.Relay(0).Tell(body.ID())
+	knownbug.Expect(t, 2273, !story.Followed, "nothing can be sent after it: %+v", story)
 }
 
 // The relay's disk has a segment that links to one which a crash has lost, and no notice can show that.

@@ -37,6 +37,8 @@ type queue struct {
 	late      []time.Duration // the gaps before the last blocks, while each has been late
 	marks     []mark          // of the last blocks, while each has left something out
 	slowSince item.Time       // the date of the first block in that run
+	// passedTwice says that two of those have left out the same segment. One block may, by the promise.
+	passedTwice bool
 }
 
 type queued struct {
@@ -96,12 +98,17 @@ func (q *queue) note(b block, g *genesis.Genesis) {
 	if q.late = append(q.late[max(0, len(q.late)-lateKept+1):], q.gap); q.gap <= g.BlockInterval()+g.Tick().Of(genesis.Delivery) {
 		q.late = nil
 	}
-	if !slices.ContainsFunc(q.waiting, func(w queued) bool { return w.owedAt != 0 && w.owedAt <= b.date && !b.settles(w.Segment) }) {
-		q.marks = nil
-		return
+	lacksOwed := func(by item.Time) bool {
+		return slices.ContainsFunc(q.waiting, func(w queued) bool { return w.owedAt != 0 && w.owedAt <= by && !b.settles(w.Segment) })
 	}
-	if q.marks == nil {
+	switch {
+	case !lacksOwed(b.date):
+		q.marks, q.passedTwice = nil, false
+		return
+	case q.marks == nil:
 		q.slowSince = b.date
+	default:
+		q.passedTwice = q.passedTwice || lacksOwed(b.previous)
 	}
 	for q.marks = append(q.marks, mark{b.date, q.taken}); len(q.marks) > 3 && b.date.Sub(q.marks[1].date).Abs() >= paceOver; {
 		q.marks = q.marks[1:]
@@ -128,9 +135,12 @@ func (q *queue) lateWait(pool int, now item.Time, g *genesis.Genesis) time.Durat
 	return withMargin(max(gap, q.date.Add(gap*time.Duration(blocks)).Sub(now)))
 }
 
-// fullWait is the same for the last of the relay's own items, or 0 unless the last blocks left something out.
+// fullWait is the same for the last of the relay's own items, or 0 unless blocks have passed a segment over twice.
 // The age of the oldest would be too late a sign: where twice as much comes as goes, the newest will wait twice as long.
 func (q *queue) fullWait(items int, g *genesis.Genesis) time.Duration {
+	if !q.passedTwice {
+		return 0
+	}
 	drain := q.drainTime(items)
 	// Two blocks may leave something out because it was late, or their proposers slow or hostile, and one block's pace may be chance.
 	// So two count only for a wait that breaks the promise, and show none of over three gaps.
@@ -144,9 +154,6 @@ func (q *queue) fullWait(items int, g *genesis.Genesis) time.Duration {
 
 // drainTime is how long the blocks that leave something out need for so many items. If they take none, it is how long that has gone on.
 func (q *queue) drainTime(items int) time.Duration {
-	if len(q.marks) == 0 {
-		return 0
-	}
 	first, last := q.marks[0], q.marks[len(q.marks)-1]
 	if last.taken == first.taken {
 		return last.date.Sub(q.slowSince)

@@ -114,3 +114,16 @@ func TestALagRefusesOnlyLivesThatItsDeliveryAndTwoBlocksWouldOutlast(t *testing.
 		t.Error("want a life of 13 s refused in a lag, and neither one of 14 s, nor any after the lag")
 	}
 }
+
+// A segment leaves at tick 0, and never gets its vouchers. A block comes in every fourth tick, until a cut at tick 40.
+func TestALongLagRefusesLongerLivesButACutAddsNothing(t *testing.T) {
+	const tick = set.Cadence(set.DefaultTick)
+	var l lag
+	for at := range uint64(80) {
+		now := tick.Of(set.Ticks(at))
+		l.note(Vouching{Waited: now}, reach{height: min(at, 40) / 4, builder: true}, now, tick)
+	}
+	if wait := l.wait(tick.Of(80), &genesis.Genesis{BlockIntervalMs: 2000}); wait != 44*time.Second {
+		t.Errorf("after a lag of 20 s, lives under %v are refused; want twice the lag, and two blocks", wait)
+	}
+}

@@ -9,9 +9,6 @@ import (
 	"os"
 )
 
-// carryMs is how long a chain must keep up a pace to have shown that it carries so much.
-const carryMs = 30_000
-
 // summarize writes submissions.txt and blocks.txt, and prints the run's figures in one line of JSON. A figure that is missing is 0.
 func summarize() {
 	sum := map[string]int{"crashes": int(crashes.Load())}
@@ -25,8 +22,12 @@ func summarize() {
 	defer record.Unlock()
 	record.sumSubmissions(sum)
 	record.sumBlocks(sum)
-	if all := record.submissions; len(all) > 0 {
-		sum["carriable"] = min(sum["offered"], max(*carries, sum["carried_per_s"])*(all[len(all)-1].sent-all[0].sent)/1000)
+	if all := record.submissions; len(all) > 1 {
+		loadMs := all[len(all)-1].sent - all[0].sent
+		for i := range record.blocks { // a pace is shown once the chain has kept it up for half of the load's time
+			sum["carried_per_s"] = max(sum["carried_per_s"], record.paceAfter(i, 1+loadMs/2))
+		}
+		sum["carriable"] = min(sum["offered"], max(*carries, sum["carried_per_s"])*loadMs/1000)
 	}
 	must(json.NewEncoder(os.Stdout).Encode(sum))
 }
@@ -70,16 +71,15 @@ func (h *history) sumBlocks(sum map[string]int) {
 		if sum["since_final_ms"] = now() - b.final; i > 0 {
 			sum["longest_gap_ms"] = max(sum["longest_gap_ms"], b.date-h.blocks[i-1].date)
 		}
-		sum["carried_per_s"] = max(sum["carried_per_s"], h.paceAfter(i))
 	}
 	must(os.WriteFile("blocks.txt", lines.Bytes(), 0o644))
 }
 
-// paceAfter is the items a second in the blocks that follow one for carryMs, or 0 if the run ended first.
-func (h *history) paceAfter(index int) int {
+// paceAfter is the items a second in the blocks that follow one for some time, or 0 if the run ended first.
+func (h *history) paceAfter(index, ms int) int {
 	items := 0
 	for _, b := range h.blocks[index+1:] {
-		if items += b.items; b.date-h.blocks[index].date >= carryMs {
+		if items += b.items; b.date-h.blocks[index].date >= ms {
 			return 1000 * items / (b.date - h.blocks[index].date)
 		}
 	}
