@@ -12,7 +12,7 @@ On 160 machines each block of 390,000 items first lost one to three rounds, so t
 | a longer round | `Budget.Expect` | A round allows 12 µs for each waiting item, up to a full block: 5.2 s. That comes out of the slack, so the 110 s stand. A builder that is catching up holds too little to judge by, and goes by the rating and the last block's age. |
 | a smaller block | `Sizer` | Every builder times each draft, its own and others'. A proposer takes what the rest of its turn has time for, and dates the block by the same figure. |
 | late rounds | `Sizer` | Its own overrun halves a builder's next block. So does a large good block that fails, but once a height, and only to a quarter, since hostile proposers can stage that. Neither goes under `LeastBlock`. |
-| a second try | `Validator.Propose` | A draft that is too old for a vote is made again in the same turn. One that is still held when the turn ends is sent. |
+| a second try | `Validator.Propose` | A draft that is too old for a vote is made again in the same turn, if there is time. One that is still held when the turn ends is sent. |
 | quick passes | `comet` | A builder that is not ready passes at once. In any builder's first turn that costs two votes, and grows no timeout. |
 | stripes | `validator/stripes.go` | A voter that lacks over 16 MB asks many builders for a part each. They answer from what their pools held, before they have derived the block. |
 | the vote | `Builder.Holding` | It takes one turn of the loop, of 0.8 ms for a full block, where it took 32. It ends 750 ms after the check's time. |
@@ -56,6 +56,7 @@ It does so only if that is at most half of the slack, and leaves the spare round
 - We took the drafts for the main cost of a turn. They are spread over the cores, and choosing is not, so on eight cores a turn is nine drafts and not three.
 - We first kept back all the slack that a backlog could use: [bug 2220](bugs/bug-2220-a-reserve-took-all-the-slack.md).
 - A skipped turn counted as an overrun, and cut that builder's blocks to one item's room, which took 17 heights to grow back.
+- A second try was made whenever any time was left. It then outlasted the round, so voters took its proposer for silent and let no timeout grow: with drafts of 5 s a block took 100 s in virtual time, and now 23 s.
 - We took the proposer's line for the limit on returning builders. Its budget for each caller is the lower one: 3.3 MB a second, so one full block put a voter in debt there for over half a minute.
 
 ## What it costs

@@ -14,12 +14,11 @@ import (
 
 // Invariant: a turn is given up only when its time has run out, or promptly. Each try takes no more than the rest of the turn has time for.
 
-var errLateDraft = fmt.Errorf("%w: it was drafted too long after that time", ErrUntimely)
-
 // Propose implements chain.App. The batch goes to the disk when this builder
 // vets it like any other, so the block does not wait for that.
 //
-// A block's proof binds its date, and nobody votes for one that is too old. So a late one is made again, with a later date.
+// A block's proof binds its date, and nobody votes for one that is too old. So a late one is made again, dated later by
+// what it overran, if the turn has the time. Otherwise voters had better hear at once that the round was too short.
 func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Block, error) {
 	v.proposals.beginRound(v.Limits, math.MaxInt)
 	watch := newStopwatch()
@@ -33,9 +32,11 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 	if v.turningUp() {
 		return nil, errTurningUp
 	}
-	c, err := v.attempt(ctx, ledger, lead, watch)
-	for errors.Is(err, errLateDraft) && ctx.Err() == nil {
-		c, err = v.attempt(ctx, ledger, lead, newStopwatch())
+	e := v.request(ledger, lead)
+	c, late, err := v.attempt(ctx, ledger, e, watch)
+	for late > 0 && timeLeft(ctx) > watch.total() {
+		e.Lead, watch = e.Lead+late, newStopwatch()
+		c, late, err = v.attempt(ctx, ledger, e, watch)
 	}
 	if err != nil {
 		return nil, err
@@ -62,37 +63,42 @@ func timeLeft(ctx context.Context) time.Duration {
 	return math.MaxInt64
 }
 
-// attempt makes one block.
-func (v *Validator) attempt(ctx context.Context, ledger *chain.Ledger, lead time.Duration, watch *stopwatch) (candidate, error) {
-	requests, overrun := v.nextRequests(), v.Tick.Of(chain.MaxAge*set.Ticks(v.proposals.lateDrafts.Load()))
+func (v *Validator) request(ledger *chain.Ledger, lead time.Duration) core.Propose {
+	overrun := v.Tick.Of(chain.MaxAge * set.Ticks(v.proposals.lateDrafts.Load()))
 	e := core.Propose{
 		Unavailable: int(v.proposals.unavailable.Load()), Lead: max(lead, overrun), After: ledger.Tip().Height,
 		Had: func(name set.Name, least set.Term) bool { return ledger.Had(name, least, v.Tick) },
 	}
-	least := chain.LeastBlock(v.Roster.Current().Rated(v.Tick.At(v.Now())))
-	v.proposals.size(func(s *chain.Sizer) { e.Room, e.PerItem = s.Room(v.Limits, least, timeLeft(ctx)), s.PerItem() })
+	v.proposals.size(func(s *chain.Sizer) { e.PerItem = s.PerItem() })
+	return e
+}
+
+// attempt makes one block, of as much as there is time for. If that fails only by its date, it says how late it was.
+func (v *Validator) attempt(ctx context.Context, ledger *chain.Ledger, e core.Propose, watch *stopwatch) (_ candidate, late time.Duration, _ error) {
+	requests, least := v.nextRequests(), chain.LeastBlock(v.Roster.Current().Rated(v.Tick.At(v.Now())))
+	v.proposals.size(func(s *chain.Sizer) { e.Room = s.Room(v.Limits, least, timeLeft(ctx)) })
 	aggregate, err := v.Pool.Aggregate(ctx, e)
 	if errors.Is(err, context.DeadlineExceeded) {
 		v.proposals.size(func(s *chain.Sizer) { s.Overran(v.Limits, e.Room) })
 	}
 	if watch.lap("folding"); err != nil {
-		return candidate{}, err
+		return candidate{}, 0, err
 	}
 	draft, err := v.draft(ledger, chain.Head{Time: v.watch().Cleared(ledger.Tip(), aggregate.Cutoff), Builder: uint32(v.Backbone.Self())}, aggregate)
 	if err == nil {
 		err = draft.Grant(v.Roster.Current(), v.Network, requests)
 	}
 	if watch.lap("drafting"); err != nil {
-		return candidate{}, err
+		return candidate{}, 0, err
 	}
 	v.order(ctx, draft)
 	age := v.Now().Sub(draft.Head.Date())
 	v.Log.Info("drafted a proposal", append([]any{"height", draft.Head.Height, "items", draft.Head.Items, "room", e.Room, "age", age}, watch.laps...)...)
 	if age > v.Tick.Of(chain.MaxAge) {
 		v.proposals.lateDrafts.Add(1)
-		return candidate{}, fmt.Errorf("%w, by %v", errLateDraft, age)
+		return candidate{}, age, fmt.Errorf("%w: it was drafted %v after its time", ErrUntimely, age)
 	}
-	return candidate{draft, aggregate.Set}, nil
+	return candidate{draft, aggregate.Set}, 0, nil
 }
 
 // A stopwatch times the stages of a proposal or a check, for the log.
