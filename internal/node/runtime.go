@@ -60,6 +60,9 @@ func (o *Options) TuneRuntime() {
 	if o.Cores = tune(o.Cores, fitMemory(budget, cmp.Or(o.Log, slog.Default()))); o.needsOneThread() {
 		runtime.GOMAXPROCS(1)
 	}
+	if o.Role == "builder" && os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		holdMemory(budget, debug.SetMemoryLimit(-1))
+	}
 }
 
 // needsOneThread reports whether the node's work in Go is a small part of a core, in short pieces. With a second thread
@@ -104,6 +107,21 @@ func paceCollector(budget float64, last time.Time) {
 	proofs := float64(loggedBytes.Swap(0)) * float64(loggedFor) / float64(max(time.Since(last), loggedFor/4))
 	debug.SetGCPercent(growthPercent(float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64()), budget+float64(raisedHeap.Load()), proofs))
 	runtime.AddCleanup(new(*byte), func(last time.Time) { paceCollector(budget, last) }, time.Now())
+}
+
+// holdMemory sets Go's limit, up to some most, and runs again after each collection. A large block's buffers come
+// faster than a collection ends, and Go would keep the pages: a builder then took 640 MB beyond its heap's budget.
+func holdMemory(budget float64, most int64) {
+	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	runtimemetrics.Read(live)
+	debug.SetMemoryLimit(min(most, softLimit(float64(live[0].Value.Uint64()), budget+float64(raisedHeap.Load()))))
+	runtime.AddCleanup(new(*byte), func(most int64) { holdMemory(budget, most) }, most)
+}
+
+// softLimit is what a container of 2 GB would set, for the usual budget. It gives way to what is live, or a builder would do nothing but collect.
+func softLimit(live, budget float64) int64 {
+	const promisedBytes = 2e9
+	return int64(max(runtimeShare*promisedBytes*budget/builderHeapBytes, live*(1+mostGrowthShare)))
 }
 
 // growthPercent is how far a heap may grow beyond what is live: as far as Go

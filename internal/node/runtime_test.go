@@ -54,3 +54,11 @@ func TestAGatewaysHeapHasRoomForTheProofsThatItLogs(t *testing.T) {
 		t.Errorf("it may grow by %d%%", got)
 	}
 }
+
+func TestABuildersSoftLimitIsUnderItsBoundAndAboveWhatIsLive(t *testing.T) {
+	for _, live := range []float64{0, 500e6, 1400e6, 3000e6} {
+		if limit := float64(softLimit(live, builderHeapBytes)); limit < max(builderHeapBytes, 1.25*live) || limit > 1900e6 && live <= 1400e6 {
+			t.Errorf("with %.0f MB live, it is %.0f MB", live/1e6, limit/1e6)
+		}
+	}
+}
