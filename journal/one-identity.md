@@ -12,7 +12,7 @@
 | A flag for the first payment | It would stay in the script. |
 | `keygen` makes the default folder | A sender that uses `--records` then has two begun folders, and a run that leaves the flag out pays again. |
 | Always a step by hand | It is the simplest, but breaks every documented first payment. |
-| **`keygen` leaves a note, which the first payment renames into its folder** | Chosen. One rename is atomic, so the note serves once, and the documented uses of the command and Python work as they did. Any other folder is begun by hand, with no new command. |
+| **`keygen` leaves a note, which the first payment renames into its folder** | Chosen. One rename is atomic, so the note serves once. It names the inode of the key's file: a first form did not, and each container from an image with both files would have paid again. And the documented uses of the command and Python work as they did. Any other folder is begun by hand, with no new command. |
 
 Records stay at `FOLDER/NAME`, with no level for the network or the sender. A record's items show both, and a call with another network or key is refused as `NameTaken`. With such levels, a new key would have paid its invoices again, and wallets of f4aad09f would have missed new records.
 

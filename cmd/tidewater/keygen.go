@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 
@@ -53,7 +54,7 @@ func (c *keygenCmd) Run(k *kong.Context) error {
 	file = cmp.Or(c.Key, file)
 	err := key.Save(file)
 	if err == nil && c.Role == "sender" {
-		err = records.MarkUnused(file, item.NewKey(key).Sender())
+		err = records.MarkUnused(file, identityOf(file, item.NewKey(key).Sender()))
 	}
 	if err == nil {
 		return c.printPublic(k, key)
@@ -63,6 +64,13 @@ func (c *keygenCmd) Run(k *kong.Context) error {
 		err = errors.Join(fmt.Errorf("%w; no key was made, and the public half that is printed is that file's", err), c.printPublic(k, kept))
 	}
 	return fmt.Errorf("--key: %w", err)
+}
+
+// identityOf tells a key's file from its copies, by its inode.
+func identityOf(keyFile string, sender item.Hash) string {
+	var info syscall.Stat_t
+	_ = syscall.Stat(keyFile, &info) // the key has just been read or written, and no file has the number 0
+	return fmt.Sprint(sender, " ", info.Ino)
 }
 
 func (c *keygenCmd) printPublic(k *kong.Context, key genesis.Key) error {

@@ -127,7 +127,7 @@ func (c *submitCmd) folder() (folder string, err error) {
 		folder, err = records.Beside(*c.Sender, c.Name)
 	}
 	if err == nil && c.Sender != nil {
-		records.BeginIfUnused(folder, *c.Sender, c.account)
+		records.BeginIfUnused(folder, *c.Sender, identityOf(*c.Sender, c.account))
 	}
 	return folder, err
 }

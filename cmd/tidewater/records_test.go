@@ -109,7 +109,7 @@ func layOut(t *testing.T, files map[string]string, paid item.Body) {
 				writeFile(t, fmt.Sprintf("%s/%d.json", path, i+1), fmt.Sprintf(`{"format":1,"issues":[{"line":1,"id":"%v","item":"%x","state":%s}]}`, paid.ID(), []byte(paid), state))
 			}
 		} else {
-			writeFile(t, path, strings.ReplaceAll(content, "SENDER", paid.Sender().String()))
+			writeFile(t, path, strings.NewReplacer("SENDER INODE", identityOf("key", paid.Sender()), "SENDER", paid.Sender().String()).Replace(content))
 		}
 	}
 }

@@ -396,7 +396,7 @@ def test_a_payment_has_one_record(case: dict[str, Any]) -> None:
             for page, state in enumerate([{"state": "issued"}, {"state": "included", "height": 7}], 1):
                 (path / f"{page}.json").write_text(json.dumps({"format": 1, "issues": [{"line": 1, "id": paid.id, "item": paid.hex()} | state]}))
         else:
-            path.write_text(content.replace("SENDER", paid.sender))
+            path.write_text(content.replace("SENDER", paid.sender).replace("INODE", str(os.stat("key").st_ino)))
     prover.key_file = case.get("key", "key")
 
     def pay_it() -> Fate:

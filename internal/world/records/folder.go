@@ -14,7 +14,6 @@ import (
 	"regexp"
 
 	"github.com/tidewater-chain/tidewater/internal/text"
-	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
@@ -58,17 +57,18 @@ func hasNamedRecord(folder string) bool {
 	}
 }
 
-// MarkUnused notes beside a key that was just made that it has paid nothing.
-func MarkUnused(keyFile string, sender item.Hash) error {
-	note := fmt.Appendf(nil, "%v\nThis sender's first payment moves this file into its folder of records. Make no copy of this file.\n", sender)
+// MarkUnused notes beside a key that was just made that it has paid nothing. The identity is of that key in that very file,
+// so that a copy of both files, as in a container's image, begins nothing.
+func MarkUnused(keyFile, identity string) error {
+	note := []byte(identity + "\nThis sender's first payment moves this file into its folder of records.\n")
 	return text.OnDisk().Replace(keyFile+unusedSuffix, note, 0o644)
 }
 
 // BeginIfUnused begins a folder for a key that has begun none. Its note becomes the mark in one step, so it serves once.
 // If that fails, CheckBegun says what to do.
-func BeginIfUnused(folder, keyFile string, sender item.Hash) {
+func BeginIfUnused(folder, keyFile, identity string) {
 	note := followed(keyFile) + unusedSuffix
-	if said, err := os.ReadFile(note); err != nil || !bytes.HasPrefix(said, []byte(sender.String())) {
+	if said, err := os.ReadFile(note); err != nil || !bytes.HasPrefix(said, []byte(identity+"\n")) {
 		return
 	}
 	_ = os.Mkdir(folder, 0o777)

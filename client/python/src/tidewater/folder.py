@@ -75,7 +75,7 @@ def begin_if_unused(folder: Path, key_file: str | os.PathLike[str], sender: str)
     """`tidewater keygen sender` leaves a note beside a key. That becomes the mark in one step, so it serves once. If this fails, `check_begun` says what to do."""
     note = Path(f"{_paths(key_file)[-1]}.unused")
     with suppress(OSError):
-        if note.read_bytes().startswith(sender.encode()):
+        if note.read_bytes().startswith(f"{sender} {os.stat(key_file).st_ino}\n".encode()):  # a copy of both files has another inode
             folder.mkdir(exist_ok=True)
             try:
                 note.rename(folder / MARK)
