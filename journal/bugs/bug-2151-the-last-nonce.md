@@ -6,7 +6,7 @@
 
 **Cause.** The advice was wrong. Items at different relays can be included in any order, even in different batches, so no order of the list could make it right.
 
-**Fix.** The OpenAPI document now says to take the highest nonce of the pool and the list, and how far back to read. An item lives 120 s at most, so one that expired over 240 s before another was signed before it.
+**Fix.** The OpenAPI document now says to take the highest nonce of the pool and the list, and how far back to read. An item lives 120 s at most, so one that expired over 240 s before another was sent before it.
 
 **Cost.** More than one item is read.
 
