@@ -164,12 +164,16 @@ func (t *Tally) Unsurveyed() string {
 	}
 	t.draw(&t.latest, r.Number())
 	var absent []genesis.Node
-	blank := 0
+	blank, forgotten := 0, 0 // the second are given up, and vouch for nothing
 	// A notice that is lower than the tip and later is of another chain: the tip may be one that was replaced.
 	ahead := func(m wire.Mark) bool { return m.Height > tip.Height() || m.Height > 0 && m.Time > tip.Head.Time }
 	for relay, key := range t.latest.all {
 		switch w := t.words.of(relay); {
 		case slices.Contains(t.givenUp, relay):
+			// That setting may stay through the loss of every disk, so it is no word for a launch.
+			if answered := w.memberKey == key && w.surveyed; answered && !w.recalls || !answered && tip.Height() == 0 {
+				forgotten++
+			}
 		case w.memberKey != key || !w.surveyed, ahead(w.newest):
 			absent = append(absent, relay)
 		case !w.recalls:
@@ -191,7 +195,7 @@ func (t *Tally) Unsurveyed() string {
 		}
 	}
 	if absent == nil {
-		return t.unvouched(all - blank)
+		return t.unvouched(all - blank - forgotten)
 	}
 	if t.forgetful {
 		blank++

@@ -58,3 +58,22 @@ func TestEmptyBuildersGoByNoRelayThatMayHaveBeenAway(t *testing.T) {
 		t.Errorf("one relay of four has its disk, and it says %q", why)
 	}
 }
+
+func TestGivingUpOnRelaysIsNoWordForALaunch(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		for memory, waits := range map[witness.Memory]bool{witness.Wiped: true, witness.Launching: false} {
+			c := newCourt(4, 4)
+			c.wipe(c.relays...)
+			for _, builder := range c.builders {
+				n := c.start(builder, c.relays[2:]...)
+				n.NoteForgetful(true)
+				n.NoteMemory(memory)
+			}
+			c.setDown(away, c.relays[2:]...)
+			c.tick(3 * roundTicks)
+			if why := c.nodes[c.builders[0]].Unsurveyed(); waits != strings.Contains(why, "tidewater launch") || !waits && why != "" {
+				t.Errorf("with the word: %v, and those relays away: %v; it says %q", !waits, away, why)
+			}
+		}
+	}
+}

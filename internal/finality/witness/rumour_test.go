@@ -71,3 +71,19 @@ func TestOverAThirdOfTheBuildersAlarmTheOthersForAsLongAsTheySaySo(t *testing.T)
 		}
 	}
 }
+
+func TestABuilderTakesItsWordOnARivalBackByStartingOnTheRightFolder(t *testing.T) {
+	c := newCourt(4, 4)
+	c.give(notice(1), c.all()...)
+	c.tick(2 * roundTicks)
+	for _, builder := range c.builders[2:] {
+		c.returnOnRival(2, "", builder)
+		c.tick(stalledTicks)
+		if c.nodes[0].Allege(func(m wire.Mark) bool { return m == markOf(rival(2)) }) {
+			t.Error("one builder of four names the rival, and a relay takes that for over a third")
+		}
+		c.start(builder)
+		c.give(notice(1), builder)
+		c.tick(stalledTicks)
+	}
+}

@@ -46,7 +46,7 @@ type respite struct {
 	began record.Time // the first of those faults
 }
 
-// respites goes by the plan alone. A fault that is never undone ends a respite, and delays none.
+// respites goes by the plan alone. A fault that is never undone delays none, and ends one only if the bounds then cease to apply.
 func (w *world) respites() (list []respite) {
 	var troubles spans
 	for _, o := range w.faults {
@@ -63,7 +63,8 @@ func (w *world) respites() (list []respite) {
 	}
 	for i := range list {
 		for _, o := range w.faults {
-			if from := record.At(o.From); from > list[i].from {
+			from := record.At(o.From)
+			if _, side := w.mainSide(from); from > list[i].from && (o.Until != scenario.Never || !recoveredFrom(o.Kind) || side == nowhere) {
 				list[i].until = min(list[i].until, from)
 			}
 		}
@@ -71,21 +72,24 @@ func (w *world) respites() (list []respite) {
 	return list
 }
 
-// mainSide is the side that has over two thirds of the builders and of the relays at some time, or nowhere.
+func recoveredFrom(kind scenario.FaultKind) bool {
+	return slices.Contains([]scenario.FaultKind{scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.Partition, scenario.OneWay, scenario.Delay}, kind)
+}
+
+// mainSide is the side that lacks under a third of the builders and at most a third of the relays at some time, or nowhere.
 func (w *world) mainSide(at record.Time) (e *epoch, side int) {
 	e = &w.epochs[slices.IndexFunc(w.epochs, func(e epoch) bool { return at < e.until })]
-	relays := w.plan.Network.Relays
-	most := func(sides []int, side int) bool {
-		others := 0
+	relays, builders := e.side[:w.plan.Network.Relays], e.side[w.plan.Network.Relays:]
+	lacks := func(side int, sides []int) (others int) {
 		for _, s := range sides {
 			if s != side {
 				others++
 			}
 		}
-		return 3*others < len(sides)
+		return others
 	}
-	for _, side := range e.side[relays:] {
-		if side != nowhere && most(e.side[relays:], side) && most(e.side[:relays], side) {
+	for _, side := range builders {
+		if side != nowhere && 3*lacks(side, builders) < len(builders) && 3*lacks(side, relays) <= len(relays) {
 			return e, side
 		}
 	}
@@ -101,9 +105,10 @@ func (a *audit) unjudged(r respite) string {
 		switch from := record.At(o.From); {
 		case from > r.from:
 		case o.Kind == scenario.Wipe || o.Kind == scenario.Rollback:
-			return "disks were lost"
-		case record.At(o.Until) < r.began:
-		case slices.Contains([]scenario.FaultKind{scenario.Skew, scenario.DiskFull, scenario.Starve, scenario.SlowDisk, scenario.Steal}, o.Kind):
+			if a.newFinals(after(record.At(o.Until), readyWithin), r.began) == nil {
+				return "disks were lost, and the chain had not gone on since"
+			}
+		case record.At(o.Until) >= r.began && !recoveredFrom(o.Kind) && o.Kind != scenario.Line:
 			return "they don't cover the fault " + string(o.Kind)
 		}
 	}
@@ -112,7 +117,7 @@ func (a *audit) unjudged(r respite) string {
 			continue
 		}
 		if _, side := a.world.mainSide(e.from); side == nowhere {
-			return "a third of the builders or of the relays stay away"
+			return "too many builders or relays stay away"
 		}
 	}
 	return ""
@@ -158,11 +163,12 @@ func (a *audit) allReady(r respite) record.Time {
 	return last
 }
 
-// backlogAt lists the items that a respite owes: an honest relay on the main side had accepted them, and they had 45 s to live.
+// backlogAt lists the items that a respite owes: an honest relay had accepted them, and they had 45 s to live.
+// Unless they were replicated, that relay stays on the main side.
 func (a *audit) backlogAt(r respite) (items []int32) {
-	epoch, side := a.world.mainSide(r.from)
+	epoch, side := a.world.mainSide(min(r.from+backlogWithin, r.until-1))
 	owed := func(s send) bool {
-		return s.outcome == record.Accepted && s.answered <= r.from && epoch.side[s.relay] == side && a.world.nodes[s.relay].hostile == never
+		return s.outcome == record.Accepted && s.answered <= r.from && a.world.nodes[s.relay].hostile == never && (s.replicated() || epoch.side[s.relay] == side)
 	}
 	for i := range a.ledger.items {
 		e := &a.ledger.items[i]
@@ -184,15 +190,20 @@ func (a *audit) timeOnThinnestLine(r respite, items int) record.Time {
 	return record.Time(float64(second) * float64(items) * meanItemBytes / thinnest)
 }
 
-func (a *audit) checkNewBatches(r respite, extra record.Time, figures *Recovered, found *findings) {
-	var finals []record.Time
+// newFinals lists, in order, when the batches that were both proposed and final between two times became so.
+func (a *audit) newFinals(from, until record.Time) (finals []record.Time) {
 	dates := earliestFinal(a.seen.Batches, func(b record.Batch) record.Time { return b.Timestamp })
 	for height, at := range firstWitnessed(a.seen.Batches) {
-		if dates[height] >= r.from && at <= r.until {
+		if dates[height] >= from && at <= until {
 			finals = append(finals, at)
 		}
 	}
 	slices.Sort(finals)
+	return finals
+}
+
+func (a *audit) checkNewBatches(r respite, extra record.Time, figures *Recovered, found *findings) {
+	finals := a.newFinals(r.from, r.until)
 	figures.FirstFinalS = r.seconds(append(finals, never)[0])
 	since, bound := r.from, newBatchWithin+record.At(a.plan.Network.BlockInterval.Duration)+extra
 	for i, at := range append(finals, r.until) {

@@ -70,7 +70,9 @@ func TestTheBacklogIsFinalWithin45Seconds(t *testing.T) {
 	leftOutUntil(55 * second).recovers()
 	leftOutUntil(57 * second).recovers(backlogLate)
 	leftOutUntil(111 * second).recovers(backlogExpired)
-	leftOutUntil(57*second, fault("kill", "30s", "", `relays = "3"`)).recovers() // the respite was too short to tell
+	leftOutUntil(57*second, fault("kill", "30s", "1s", `relays = "3"`)).recovers() // the respite was too short to tell
+	leftOutUntil(57*second, fault("kill", "30s", "", `relays = "3"`)).recovers(backlogLate)
+	leftOutUntil(57*second, fault("kill", "30s", "", `relays = "1"`)).recovers() // it may have had the only copy
 	leftOutUntil(57*second, fault("line", "0s", "", "relays = \"3\"\nup_mbit = 0.9\ndown_mbit = 50")).recovers()
 	leftOutUntil(59*second, fault("line", "0s", "", "relays = \"3\"\nup_mbit = 0.9\ndown_mbit = 50")).recovers(backlogLate)
 }
@@ -91,4 +93,12 @@ func TestSomeRecoveriesAreOnlyReported(t *testing.T) {
 			t.Errorf("%s: the figures are %+v", why, f)
 		}
 	}
+}
+
+func TestLostDisksExcuseOnlyARecoveryThatBeginsBeforeTheChainHasGoneOn(t *testing.T) {
+	r := halted(t, "wipe", fault("pause", "30s", "1s", `builders = "0-1"`)).blocks(22*second, 28*second)
+	if r.recovers(chainStayedDown, backlogExpired); r.check().Recoveries[0].Unjudged == "" {
+		t.Error("the recovery from the wipe itself was judged")
+	}
+	halted(t, "wipe", fault("pause", "30s", "1s", `builders = "0-1"`)).recovers()
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
@@ -77,6 +78,16 @@ func TestADevnetFailsOnATakenPortBeforeItMakesAnything(t *testing.T) {
 		Dir:     t.TempDir(), Port: ports.First + 1, Page: "127.0.0.1:0", Program: "true", Out: io.Discard,
 	}
 	if err := Run(t.Context(), c); err == nil || !strings.Contains(err.Error(), "--port") || len(filesIn(t, c.Dir)) > 0 {
+		t.Errorf("it said %v, and made %d files", err, len(filesIn(t, c.Dir)))
+	}
+}
+
+func TestADevnetWhoseRelaysWouldTakeNoItemIsNotMade(t *testing.T) {
+	c := Config{
+		Network: scenario.Network{Relays: 4, Builders: 4, Prover: "free", RatedItemsPerS: 200, BlockInterval: scenario.Duration{Duration: 55 * time.Second}},
+		Dir:     t.TempDir(), Page: "127.0.0.1:0", Program: "true", Out: io.Discard,
+	}
+	if err := Run(t.Context(), c); err == nil || !strings.Contains(err.Error(), "--block-interval") || len(filesIn(t, c.Dir)) > 0 {
 		t.Errorf("it said %v, and made %d files", err, len(filesIn(t, c.Dir)))
 	}
 }

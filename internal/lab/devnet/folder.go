@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -116,6 +117,9 @@ func (d *devnet) found() error {
 	g, keys, err := described.Genesis(secret, func(n genesis.Node) string { return d.address(2*n + 1) })
 	if err == nil && g.BlockInterval() > 0 {
 		g.TimeMs = time.Now().UnixMilli()
+		if most := chain.MostBuilders(g); len(g.Builders) > most {
+			err = fmt.Errorf("--builders: %d, and with blocks %v apart there may be %d; shorten the --block-interval", len(g.Builders), g.BlockInterval(), most)
+		}
 	}
 	if err == nil {
 		err = os.MkdirAll(d.Dir, 0o755)

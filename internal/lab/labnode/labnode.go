@@ -134,6 +134,7 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 		Seams: node.Seams{
 			Dial: end.Dial, Listen: end.Listen, APIListener: shaper.Metered(clients, &s.meters.clients),
 			Wall: s.wall, FS: s.disk(), Prover: prover.Watched(s.watchProver), Machine: s.wrap, Wrote: s.left, Stepped: s.meters.loop.add,
+			AnyBuilders: true,
 		},
 	}
 	if spec.Unshaped {

@@ -117,7 +117,7 @@ func (p *process) boot() {
 	config := core.Config{
 		Genesis: p.genesis, Network: p.world.network, Roster: p.seats.Roster, Self: p.node, Term: p.term, Sign: p.prover.SimulatedSigner(p.node),
 		Profile: p.prover.Profile(), Cores: p.cores, Uplink: p.plan.Uplink(p.node), Random: p.secret("salts", p.node, p.lives),
-		Keyring: p.keyring(), AcceptsBehind: p.options.AcceptsBehind,
+		Keyring: p.keyring(), AcceptsBehind: p.options.AcceptsBehind, AnyBuilders: true,
 	}
 	if p.options.Shape != nil {
 		config.Shape = p.options.Shape(p.genesis)

@@ -128,3 +128,9 @@ func TestAHealthyRunExcusesNothing(t *testing.T) {
 		t.Errorf("%d of %d accepted; excuses %v, violations %v", result.Accepted, result.Sent, result.Excuses, result.Violations)
 	}
 }
+
+func TestTheLabRunsAShapeWithMoreBuildersThanANetworkMayHave(t *testing.T) {
+	if _, result := run(t, strings.Replace(file(4, 4, "50s", ""), `["12s", "14s"]`, `["100s", "110s"]`, 1), sim.Options{}); result.Included == 0 {
+		t.Errorf("%d items were accepted, with the refusals %v", result.Accepted, result.Refusals)
+	}
+}

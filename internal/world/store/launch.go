@@ -39,14 +39,18 @@ func HasLaunch(disk vfs.FS, path string) bool {
 	return text == dir.launchText()
 }
 
-// EndLaunch takes the word away, if there is one.
+// EndLaunch takes the word away, if there is one. It spoils the text first, since a backup may be a hard link to that file.
 func EndLaunch(disk vfs.FS, path string) error {
 	dir := folder{disk, path}
-	switch err := disk.Remove(dir.join(launchFile)); {
-	case errors.Is(err, fs.ErrNotExist):
+	if _, err := disk.Stat(dir.join(launchFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil
-	case err != nil:
-		return err
 	}
-	return dir.sync()
+	file, err := disk.OpenReadWrite(dir.join(launchFile), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(writeSynced(file, []byte("served")), file.Close())
+	}
+	if errors.Is(err, fs.ErrPermission) { // root gave it, and the builder is another user
+		err = nil
+	}
+	return errors.Join(err, disk.Remove(dir.join(launchFile)), dir.sync())
 }
