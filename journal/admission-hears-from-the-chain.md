@@ -45,11 +45,12 @@ It counts only while every block leaves out a segment that builders had vouched 
 
 ## Tests whose backlogs shrank
 
-Fourteen simulated scenarios, and six tests on the stage, kept a chain halted or a relay cut off for longer than relays now accept. Such backlogs can still arise, by restarts or from hostile relays.
+Fourteen simulated scenarios, and some tests on the stage, kept a chain halted or a relay cut off for longer than relays now accept. Such backlogs can still arise, by restarts or from hostile relays.
 So `core.Config.AcceptsBehind` turns off the chain's part of the judgement, for tests only. The stage's tests set it, and `.ci/run old_backlogs` plays each of the scenarios a second time with it. Their limits and marks are the same both ways.
 One of them lost items with the smaller backlog: see [bug 2230](bugs/bug-2230-an-idle-relay-lets-short-lives-wait.md).
 
 ## The audit
 
 `audit/behind.go` finds each relay's lags in the record of batches and answers, and their causes in the plan. A builder that is back and not ready is no cause.
+A review found the first version too loose in three ways. Any fault that overlapped the wait counted as its cause, a third of the relays away counted as a halt, and refusals above the rating were credited one for one.
 The record has no failed rounds, so a run of faulty proposers is worked out from the order of turns. It counts only if it lasted for half of the wait: with one builder dead there is a short one in every rotation, and the excuse would never end.

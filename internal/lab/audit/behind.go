@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/finality/witness"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
@@ -27,18 +28,26 @@ func (w *world) refusedBehind(s *send) bool {
 	return s.outcome == record.Refused && s.code == core.CodePoolFull && w.nodes[s.relay].behind.touch(s.sent, s.answered)
 }
 
-// lostToBacklog reports whether a valid item was never accepted, and its first try got that refusal.
-func (a *audit) lostToBacklog(e *entry) bool {
-	return e.defect == scenario.Valid && a.world.refusedBehind(&a.ledger.sends[e.first]) && a.ledger.acknowledged(e) == never
-}
-
-func (a *audit) itemsLostToBacklog() (count int) {
+// backlogCredit tallies the valid items that some relays never accepted, and whose first tries got that refusal.
+// In a second with more than the rating, they count only for their share of it: the rest would have been refused anyway.
+func (a *audit) backlogCredit(among func(relay int) bool) tally {
+	offered, credit := map[record.Time]float64{}, a.newTally()
+	var lost []*entry
 	for i := range a.ledger.items {
-		if a.lostToBacklog(&a.ledger.items[i]) {
-			count++
+		if e, s := &a.ledger.items[i], &a.ledger.sends[a.ledger.items[i].first]; e.defect == scenario.Valid && among(int(s.relay)) {
+			if offered[e.intended/second]++; a.world.refusedBehind(s) && a.ledger.acknowledged(e) == never {
+				lost = append(lost, e)
+			}
 		}
 	}
-	return count
+	for _, e := range lost {
+		credit.add(e.intended, min(1, a.rating(e.intended)/offered[e.intended/second]))
+	}
+	return credit.summed()
+}
+
+func (a *audit) itemsLostToBacklog() int {
+	return int(a.backlogCredit(func(int) bool { return true }).between(0, never))
 }
 
 // findBehind notes when each relay may refuse. It goes by the batches and the answers in the record, and by the plan's faults.
@@ -47,15 +56,18 @@ func (a *audit) findBehind() {
 		return
 	}
 	w, patience := a.world, behindAfter+2*record.At(a.plan.Network.BlockInterval.Duration)
+	usual := min(patience, patience-behindAfter+stallTicks*a.tick) // the most that an item waits in a chain that goes on
 	cutOff, halted := w.findOutOfReach()
 	runs := a.faultyRuns(patience / 2)
 	for relay, lags := range a.findLags(cutOff, patience) {
 		faults := slices.Concat(cutOff[relay], halted[relay], w.shortagesFor(relay), runs).merged()
 		for _, lag := range lags.merged() {
+			began := lag.from - patience
+			by := began + usual // a fault that comes later did not cause the wait, unless it prolongs one that is excused
 			for _, fault := range faults {
-				if fault.from < lag.until && fault.until > lag.from-patience { // it has a part in the wait
+				if began < fault.until && fault.from < min(by, lag.until) {
 					excused := span{from: max(lag.from, fault.from), until: min(after(lag.until, excusedAfterLag), after(fault.until, excusedAfterFault))}
-					w.nodes[relay].behind = append(w.nodes[relay].behind, excused)
+					w.nodes[relay].behind, by = append(w.nodes[relay].behind, excused), max(by, excused.until)
 				}
 			}
 		}
@@ -119,7 +131,7 @@ func (w *world) findOutOfReach() (cutOff, halted []spans) {
 			} else if 3*(n.Builders-running[side]-running[nowhere]) >= n.Builders {
 				cutOff[relay] = cutOff[relay].extended(span{from: e.from, until: e.until})
 			}
-			if 3*builders[side] <= 2*n.Builders || 3*relays[side] <= 2*n.Relays {
+			if 3*builders[side] <= 2*n.Builders || relays[side] < witness.Quorum(n.Relays) {
 				halted[relay] = halted[relay].extended(span{from: e.from, until: e.until})
 			}
 		}

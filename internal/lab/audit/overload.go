@@ -44,14 +44,14 @@ type group struct {
 	// that only hostile relays did, and leaves out those that were left unconfirmed; injected is what hostile relays made themselves.
 	acknowledged, taken, injected tally
 	allowed                       tally
-	// excused is the items that were refused behind a backlog, and never accepted.
+	// excused is what refusals behind a backlog take off the 90%.
 	excused tally
 	// cut is when the group was a side, and joined when it was not. The whole network always is.
 	cut, joined spans
 }
 
 func (a *audit) newGroup(relays []int) *group {
-	g := &group{relays: relays, acknowledged: a.newTally(), taken: a.newTally(), injected: a.newTally(), excused: a.newTally()}
+	g := &group{relays: relays, acknowledged: a.newTally(), taken: a.newTally(), injected: a.newTally()}
 	member := make([]bool, a.plan.Network.Relays)
 	for _, relay := range relays {
 		member[relay] = true
@@ -71,11 +71,8 @@ func (a *audit) newGroup(relays []int) *group {
 		}
 		g.acknowledged.add(honestly, 1)
 		g.taken.add(anyhow, 1)
-		if first := &a.ledger.sends[e.first]; member[first.relay] && a.lostToBacklog(e) {
-			g.excused.add(first.answered, 1)
-		}
 	}
-	g.excused.summed()
+	g.excused = a.backlogCredit(func(relay int) bool { return member[relay] })
 	g.injected.addInjected(a.injections, func(relay int) bool { return member[relay] })
 	g.acknowledged, g.taken, g.injected, g.allowed = g.acknowledged.summed(), g.taken.summed(), g.injected.summed(), a.allowance(relays)
 	for i := range a.world.epochs {

@@ -148,6 +148,7 @@ func (w *world) start(n *node) {
 		Genesis: w.g, Network: w.id, Roster: roster.New(w.g), Self: n.id, Sign: w.prover.SimulatedSigner(n.id), Profile: w.prover.Profile(),
 		Keyring: vouch.Simulated{Self: n.id, Member: w.g.Member(n.id).MemberKey, Derives: !w.g.IsRelay(n.id)},
 		Cores:   pick(w, 1, 2, 8), Random: [32]byte{byte(w.Uint32()), byte(w.Uint32()), byte(n.id)}, Uplink: pick(w, 0, 0, 3e6),
+		AcceptsBehind: n.id%2 == 0, // so that backlogs and their refusal are both tried
 	}
 	if w.g.BlockIntervalMs > 0 {
 		if cfg.Commits = w.commits; !w.g.IsRelay(n.id) {

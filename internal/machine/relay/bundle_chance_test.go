@@ -40,7 +40,7 @@ func lieAboutTheSchedule(chance *rand.Rand) func(int, core.Effect) core.Effect {
 
 func playBundles(t *testing.T, chance *rand.Rand) {
 	network := fixture.NewChain(3, 1, time.Second)
-	network.Genesis.MaxProofBytes = 4 << 10
+	network.Genesis.MaxProofBytes, network.AcceptsBehind = 4<<10, true
 	s := sagaOf(t, network)
 	s.Intercept = lieAboutTheSchedule(chance)
 	var logged []item.Body

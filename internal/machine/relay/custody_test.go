@@ -34,6 +34,7 @@ type timed struct {
 
 func newTimed(relays, builders int) *timed {
 	n := fixture.NewChain(relays, builders, time.Second)
+	n.AcceptsBehind = true // no relay pledges here, so no block becomes final
 	s := &timed{Stage: stage.New(n), included: map[item.ID]bool{}, proposer: n.Genesis.Nodes() - 1}
 	s.seconds(2)
 	return s
