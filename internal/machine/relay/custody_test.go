@@ -557,10 +557,7 @@ func TestAnItemThatAFalseTimeLeftInNoBatchDoesNotWaitForThatTime(t *testing.T) {
 	t.Parallel()
 	const ahead = time.Minute
 	for _, restart := range []bool{false, true} {
-		s := newTimed(4, 4)
-		skewAll(s.Stage, ahead)
-		s.restartAll()
-		s.seconds(6)
+		s := startedAhead(ahead)
 		near, far := lasting(s.Stage, ahead+30*time.Second), lasting(s.Stage, item.MaxLifetime+35*time.Second) // in one segment
 		accept(t, s.Stage, 0, near)
 		accept(t, s.Stage, 0, far)
@@ -584,15 +581,21 @@ func TestAnItemThatAFalseTimeLeftInNoBatchDoesNotWaitForThatTime(t *testing.T) {
 	}
 }
 
+// startedAhead has every node restart with its clock so far ahead.
+func startedAhead(ahead time.Duration) *timed {
+	s := newTimed(4, 4)
+	skewAll(s.Stage, ahead)
+	s.restartAll()
+	s.seconds(6)
+	return s
+}
+
 // Bug 2275.
 func TestAnItemThatAFalseTimeHasPassedDoesNotWaitForThatTimeEither(t *testing.T) {
 	t.Parallel()
 	const ahead = time.Minute
 	for _, restart := range []bool{false, true} {
-		s := newTimed(4, 4)
-		skewAll(s.Stage, ahead)
-		s.restartAll()
-		s.seconds(6)
+		s := startedAhead(ahead)
 		body := lasting(s.Stage, ahead+8*time.Second)
 		accept(t, s.Stage, 0, body)
 		s.Ticks(24)
@@ -612,10 +615,7 @@ func TestAnItemThatAFalseTimeHasPassedDoesNotWaitForThatTimeEither(t *testing.T)
 func TestAnItemInTheLogIsNotBundledWithOneThatMustWaitForItsRow(t *testing.T) {
 	t.Parallel()
 	const ahead = time.Minute
-	s := newTimed(4, 4)
-	skewAll(s.Stage, ahead)
-	s.restartAll()
-	s.seconds(6)
+	s := startedAhead(ahead)
 	var near []item.Body
 	for i := range time.Duration(16) {
 		life := ahead + 30*time.Second + i*time.Millisecond
@@ -638,10 +638,7 @@ func TestAnItemInTheLogIsNotBundledWithOneThatMustWaitForItsRow(t *testing.T) {
 func TestAnItemThatHasAnEarlierSegmentIsNotGivenUpWithItsFirst(t *testing.T) {
 	t.Parallel()
 	const ahead = item.MaxLifetime + 30*time.Second
-	s := newTimed(4, 4)
-	skewAll(s.Stage, ahead)
-	s.restartAll()
-	s.seconds(6)
+	s := startedAhead(ahead)
 	body := lasting(s.Stage, ahead+30*time.Second)
 	accept(t, s.Stage, 0, body)
 	s.Ticks(20)
