@@ -28,7 +28,16 @@ func (p RosterPage) After(amendments uint32) [][]byte {
 
 // History fetches from any node the certificates of the next few amendments after so many, and at the end that of its newest batch.
 func (n *Node) History(ctx context.Context, after uint32) ([][]byte, error) {
-	page, err := decode[RosterPage](rosterEntries)(n.get(ctx, fmt.Sprint("/v1/roster?after=", after)))
+	return n.history(ctx, fmt.Sprint("after=", after))
+}
+
+// DecidedHistory is History for a member that joins. A follower then adds the amendments that may yet be replaced, as members always do.
+func (n *Node) DecidedHistory(ctx context.Context, after uint32) ([][]byte, error) {
+	return n.history(ctx, fmt.Sprint("decided=true&after=", after))
+}
+
+func (n *Node) history(ctx context.Context, query string) ([][]byte, error) {
+	page, err := decode[RosterPage](rosterEntries)(n.get(ctx, "/v1/roster?"+query))
 	return page.After(0), err
 }
 

@@ -45,6 +45,8 @@ func (c *checkpointCmd) Run(ctx context.Context, k *kong.Context) error {
 		err = errors.New(status.Chain.Fork)
 	case status.Chain.TooFarBehind != "" && !c.Renew:
 		err = fmt.Errorf("%s; ask another node, or if the whole network has stood still, use --renew", status.Chain.TooFarBehind)
+	case c.Renew && status.Role == "follower":
+		err = errors.New("it is a follower, whose batches no member can take; ask the highest member")
 	case c.Renew && status.Chain.Renewable == "":
 		err = errors.New("it is of an older release, so run that release's command")
 	case c.Renew:

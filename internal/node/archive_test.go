@@ -174,3 +174,13 @@ func TestAFollowerFetchesFirstWhatItsUpstreamIsAboutToPrune(t *testing.T) {
 		t.Errorf("its batches begin at %d", page.Batches[0].Height)
 	}
 }
+
+func TestAFollowerThatCannotReadItsNoteOfAForkStillAnswersNothing(t *testing.T) {
+	f := newFollowed(t)
+	upstream := f.lastCopies()
+	fixture.Must(0, os.WriteFile(filepath.Join(f.folder(followersFolder), "note"), []byte("spoilt"), 0o600))
+	follower, _ := f.startFollower(vfs.Default, upstream)
+	if s := f.awaitStatus("a verdict", follower, func(s client.Status) bool { return s.Ready || s.Chain.Fork != "" }); s.Ready {
+		t.Error("it has forgotten the fork")
+	}
+}

@@ -234,7 +234,7 @@ func (n *node) catchUp(ctx context.Context, key item.Hash) (failures error) {
 		t, err := n.roster.Trust().CatchUp(n.opts.Checkpoint, n.commits, item.TimeOf(n.opts.Wall()), func(after uint32) ([][]byte, error) {
 			ctx, cancel := dial.WithPatience(ctx, joinPatience)
 			defer cancel()
-			return client.NewNode(address, nil).History(ctx, after)
+			return client.NewNode(address, nil).DecidedHistory(ctx, after)
 		})
 		n.roster.Believe(t)
 		if _, _, found := t.Roster.Find(key); found && err == nil {

@@ -10,4 +10,4 @@
 
 **Cost.** With several upstreams and a thin line, a large batch may be fetched from more than one at once. A transfer whose connection breaks still begins again, since the API serves no ranges.
 
-**Test.** `TestATransferEndsOnlyWhenItsBytesStopAndNoSlowUpstreamHoldsItUp`.
+**Test.** `TestATransferEndsOnlyWhenItsBytesStopAndNoSlowUpstreamHoldsItUp` and `TestAFrameOfTheStreamTakesAsLongAsItsBytesKeepComing`.

@@ -16,7 +16,7 @@ var parameters = map[string][]string{
 	"POST /v1/bundles":               {"items", "ack", "wait", "sent", "after"},
 	"GET /v1/items":                  {"sender", "recipient", "cursor", "limit"},
 	"GET /v1/pool":                   {"sender", "recipient", "cursor", "limit"},
-	"GET /v1/roster":                 {"after"},
+	"GET /v1/roster":                 {"after", "decided"},
 	"GET /v1/stream":                 {"cursor"},
 	"GET /v1/stream/bodies":          {"cursor", "sender", "recipient", "kind", "min_fee", "payload_prefix", "events"},
 	"POST /v1/stream/bodies":         {"cursor", "sender", "recipient", "kind", "min_fee", "payload_prefix", "events"},

@@ -47,10 +47,17 @@ func (s *Server) getRoster(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && r.URL.Query().Has("after") {
 		return core.Reject(codeBadRequest, "after: want a number of amendments, got %.40q", r.URL.Query().Get("after"))
 	}
+	decided, err := choiceOf(r, "decided", "false", "true")
+	if err != nil {
+		return err
+	}
 	trust := chain.TrustIn(roster.New(s.Genesis))
 	var witnessed *chain.Notice
 	if s.Roster != nil {
 		witnessed, trust = s.Roster.Witnessed(), s.Roster.Trust()
+	}
+	if s.Decided != nil && decided == "true" {
+		trust = s.Decided()
 	}
 	amendments := trust.Roster.Amendments()
 	page, number := client.RosterPage{Number: uint32(len(amendments))}, uint64(len(amendments))

@@ -26,7 +26,8 @@ type anchor struct {
 	raising sync.Mutex
 	newest  atomic.Pointer[chain.Attestation] // of that head, unless a checkpoint or the disk gave it
 	older   *attest.Cache
-	keptTo  uint64 // the height up to which older has been given those that were the newest; under raising
+	decided atomic.Pointer[chain.Trust] // see foresee
+	keptTo  uint64                      // the height up to which older has been given those that were the newest; under raising
 }
 
 func newAnchor(m *Mirror, trusted *store.Roster) *anchor {
@@ -111,6 +112,29 @@ func (a *anchor) climb(ctx context.Context, node *client.Node) (gained uint64, _
 	a.roster.Believe(next)
 	a.newest.Store(&attestation)
 	return next.Height - before.Height, nil
+}
+
+// foresee learns a node's amendments that are decided and not final, since a new member may be needed to make its own final. It believes none: they are only passed on.
+func (a *anchor) foresee(ctx context.Context, node *client.Node) {
+	own := a.roster.Trust()
+	next, _ := own.CatchUp(chain.Checkpoint{}, a.m.Commits, a.m.now(), func(after uint32) ([][]byte, error) { return node.DecidedHistory(ctx, after) })
+	if next.Amendments == own.Amendments {
+		return
+	}
+	a.raising.Lock()
+	defer a.raising.Unlock()
+	if last, was := chain.TrustIn(next.Roster), a.decided.Load(); was == nil || was.Time < last.Time { // a block that replaces another is the later
+		a.decided.Store(&last)
+	}
+}
+
+// foreseen is the trust with those amendments, unless what is final has gone another way.
+func (a *anchor) foreseen() chain.Trust {
+	own := a.roster.Trust()
+	if decided := a.decided.Load(); decided != nil {
+		own, _ = own.Merge(*decided)
+	}
+	return own
 }
 
 // retire keeps the newest attestation if the next, of a height, can't reach all that it can and no kept one does.

@@ -86,6 +86,8 @@ func (m *Mirror) survey(ctx context.Context) {
 			}
 			if gained > 0 && !m.overdue() {
 				enough()
+			} else if ctx.Err() == nil {
+				m.anchor.foresee(ctx, node)
 			}
 			return err
 		}))

@@ -90,6 +90,7 @@ func (m *Mirror) Expose(cfg *api.Config) {
 	cfg.Outlines, cfg.Holds = api.NewOutlines(), m.pool.holds
 	m.archive.index.Indexed = cfg.Outlines.Note
 	cfg.Roster, cfg.Attester, cfg.Endings = rosterAPI{m}, m.anchor, &m.endings
+	cfg.Decided = m.anchor.foreseen
 	if len(m.Relays) > 0 {
 		cfg.Passer = newPasser(m)
 	}

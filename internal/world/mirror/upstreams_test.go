@@ -17,9 +17,9 @@ import (
 
 const largeBytes = 6 << 20
 
-// sendingAt returns upstreams that each send a large batch at a pace, in bytes a second. They count the requests.
-func sendingAt(asked *atomic.Int64, paces map[string]int, order ...string) *upstreams {
-	u := newUpstreams(order, promauto.With(nil), slog.New(slog.DiscardHandler))
+// sending returns upstreams that each send a start, and then so many zeros at a pace, in bytes a second.
+func sending(start string, zeros int, paces map[string]int, order ...string) (u *upstreams, asked *atomic.Int64) {
+	asked, u = new(atomic.Int64), newUpstreams(order, promauto.With(nil), slog.New(slog.DiscardHandler))
 	u.http.Transport.(termsTransport).DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
 		near, far := net.Pipe()
 		asked.Add(1)
@@ -27,9 +27,9 @@ func sendingAt(asked *atomic.Int64, paces map[string]int, order ...string) *upst
 			defer far.Close()
 			_, err := far.Read(make([]byte, 4<<10))
 			if err == nil {
-				_, err = io.WriteString(far, "HTTP/1.0 200 OK\r\n\r\n")
+				_, err = io.WriteString(far, start)
 			}
-			for left := largeBytes; left > 0 && err == nil; left -= paces[address] {
+			for left := zeros; left > 0 && err == nil; left -= paces[address] {
 				_, err = far.Write(make([]byte, min(left, paces[address])))
 				time.Sleep(time.Second)
 			}
@@ -37,7 +37,7 @@ func sendingAt(asked *atomic.Int64, paces map[string]int, order ...string) *upst
 		return near, nil
 	}
 	u.http.Transport.(termsTransport).Proxy = nil
-	return u
+	return u, asked
 }
 
 func TestATransferEndsOnlyWhenItsBytesStopAndNoSlowUpstreamHoldsItUp(t *testing.T) {
@@ -56,8 +56,8 @@ func TestATransferEndsOnlyWhenItsBytesStopAndNoSlowUpstreamHoldsItUp(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				var asked atomic.Int64
-				u, began := sendingAt(&asked, paces, c.order...), time.Now()
+				u, asked := sending("HTTP/1.0 200 OK\r\n\r\n", largeBytes, paces, c.order...)
+				began := time.Now()
 				err := u.ask(t.Context(), small(func(ctx context.Context, node *client.Node) error {
 					_, err := node.CommittedBatch(ctx, 1)
 					return err
