@@ -18,7 +18,7 @@ var marks = map[string]*regexp.Regexp{
 	"*_test.go": regexp.MustCompile(`knownbug\.Expect\([\w.]+, (\d+),`),
 	"*.toml":    regexp.MustCompile(`(?m)^known_bug = \{ number = (\d+)`),
 	"test_*.py": regexp.MustCompile(`xfail\(reason="bug (\d+)"`),
-	"run":       regexp.MustCompile(`--known-bug (\d+)`),
+	"run":       regexp.MustCompile(`(?:--known-bug|expect_bug) (\d+)`),
 	"known.py":  regexp.MustCompile(`(?m)(?:^    "[\w-]+": \{|\}, )(\d+): \{`),
 }
 

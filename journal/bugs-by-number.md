@@ -575,8 +575,87 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2050](bugs/bug-2050-a-slow-start-clears-a-copy.md) | one start with a slow clock made a lone builder forget that its folder is a copy | closed |
 | [2051](bugs/bug-2051-a-request-is-cut-off-as-a-wait-ends.md) | on a crowded machine, a request could be cut off as a relay's wait for its turn ended | closed |
 | [2120](bugs/bug-2120-the-chain-never-resumes.md) | after a halt at full size, the chain never resumed | closed |
-| [2190](bugs/bug-2190-an-announced-item-had-no-proof.md) | a builder announced an item, and then had no proof of it | closed |
+| [2121](bugs/bug-2121-replicated-behind-full-blocks.md) | relays said `replicated` while blocks could not keep up | closed |
 | [2122](bugs/bug-2122-a-backlog-costs-honest-turns.md) | a backlog cost honest proposers their turns | closed |
+| [2123](bugs/bug-2123-logged-items-expire-with-no-fault.md) | `logged` items expired at relays that stayed up (narrowed, and not shown to be fixed) | closed |
 | [2124](bugs/bug-2124-a-large-bundle-never-fits.md) | a large bundle never fitted in a block | closed |
+| [2140](bugs/bug-2140-a-missing-record-means-unpaid.md) | a missing record meant "not paid yet" | closed |
+| [2141](bugs/bug-2141-an-empty-flag-pays-twice.md) | an empty flag paid twice, or paid nothing | closed |
+| [2142](bugs/bug-2142-two-orders-share-an-item.md) | several orders were told as paid by one item | closed |
+| [2143](bugs/bug-2143-one-invoice-has-two-names.md) | one invoice had two names | closed |
+| [2144](bugs/bug-2144-an-error-says-nothing-was-issued.md) | Python's `pay` raised "nothing issued", and had paid | closed |
+| [2145](bugs/bug-2145-a-paid-order-is-invalid.md) | a paid order was told as `invalid` | closed |
+| [2146](bugs/bug-2146-the-page-pays-twice.md) | the example page paid twice, and claimed a payment of another network | closed |
+| [2147](bugs/bug-2147-a-false-never.md) | one question got a final `never`, and then a final `included` | closed |
+| [2148](bugs/bug-2148-go-signs-nonce-zero.md) | Go's `Prove` and `SignOrder` made one item of two payments | closed |
+| [2149](bugs/bug-2149-a-renewed-checkpoint-is-final.md) | `verify` said `Final` on a renewed checkpoint | closed |
+| [2150](bugs/bug-2150-one-nodes-never.md) | one node's `never` was called safe to sign again on | closed |
+| [2151](bugs/bug-2151-the-last-nonce.md) | the documented way to get an account's last nonce gave an earlier one | closed |
+| [2152](bugs/bug-2152-a-record-in-the-drives-cache.md) | on macOS, Python's record could be lost in a power cut | closed |
+| [2153](bugs/bug-2153-one-liar-counts-twice.md) | one liar under two host names counted twice | open in part |
+| [2154](bugs/bug-2154-the-zero-account-is-paid.md) | with no `--target`, the zero account was paid | closed |
+| [2155](bugs/bug-2155-a-false-time-is-suggested.md) | the time that was suggested for `--unsent-until` could be false | closed |
+| [2156](bugs/bug-2156-verify-passes-a-signed-batch.md) | `verify` succeeded for a batch that was only signed | closed |
+| [2160](bugs/bug-2160-a-failed-read-empties-an-archive.md) | one failed read made a follower delete its only copies | closed |
+| [2161](bugs/bug-2161-the-oldest-batches-come-last.md) | an archive fetched the oldest batches last, and they were pruned first | closed |
+| [2162](bugs/bug-2162-young-batches-pass-for-pruned.md) | wiped builders took young batches for pruned | closed |
+| [2163](bugs/bug-2163-a-follower-passes-syncz-without-a-batch.md) | a follower passed `/syncz` with batches missing or spoilt | closed |
+| [2164](bugs/bug-2164-removal-through-a-follower.md) | `roster submit` at a follower removed the only builder that had some batches | closed |
+| [2165](bugs/bug-2165-a-large-batch-is-never-dealt.md) | a large batch's pieces timed out together, and began again | closed |
+| [2166](bugs/bug-2166-a-smaller-group-refuses-its-pieces.md) | retiring dead relays did not end a halt that had left a large batch | closed |
+| [2167](bugs/bug-2167-a-late-join-is-never-dealt.md) | a join that was not dealt within 130 s stopped `final` | closed |
+| [2168](bugs/bug-2168-a-new-key-cannot-reach-closed-relays.md) | a builder's new key could not deal to relays behind NAT | closed |
+| [2169](bugs/bug-2169-one-deal-for-each-round-trip.md) | with blocks closer than a round trip, `final` fell ever further behind | closed |
+| [2170](bugs/bug-2170-one-large-batch-stops-a-follower.md) | one large batch stopped a follower on a slow line | closed |
+| [2171](bugs/bug-2171-join-through-a-follower.md) | a new key with `--join FOLLOWER` stopped `final`, or the chain | closed |
+| [2172](bugs/bug-2172-every-disk-after-new-keys.md) | after builders' keys have changed, no cure survives the loss of every disk | open |
+| [2173](bugs/bug-2173-renew-beside-a-follower.md) | with `--join FOLLOWER`, `--renew` names a batch that no member can reach | open |
+| [2180](bugs/bug-2180-followers-vouch-for-each-other.md) | followers that name each other stay ready while cut off | open |
+| [2181](bugs/bug-2181-a-follower-is-ready-too-soon.md) | a follower is ready while it catches up, or after a pause | open |
+| [2182](bugs/bug-2182-an-included-story-goes-back.md) | a follower's final `included` goes back to `covered` | open |
+| [2183](bugs/bug-2183-a-new-batch-is-called-pruned.md) | a follower says `pruned` of a batch that is a minute old | open |
+| [2184](bugs/bug-2184-a-restarted-builder-skips-batches.md) | a restarted builder's stream skips final batches, with no gap | open |
+| [2185](bugs/bug-2185-an-old-id-is-unseen.md) | by its ID alone, a pruned item is `unseen` | open |
+| [2186](bugs/bug-2186-the-deposit-recipe-asks-one-node.md) | the deposit recipe passes over a deposit that its second node has | open |
+| [2187](bugs/bug-2187-a-granted-request-is-called-rejected.md) | `roster submit` at a follower calls a granted request rejected | open |
+| [2188](bugs/bug-2188-a-halt-is-told-wrongly.md) | a halt is blamed on the wrong nodes, and a follower drops it | open |
+| [2189](bugs/bug-2189-damage-that-is-not-there.md) | a relay reports damage on a sound disk | open |
+| [2190](bugs/bug-2190-an-announced-item-had-no-proof.md) | a builder announced an item, and then had no proof of it | closed |
+| [2191](bugs/bug-2191-a-small-answer-takes-gigabytes.md) | a liar's small answer took gigabytes, or held `pay` for hours | closed |
+| [2192](bugs/bug-2192-go-follows-redirects.md) | the Go client followed a relay's redirect | closed |
+| [2193](bugs/bug-2193-a-bad-plan-stops-a-builder.md) | a mistake in a plan would stop a builder | open |
+| [2194](bugs/bug-2194-a-bad-sector-stops-a-relay.md) | a bad sector stops a relay, and a stalled disk leaves requests unanswered | open |
+| [2195](bugs/bug-2195-a-dead-relay-blocks-its-clients.md) | one dead relay blocked a follower's clients, and two blocked `prove --serve` | closed |
+| [2196](bugs/bug-2196-old-orders-miss-their-deadline.md) | a cold wallet's orders miss their deadline | open |
+| [2197](bugs/bug-2197-an-order-from-1970.md) | an order from 1970 never ended, and held up others | closed |
+| [2198](bugs/bug-2198-a-long-list-is-never-paid.md) | a list of a million lines is never paid | open |
+| [2199](bugs/bug-2199-payers-hang.md) | payers hung on a follower, a list, a signer or a prover | closed |
+| [2200](bugs/bug-2200-streams-stay-at-a-paused-builder.md) | behind nginx, some streams never leave a paused builder | open |
+| [2201](bugs/bug-2201-a-restart-reads-each-story.md) | with no chain, a busy relay is slow to restart | open |
+| [2202](bugs/bug-2202-a-devnet-does-not-resume.md) | a devnet with a follower does not resume after a reboot | open |
+| [2203](bugs/bug-2203-late-at-full-size.md) | at full size, answers, returns and inclusions pass their bounds | open |
+| [2204](bugs/bug-2204-equivocators-delay-honest-items.md) | relays that equivocate break the six ticks at full size | open |
 | [2220](bugs/bug-2220-a-reserve-took-all-the-slack.md) | the time kept for a backlog left rounds none | closed |
 | [2221](bugs/bug-2221-a-proposal-repeats-the-last-block.md) | a proposal could repeat the last block's segments | closed |
+| [2230](bugs/bug-2230-an-idle-relay-lets-short-lives-wait.md) | a relay that took no items let short lives wait in its backlog | closed |
+| [2231](bugs/bug-2231-a-halt-is-asked-about-without-end.md) | in a halt, relays asked about their whole backlogs every two seconds | closed |
+| [2232](bugs/bug-2232-a-relays-tick-grows-with-its-backlog.md) | a relay's tick grew with its backlog | closed, but for the steps that take a block |
+| [2233](bugs/bug-2233-a-wait-that-has-yet-to-show.md) | short lives are accepted before a wait shows | open |
+| [2260](bugs/bug-2260-a-halt-fills-a-relay.md) | a halt fills a relay's disk, and it stays full | open |
+| [2261](bugs/bug-2261-a-burst-stops-a-relay.md) | a burst stops a relay with a small disk for minutes | open |
+| [2270](bugs/bug-2270-a-suspended-node-denies-final-items.md) | a builder or follower that wakes from a suspend denies final items | open |
+| [2271](bugs/bug-2271-a-fast-follower-hides-its-pool.md) | a follower with a fast clock hides its pool | open |
+| [2272](bugs/bug-2272-a-woken-builder-seals-expired-items.md) | a builder that wakes from a suspend seals expired items | open |
+| [2273](bugs/bug-2273-after-a-repeat.md) | `after` is refused just after a repeat was answered `replicated` | open |
+| [2274](bugs/bug-2274-a-follower-drops-ratelimit.md) | through a follower, answers have no `RateLimit`, and a quota is multiplied | open |
+| [2275](bugs/bug-2275-a-fast-clock-strands-an-item.md) | a relay's fast clock stranded an accepted item | closed |
+| [2276](bugs/bug-2276-a-revived-item-gets-no-ending.md) | an item that is announced after a clock is set back gets no ending | open |
+| [2277](bugs/bug-2277-after-and-names-from-the-future.md) | `after` is broken at a relay that had a fast clock and then lost its disk | open |
+| [2280](bugs/bug-2280-a-rolling-upgrade-bans-honest-nodes.md) | a rolling upgrade within protocol 9 bans honest nodes | closed |
+| [2281](bugs/bug-2281-syncz-passes-without-a-commit.md) | a builder passed `/syncz` without a batch's commit | closed |
+| [2282](bugs/bug-2282-the-only-archive-leaves.md) | the only builder that kept every batch could leave, and every guard passed | closed |
+| [2300](bugs/bug-2300-the-large-target-takes-no-item.md) | the large target takes no item | closed |
+| [2301](bugs/bug-2301-a-devnet-never-takes-an-item.md) | a devnet with too many builders is never ready | closed |
+| [2302](bugs/bug-2302-giving-up-is-a-word-for-every-launch.md) | giving up on relays is a word for every launch | closed |
+| [2303](bugs/bug-2303-a-copy-brings-the-word-back.md) | a hard link brings the word for a launch back | closed |
+| [2304](bugs/bug-2304-a-relays-alarm-outlasts-the-word.md) | a relay never forgets a batch that a builder once named | closed |
