@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 )
 
-var ofBuilders = regexp.MustCompile(`^tidewater_(wait_seconds|block_seconds|blocks_total)`)
+var ofBuilders = regexp.MustCompile(`^tidewater_(wait_seconds|rounds_failed_total|block_seconds|blocks_total)`)
 
 func TestAlertsDashboardAndGuideNameOnlyRealMetrics(t *testing.T) {
 	ctx := start(t)

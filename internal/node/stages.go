@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/core"
 	"github.com/tidewater-chain/tidewater/internal/core/overlay"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -63,10 +64,14 @@ func newBlockTimes(with promauto.Factory) *blockTimes {
 	work := with.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "proposal_seconds", Help: "How long this builder took to make a proposal, or to check one.", Buckets: finalBuckets,
 	}, []string{"work"})
+	failures := with.NewCounterVec(prometheus.CounterOpts{Name: "rounds_failed_total", Help: "Rounds that decided no block, by the cause that this builder saw."}, []string{"cause"})
+	for _, cause := range comet.Causes { // so that a rate shows the first
+		failures.WithLabelValues(cause)
+	}
 	return &blockTimes{
 		deciding: seconds.WithLabelValues("decided"), witnessing: seconds.WithLabelValues("witnessed"),
 		proposing: work.WithLabelValues("made"), checking: work.WithLabelValues("checked"),
-		failures: with.NewCounterVec(prometheus.CounterOpts{Name: "rounds_failed_total", Help: "Rounds that decided no block, by the cause that this builder saw."}, []string{"cause"}),
+		failures: failures,
 		blocks:   with.NewCounterVec(prometheus.CounterOpts{Name: "blocks_total", Help: "Decided blocks, by the builder that made them."}, []string{"maker"}),
 	}
 }

@@ -43,6 +43,9 @@ func (s *session) noteCheck(c check) {
 	}
 }
 
+// Causes lists what a Meter may be told of a failed round.
+var Causes = []string{"skipped", "no_proposal", "no_batch", "refused", "too_few_votes"}
+
 // cause says in one word why a round has failed, as far as this builder can tell.
 func (t timing) cause() string {
 	switch c := t.check; {
