@@ -97,14 +97,17 @@ func TestADamagedFileThatNobodyElseHasIsKeptAndMissed(t *testing.T) {
 				r.store(t, r.chain[1:]...)
 				r.join(t, 0)
 				r.v.walkTo(1)
-				defer r.run(t)()
+				stop := r.run(t)
 				third := filepath.Join(dir, folder, "00000000000000000003")
 				fixture.Must(0, os.Truncate(third+".batch", 100))
 				time.Sleep(time.Minute)
 				if kept := fixture.Must(filepath.Glob(third + "*")); len(kept) != 1 || r.v.Missing(0) != 1 {
 					t.Errorf("it keeps %v, and says that it lacks %d", kept, r.v.Missing(0))
 				}
+				stop()
 				r.has(1, r.chain[3])
+				r.v.refill(3)
+				defer r.run(t)()
 				time.Sleep(3 * maxRepairPause)
 				if kept := fixture.Must(filepath.Glob(third + "*")); !slices.Equal(kept, []string{third + ".batch"}) || r.v.Missing(0) != 0 {
 					t.Errorf("a sound copy is to be had, and it keeps %v, and lacks %d", kept, r.v.Missing(0))
