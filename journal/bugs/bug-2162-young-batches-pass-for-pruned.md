@@ -14,4 +14,6 @@
 
 **Cost.** After every disk is lost, builders may rebuild more than they are set to keep, and keep that for 11 minutes. After clocks have fallen back, batches are kept up to twice as long.
 
+**Runs.** The case and its control each passed on real processes. Before the fix, the control once waited in vain for `/syncz`, on overloaded cores.
+
 **Test.** `TestAYoungBatchIsWantedThoughItsExpiriesWereClosedAtOnce`, `TestWipedBuildersRebuildWhateverRelaysStillHavePiecesOf` and `TestAFollowerMissesOldBatchesWhileAnUpstreamThatMayHaveThemIsSilent`.
