@@ -28,7 +28,7 @@ type Block struct {
 // A Cohort is the valid items that were meant to be sent in one CohortLength.
 type Cohort struct {
 	Accepted, Included, Expired int
-	ToFinalMs                   Spread         // of the included ones
+	ToFinalMs                   Spread         // of those that became so
 	Answers                     map[string]int // to every try, by code or outcome
 }
 
@@ -69,9 +69,11 @@ func (a *audit) cohorts() []Cohort {
 		c.Accepted++
 		if e.included != never {
 			c.Included++
-			waits[e.intended/CohortLength].add(after(e.witnessed, -e.intended))
 		} else if a.expired(e) {
 			c.Expired++
+		}
+		if e.witnessed != never {
+			waits[e.intended/CohortLength].add(e.witnessed - e.intended)
 		}
 	}
 	for i := range list {

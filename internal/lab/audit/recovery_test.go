@@ -102,3 +102,11 @@ func TestLostDisksExcuseOnlyARecoveryThatBeginsBeforeTheChainHasGoneOn(t *testin
 	}
 	halted(t, "wipe", fault("pause", "30s", "1s", `builders = "0-1"`)).recovers()
 }
+
+func TestTheHistoryTimesOnlyItemsThatBecameFinal(t *testing.T) {
+	r := halted(t, "kill")
+	r.sealDue(1, 12*second).Witnessed = never
+	if c := r.check().History.Cohorts[0]; c.Included == 0 || c.ToFinalMs.Max != 0 {
+		t.Errorf("the first cohort is %+v", c)
+	}
+}
