@@ -120,7 +120,7 @@ func (d *Dealer) deal(ctx context.Context, holders []*holder, height uint64, not
 	}
 	give := func(ctx context.Context, index int, again bool, moved func(int)) outcome {
 		h, began := holders[index], time.Now()
-		kept := d.give(ctx, h, batch, index, offer{ask: again || batch.known, mayReplace: func() bool { return true }, moved: moved})
+		kept := d.give(ctx, h, batch, index, offer{ask: again || batch.known, moved: moved})
 		h.noteTime(time.Since(began), kept.has)
 		d.note(h, kept.has)
 		return kept

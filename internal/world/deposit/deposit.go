@@ -56,7 +56,7 @@ func (g grouping) group(builder genesis.Node) []genesis.Node {
 // A piece may go on from where an earlier one broke off, and a request for a piece may leave out its first bytes.
 type frame struct {
 	height uint64
-	part   uint16 // 0 for a piece, a number for a part of a large one or for a cover, or amendmentPart, startPart or headsPart
+	part   uint16 // 0 for a piece, a number for a part of a large one or for a cover, or stagedPart, adoptPart, amendmentPart, startPart or headsPart
 	wanted bool
 	from   int // bytes of the piece that are left out
 	piece  []byte

@@ -28,7 +28,7 @@ func (g grouping) mostParts(builder genesis.Node) int {
 func partsFor(g *genesis.Genesis, count int) int {
 	limits := chain.LimitsOf(g)
 	if size := pieceBytes(ShareBytes(limits.NoticeBytes+limits.BatchBytes, count, overlay.GroupsOverlap(g)), count); size > maxPiece {
-		return min(size/partBytes+1, amendmentPart-1)
+		return min(size/partBytes+1, stagedPart-1)
 	}
 	return 0
 }
@@ -38,7 +38,7 @@ func (g grouping) partsRate(builder genesis.Node) rate.Limit {
 	return rate.Limit(max(vaultBytesPerS, 2*g.g.RatedItemsPerS*item.MaxSize/half(max(1, len(g.group(builder))))))
 }
 
-// convey gives a relay a piece of any size. It sends no part that the relay has.
+// convey gives a relay a piece of any size, as its own or under stagedPart. It sends no part that the relay has.
 func (d *Dealer) convey(ctx context.Context, h *holder, e errand) frame {
 	if len(e.piece) <= maxPiece {
 		return d.post(ctx, h, e)()
@@ -46,14 +46,14 @@ func (d *Dealer) convey(ctx context.Context, h *holder, e errand) frame {
 	parts := slices.Collect(slices.Chunk(e.piece, partBytes))
 	answers := make([]func() frame, len(parts))
 	for i := range parts {
-		answers[i] = d.post(ctx, h, errand{frame{height: e.height, part: uint16(i + 1)}, e.moved})
+		answers[i] = d.post(ctx, h, errand{frame{height: e.height, part: e.part + uint16(i+1)}, e.moved})
 	}
 	for i, part := range parts {
 		has := answers[i]()
 		if has.came && slices.Equal(has.piece, digest(part)) {
 			e.moved(len(part))
 		} else if has.came {
-			has = d.post(ctx, h, errand{frame{height: e.height, part: uint16(i + 1), wanted: e.wanted, piece: part}, e.moved})()
+			has = d.post(ctx, h, errand{frame{height: e.height, part: e.part + uint16(i+1), wanted: e.wanted, piece: part}, e.moved})()
 		}
 		if !has.came || has.height != e.height {
 			return frame{wanted: has.wanted}
@@ -65,7 +65,7 @@ func (d *Dealer) convey(ctx context.Context, h *holder, e errand) frame {
 
 // answerPart has nothing for a part that no batch could need.
 func (s *shelf) answerPart(request frame) frame {
-	if len(request.piece) > partBytes || len(request.piece) > 0 && int(request.part) > s.mostParts(s.dealer) {
+	if len(request.piece) > partBytes || len(request.piece) > 0 && int(request.part%stagedPart) > s.mostParts(s.dealer) {
 		return frame{}
 	}
 	return s.answerFromParts(request)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -32,40 +31,55 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 	}
 	d.lookedAt, d.lookedOver = time.Now(), round
 	settled := slices.DeleteFunc(slices.Clone(round), func(h *holder) bool { return h.owed.Swap(false) || !look })
-	mayRecut := d.recutting(d.holders())
 	return func(ctx context.Context, height uint64, notice, file []byte) bool {
 		holders := d.holders()
 		if len(holders) == 0 {
 			return false
 		}
-		have := d.mendAll(ctx, round, holders, d.recut(height, notice, file, len(holders)), mayRecut)
+		have := d.mendBatch(ctx, round, holders, d.recut(height, notice, file, len(holders)))
 		round = slices.DeleteFunc(have, func(h *holder) bool { return slices.Contains(settled, h) })
 		return len(round) > 0 && ctx.Err() == nil
 	}
 }
 
-// mendAll returns those of a round that have their pieces of a batch. It waits only while bytes move. Any that it leaves behind are owed another round.
-func (d *Dealer) mendAll(ctx context.Context, round, holders []*holder, old recut, mayRecut func() bool) (have []*holder) {
+// mendBatch returns those of a round that go on to older batches. None stages more while too few have taken this batch's new cut.
+func (d *Dealer) mendBatch(ctx context.Context, round, holders []*holder, old recut) []*holder {
+	have, staged := d.mendAll(ctx, round, holders, old)
+	if len(staged) == 0 || d.halfHave(ctx, holders, have, old) {
+		d.adopt(holders, staged, old)()
+		return have
+	}
+	for _, h := range staged {
+		h.owed.Store(true)
+	}
+	return slices.DeleteFunc(have, func(h *holder) bool { return slices.Contains(staged, h) })
+}
+
+// mendAll returns those of a round that have their pieces of a batch, and which of them have only staged theirs. It waits only while bytes move. Any that it leaves behind are owed another round.
+func (d *Dealer) mendAll(ctx context.Context, round, holders []*holder, old recut) (have, staged []*holder) {
 	moving, watch := wait.WhileMoving(ctx, 2*patience, usefulBytesPerS) // a question, and then a piece
 	defer watch.Stop()
-	ended := make(chan *holder, len(round))
+	ended := make(chan *runner, len(round))
 	for _, h := range round {
 		d.exchanges.Go(func() {
 			p, remove := h.add(old.size)
 			defer remove()
-			o := offer{old: true, ask: true, mayReplace: mayRecut, moved: func(bytes int) { p.moved(bytes); watch.Moved(bytes) }}
-			if i := slices.Index(holders, h); i >= 0 && d.give(moving, h, old, i, o).has {
-				ended <- h
-				return
+			o := offer{old: true, ask: true, moved: func(bytes int) { p.moved(bytes); watch.Moved(bytes) }}
+			n := &runner{holder: h, index: slices.Index(holders, h)}
+			if n.index >= 0 {
+				n.result = d.give(moving, h, old, n.index, o)
 			}
-			ended <- nil
+			ended <- n
 		})
 	}
 	for range round {
 		select {
-		case h := <-ended:
-			if h != nil {
-				have = append(have, h)
+		case n := <-ended:
+			if n.result.has {
+				have = append(have, n.holder)
+			}
+			if n.result.staged {
+				staged = append(staged, n.holder)
 			}
 		case <-moving.Done():
 			for _, h := range round {
@@ -73,34 +87,10 @@ func (d *Dealer) mendAll(ctx context.Context, round, holders []*holder, old recu
 					h.owed.Store(true)
 				}
 			}
-			return have
+			return have, staged
 		}
 	}
-	return have
-}
-
-// recutting returns reachesHalf, which it asks at most once. Unlike with a sync.Once, virtual time passes while callers wait.
-func (d *Dealer) recutting(holders []*holder) func() bool {
-	turn, reaches := make(chan struct{}, 1), sync.OnceValue(func() bool { return d.reachesHalf(holders) })
-	return func() bool {
-		turn <- struct{}{}
-		defer func() { <-turn }()
-		return reaches()
-	}
-}
-
-// reachesHalf reports whether so many of the group answer that their pieces would rebuild a batch. With fewer, the old cut is the only one that can.
-func (d *Dealer) reachesHalf(holders []*holder) bool {
-	answers := 0
-	for answer := range d.askAll(d.life, holders, frame{height: 1}) {
-		if answer.came {
-			answers++
-		}
-		if answers == half(len(holders)) {
-			return true
-		}
-	}
-	return false
+	return have, staged
 }
 
 // Restore is Deal for an old batch. It sends no piece that a relay has, and pushes out none that is later.
@@ -113,19 +103,27 @@ func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte
 	return full, err
 }
 
-func (d *Dealer) restore(ctx context.Context, holders []*holder, height uint64, notice, file []byte) (full bool, _ error) {
-	old, mayRecut := d.recut(height, notice, file, len(holders)), d.recutting(holders)
-	give := func(ctx context.Context, index int, _ bool, moved func(int)) outcome {
-		return d.give(ctx, holders[index], old, index, offer{old: true, ask: true, mayReplace: mayRecut, moved: moved})
+func (d *Dealer) restore(ctx context.Context, holders []*holder, height uint64, notice, file []byte) (bool, error) {
+	old := d.recut(height, notice, file, len(holders))
+	r := &race{size: old.size, give: func(ctx context.Context, index int, _ bool, moved func(int)) outcome {
+		kept := d.give(ctx, holders[index], old, index, offer{old: true, ask: true, moved: moved})
+		if kept.staged { // the race may be over, or may fail
+			holders[index].owed.Store(true)
+		}
+		return kept
+	}}
+	full, err := d.run(ctx, r, holders, new(pace))
+	if err == nil && !full {
+		d.adopt(holders, r.staged(), old)
 	}
-	return d.run(ctx, &race{size: old.size, give: give}, holders, new(pace))
+	return full, err
 }
 
 // An offer is how a relay is to be given a piece.
 type offer struct {
-	old, ask   bool        // it must push out no later piece; the relay may have it
-	mayReplace func() bool // a piece of another deal, which has another seal
-	moved      func(bytes int)
+	old   bool // it must push out no later piece, and replace none of another cut
+	ask   bool // the relay may have it
+	moved func(bytes int)
 }
 
 // give sees to it that a relay has the piece of an index. If that fails, the relay is owed a round of mending.
@@ -137,23 +135,25 @@ func (d *Dealer) give(ctx context.Context, h *holder, batch recut, index int, o 
 	if o.ask {
 		answer = d.exchange(ctx, h, frame{height: batch.height})
 	}
+	var part uint16
 	if answer.came && (!o.ask || !bytes.Equal(answer.piece, batch.seal(index))) {
-		if answer.height == batch.height && !o.mayReplace() {
-			h.owed.Store(true)
-			return outcome{has: true}
+		if o.old && answer.height == batch.height && len(answer.piece) > 0 { // a damaged piece has no seal
+			part = stagedPart
 		}
 		pieces, err := batch.pieces()
 		if err != nil {
 			return outcome{}
 		}
-		answer = d.convey(ctx, h, errand{frame{height: batch.height, wanted: o.old, piece: pieces[index]}, o.moved})
+		if part == 0 || batch.size > maxPiece || !d.hasStaged(ctx, h, batch, index) { // convey asks for each part of a large one
+			answer = d.convey(ctx, h, errand{frame{height: batch.height, part: part, wanted: o.old, piece: pieces[index]}, o.moved})
+		}
 	}
 	has := answer.came && answer.height == batch.height
-	full := !has && answer.wanted && o.old
+	full := !has && answer.wanted && o.old && part == 0
 	if h.failed.Store(!has && !full); !has && !full {
 		h.owed.Store(true)
 	}
-	return outcome{has, full}
+	return outcome{has, full, has && part == stagedPart}
 }
 
 func sealOf(piece []byte) []byte { return bytes.Clone(piece[max(0, len(piece)-sealBytes):]) }

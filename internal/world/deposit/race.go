@@ -72,8 +72,8 @@ func enlist[T comparable](mu *sync.Mutex, list *[]T, entry T) (remove func()) {
 	}
 }
 
-// An outcome says whether a relay has a piece in the end, or else has no room for it.
-type outcome struct{ has, full bool }
+// An outcome says whether a relay has a piece in the end, or else has no room for it; and whether it has the piece only beside that of another cut.
+type outcome struct{ has, full, staged bool }
 
 // A race is one try to get a batch's pieces to half of some relays.
 type race struct {
@@ -135,6 +135,16 @@ func (d *Dealer) run(ctx context.Context, r *race, holders []*holder, pace *pace
 		return false, fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
 	}
 	return kept < half(len(holders)), nil
+}
+
+// staged lists those that had staged their pieces when the race ended.
+func (r *race) staged() (holders []*holder) {
+	for _, n := range r.runners {
+		if n.parcel == nil && n.result.staged {
+			holders = append(holders, n.holder)
+		}
+	}
+	return holders
 }
 
 func (d *Dealer) start(ctx context.Context, r *race, n *runner) {

@@ -123,6 +123,18 @@ func (r *rack) trim(room int) {
 	}
 }
 
+// drop discards the pieces from one height up to another, which stays.
+func (r *rack) drop(from, to uint64) {
+	r.held = slices.DeleteFunc(r.held, func(h stored) bool {
+		if h.height < from || h.height >= to {
+			return false
+		}
+		r.count(-h.bytes)
+		r.files.Discard(h.height)
+		return true
+	})
+}
+
 func (r *rack) count(bytes int) {
 	r.bytes += bytes
 	r.space.bytes.Add(int64(bytes))

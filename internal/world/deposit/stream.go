@@ -150,7 +150,7 @@ func (s *stream) read(e errand, watch *wait.Watch) (frame, error) {
 		return readFrame(s, sealBytes)
 	}
 	most := maxPiece
-	if 0 < e.part && e.part < amendmentPart {
+	if e.part%stagedPart > 0 && e.part < adoptPart {
 		most = partBytes
 	}
 	return readFrame(wait.Counted(wait.Counted(s, watch.Moved), e.moved), int64(most-e.from))

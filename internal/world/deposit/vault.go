@@ -257,6 +257,11 @@ func (s *shelf) take(request frame) (frame, *rate.Limiter) {
 		return s.start.answer(), allowed
 	case request.part >= firstCover:
 		return s.answerCover(request), allowed
+	case request.part == adoptPart:
+		return s.answerAdopt(request), allowed
+	case request.part > adoptPart:
+	case request.part >= stagedPart:
+		return s.answerStaged(request), allowed
 	default:
 		return s.answerPart(request), allowed
 	}

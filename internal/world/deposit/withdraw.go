@@ -31,12 +31,15 @@ type withdrawal struct {
 	broke  atomic.Bool // some piece has come only in part
 }
 
-// A haul is what one relay has sent. Whoever has its turn has its piece and its seal.
+// A haul is what one relay has sent. Whoever has its turn has its pieces.
 type haul struct {
 	turn        chan struct{}
-	piece, seal []byte // the seal is nil unless the piece comes in parts
+	own, staged arrival
 	bytes       atomic.Int64
 }
+
+// An arrival is as much of a piece as has come. Its seal is nil unless it comes in parts.
+type arrival struct{ piece, seal []byte }
 
 // Withdraw returns what was dealt at a height, by any life or key of this builder's seat, or nils. It may have been replaced
 // since, and a relay can make one up. So fits must check each against the chain, and only one that it takes is returned.
@@ -55,11 +58,13 @@ func (d *Dealer) InReach(ctx context.Context, height uint64) bool {
 	holders, pieces, least := d.holders(), puzzle{}, d.leastToRebuild()
 	have, away := 0, len(holders)
 	for answer := range d.recall(ctx, height, holders, false) {
-		if answer.came {
+		if answer.came && answer.part == 0 {
 			away--
 		}
 		if answer.height == height {
-			have++
+			if answer.part == 0 {
+				have++
+			}
 			pieces.add(height, answer.piece)
 		}
 		if have+away < least {
@@ -69,7 +74,7 @@ func (d *Dealer) InReach(ctx context.Context, height uint64) bool {
 	return ctx.Err() == nil && away < least && !pieces.shortBy(away)
 }
 
-// recall yields each relay's answer as it comes, with its whole piece of a height; and then any covers, if those are wanted.
+// recall yields each relay's answer as it comes, with its whole piece of a height; then any piece that it has staged; and then any covers, if those are wanted.
 func (d *Dealer) recall(ctx context.Context, height uint64, holders []*holder, covers bool) iter.Seq[frame] {
 	return func(yield func(frame) bool) {
 		select {
@@ -81,12 +86,17 @@ func (d *Dealer) recall(ctx context.Context, height uint64, holders []*holder, c
 		w := d.resume(height, holders)
 		moving, watch := wait.WhileMoving(ctx, patience, usefulBytesPerS)
 		defer watch.Stop()
-		answers := make(chan frame, len(holders)*(1+maxCovers))
+		answers := make(chan frame, len(holders)*(2+maxCovers))
 		var asking sync.WaitGroup
 		for _, h := range holders {
 			asking.Go(func() {
-				own := d.fetch(moving, h, w)
-				if answers <- own; covers && len(own.piece) > 0 && wait.For(moving, coverPause) {
+				own := d.fetch(moving, h, w, 0)
+				if answers <- own; own.height != height || covers && !wait.For(moving, coverPause) {
+					return
+				}
+				staged := d.fetch(moving, h, w, stagedPart)
+				staged.part = stagedPart
+				if answers <- staged; covers && len(own.piece) > 0 {
 					d.recallCovers(moving, h, height, answers)
 				}
 			})
@@ -153,24 +163,28 @@ func (w *withdrawal) meter(ctx context.Context, watch *wait.Watch, enough int) {
 	}
 }
 
-// fetch returns a relay's answer with all of its piece. It asks for no byte twice, and goes on after a stream has broken if that brought any.
-func (d *Dealer) fetch(ctx context.Context, h *holder, w *withdrawal) frame {
-	l := w.hauls[h]
+// fetch returns a relay's answer with all of its own piece, or of that under stagedPart. It asks for no byte twice, and goes on after a stream has broken if that brought any.
+func (d *Dealer) fetch(ctx context.Context, h *holder, w *withdrawal, first uint16) frame {
+	from := w.hauls[h]
+	l := &from.own
+	if first == stagedPart {
+		l = &from.staged
+	}
 	select {
-	case l.turn <- struct{}{}:
-		defer func() { <-l.turn }()
+	case from.turn <- struct{}{}:
+		defer func() { <-from.turn }()
 	case <-ctx.Done():
 		return frame{}
 	}
 	for l.seal == nil || !slices.Equal(sealOf(l.piece), l.seal) {
-		request := frame{height: w.height, wanted: true, from: len(l.piece)}
+		request := frame{height: w.height, part: first, wanted: true, from: len(l.piece)}
 		if l.seal != nil {
-			request.part, request.from = uint16(len(l.piece)/partBytes+1), len(l.piece)%partBytes
-			if request.from == 0 && int(request.part) > d.mostParts(d.self) && w.beyond.Add(-1) < 0 {
+			request.part, request.from = first+uint16(len(l.piece)/partBytes+1), len(l.piece)%partBytes
+			if request.from == 0 && int(request.part-first) > d.mostParts(d.self) && w.beyond.Add(-1) < 0 {
 				return frame{height: w.height, came: true}
 			}
 		}
-		answer := d.post(ctx, h, errand{request, func(bytes int) { l.bytes.Add(int64(bytes)) }})()
+		answer := d.post(ctx, h, errand{request, func(bytes int) { from.bytes.Add(int64(bytes)) }})()
 		if answer.height == w.height {
 			l.piece = append(l.piece, answer.piece...)
 		}
