@@ -659,3 +659,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2302](bugs/bug-2302-giving-up-is-a-word-for-every-launch.md) | giving up on relays is a word for every launch | closed |
 | [2303](bugs/bug-2303-a-copy-brings-the-word-back.md) | a hard link brings the word for a launch back | closed |
 | [2304](bugs/bug-2304-a-relays-alarm-outlasts-the-word.md) | a relay never forgets a batch that a builder once named | closed |
+| [2310](bugs/bug-2310-a-recut-that-breaks-off.md) | a recut that broke off lost final batches | closed |
+| [2240](bugs/bug-2240-two-recuts-break-off.md) | a second recut can overwrite a staged piece | open |
