@@ -138,3 +138,24 @@ func TestBatchesThatHaveWaitedAreDealtAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// A careful group counts only the deals that may replace a relay's piece at once.
+type careful struct{ *group }
+
+func (careful) Restore(context.Context, uint64, []byte, []byte) (full bool, _ error) {
+	return false, nil
+}
+
+// Bug 2241. Its last life may have cut them for another group.
+func TestAWipedBuilderReplacesNoPieceOfAFinalBatchAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		g := r.group(r.chain[1:]...)
+		r.v.Deposits, r.v.Witnessed = careful{g}, func() uint64 { return tipHeight - 1 }
+		r.restart()
+		r.wantApplied(t, tipHeight, time.Minute)
+		if r.v.Dealt() != tipHeight || !slices.Equal(g.dealt, []uint64{tipHeight}) {
+			t.Errorf("only batch %d is not final. It has dealt up to %d, and %v as new", tipHeight, r.v.Dealt(), g.dealt)
+		}
+	})
+}
