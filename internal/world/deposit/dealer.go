@@ -42,11 +42,12 @@ type Dealer struct {
 	lookedAt   time.Time // when the last round of mending began
 	lookedOver []*holder // the group then
 
-	mu     sync.Mutex
-	newest uint64            // that it has dealt
-	passed int               // heights below that which it has not dealt, since the last round of mending began
-	races  []*race           // oldest first
-	cuts   [keptCuts]pastCut // by height, in a ring
+	mu        sync.Mutex
+	newest    uint64            // that it has dealt
+	passed    int               // heights below that which it has not dealt, since the last round of mending began
+	races     []*race           // oldest first
+	lingering []*lingerer       // likewise
+	cuts      [keptCuts]pastCut // by height, in a ring
 
 	life      context.Context
 	end       context.CancelFunc
@@ -125,7 +126,9 @@ func (d *Dealer) deal(ctx context.Context, holders []*holder, height uint64, not
 		d.note(h, kept.has)
 		return kept
 	}
-	_, err := d.run(ctx, &race{size: batch.size, give: give}, holders, d.pace(len(holders), batch.size))
+	r := &race{size: batch.size, give: give}
+	defer d.linger(r, batch)
+	_, err := d.run(ctx, r, holders, d.pace(len(holders), batch.size))
 	return err
 }
 

@@ -302,5 +302,8 @@ func TestARelaysLimitsHoldUpNoBacklog(t *testing.T) {
 				t.Errorf("batch %d of the longest backlog has taken %v", height+1, took)
 			}
 		}
+		if burst, most := b.vaults[0].shelves[few].allowed.Burst(), max(vaultBytes, chain.RatedBytes(g, 150*time.Second)); burst > most {
+			t.Errorf("a relay takes %d bytes with no pause, and the longest backlog has %d", burst, most)
+		}
 	})
 }

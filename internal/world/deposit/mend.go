@@ -112,6 +112,7 @@ func (d *Dealer) restore(ctx context.Context, holders []*holder, height uint64, 
 		}
 		return kept
 	}}
+	defer d.linger(r, old)
 	full, err := d.run(ctx, r, holders, new(pace))
 	if err == nil && !full {
 		d.adopt(holders, r.staged(), old)
@@ -136,12 +137,13 @@ func (d *Dealer) give(ctx context.Context, h *holder, batch recut, index int, o 
 		answer = d.exchange(ctx, h, frame{height: batch.height})
 	}
 	var part uint16
-	if answer.came && (!o.ask || !bytes.Equal(answer.piece, batch.seal(index))) {
+	if answer.came && (!o.ask || !batch.sealed(index, answer.piece)) {
 		if o.old && answer.height == batch.height && len(answer.piece) > 0 { // a damaged piece has no seal
 			part = stagedPart
 		}
 		pieces, err := batch.pieces()
 		if err != nil {
+			h.owed.Store(true)
 			return outcome{}
 		}
 		if part == 0 || batch.size > maxPiece || !d.hasStaged(ctx, h, batch, index) { // convey asks for each part of a large one

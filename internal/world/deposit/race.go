@@ -21,7 +21,7 @@ const (
 	overdue = time.Second
 	// raceStep is how often the places are given out.
 	raceStep = 100 * time.Millisecond
-	// spareTime after its deal has ended, a piece that has not begun to leave is left to mending. That bounds what waits in memory for a slow relay.
+	// spareTime after its deal has ended, a piece that has not begun to leave is left to mending.
 	spareTime = 3 * patience
 )
 
@@ -83,6 +83,7 @@ type race struct {
 
 	runners []*runner
 	ended   chan *runner
+	drop    context.CancelFunc // ends the tries that have yet to send
 }
 
 // A runner is one relay's part in a race.
@@ -100,12 +101,16 @@ type runner struct {
 }
 
 // run returns once half of the holders have their pieces, or each has had one try. It reports full if that half needs some which have no room.
-// A relay that has failed is tried again meanwhile, so that no race waits for a slow relay while others are back.
-func (d *Dealer) run(ctx context.Context, r *race, holders []*holder, pace *pace) (full bool, _ error) {
+// A relay that has failed is tried again meanwhile, so that no race waits for a slow relay while others are back. The caller must then call linger.
+func (d *Dealer) run(ctx context.Context, r *race, holders []*holder, pace *pace) (full bool, err error) {
 	defer enlist(&d.mu, &d.races, r)()
 	spare, drop := context.WithCancel(d.life)
-	defer func() { time.AfterFunc(spareTime, drop) }()
-	r.ended = make(chan *runner, len(holders))
+	defer func() {
+		if err != nil { // a late piece could replace one of the next try, which may have another cut
+			drop()
+		}
+	}()
+	r.ended, r.drop = make(chan *runner, len(holders)), drop
 	for turn, index := range quickestHalfFirst(holders) {
 		pace.await(ctx, turn)
 		r.runners = append(r.runners, &runner{holder: holders[index], index: index})

@@ -1,7 +1,10 @@
 package deposit
 
 import (
+	"bytes"
+	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/blake3"
 
@@ -21,33 +24,44 @@ type pastCut struct {
 	label       [labelBytes]byte
 }
 
+var errReleased = errors.New("the batch is no longer in memory")
+
 // A recut is a batch's pieces, which are made when they are first needed.
 type recut struct {
-	height uint64
-	size   int  // of each
-	known  bool // this life has made them before
-	pieces func() ([][]byte, error)
-	seal   func(index int) []byte
+	height  uint64
+	size    int  // of each
+	known   bool // this life has made them before
+	pieces  func() ([][]byte, error)
+	sealed  func(index int, seal []byte) bool
+	release func() // frees the batch and its pieces, which then fail
 }
 
 func (d *Dealer) recut(height uint64, notice, file []byte, count int) recut {
 	slot, hash := &d.cuts[height%keptCuts], blake3.Sum256(notice)
-	pieces := sync.OnceValues(func() ([][]byte, error) {
+	var source atomic.Pointer[func() ([][]byte, error)]
+	source.Store(new(sync.OnceValues(func() ([][]byte, error) {
 		pieces, err := cut(height, notice, file, count, d.overlap)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		*slot = pastCut{hash, count, len(file), [labelBytes]byte(pieces[0])}
 		return pieces, err
-	})
+	})))
+	pieces := func() ([][]byte, error) {
+		if made := source.Load(); made != nil {
+			return (*made)()
+		}
+		return nil, errReleased
+	}
 	d.mu.Lock()
 	past := *slot
 	d.mu.Unlock()
 	size, known := pieceBytes(ShareBytes(len(notice)+len(file), count, d.overlap), count), past.notice == hash && past.count == count && past.file == len(file)
-	return recut{height, size, known, pieces, func(index int) []byte {
+	sealed := func(index int, seal []byte) bool {
 		if known {
-			return sealFor(past.label, index)
+			return bytes.Equal(seal, sealFor(past.label, index))
 		}
-		made, _ := pieces() // whoever sends one hears of a failure
-		return sealOf(made[index])
-	}}
+		made, err := pieces()
+		return err == nil && bytes.Equal(seal, sealOf(made[index]))
+	}
+	return recut{height, size, known, pieces, sealed, func() { source.Store(nil) }}
 }

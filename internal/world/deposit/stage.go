@@ -21,7 +21,10 @@ const (
 
 // stagedDigest is what a relay that has staged the piece of an index answers to a question about stagedPart.
 func (r recut) stagedDigest(index int) []byte {
-	made, _ := r.pieces() // whoever sends one hears of a failure
+	made, err := r.pieces()
+	if err != nil {
+		return nil
+	}
 	if len(made[index]) > maxPiece {
 		return digest(sealOf(made[index]))
 	}
@@ -30,7 +33,7 @@ func (r recut) stagedDigest(index int) []byte {
 
 func (d *Dealer) hasStaged(ctx context.Context, h *holder, batch recut, index int) bool {
 	answer := d.exchange(ctx, h, frame{height: batch.height, part: stagedPart})
-	return answer.came && bytes.Equal(answer.piece, batch.stagedDigest(index))
+	return answer.came && len(answer.piece) > 0 && bytes.Equal(answer.piece, batch.stagedDigest(index))
 }
 
 // halfHave reports whether half of the group have synced their pieces of a cut. It asks those that are not known to.
@@ -46,7 +49,7 @@ func (d *Dealer) halfHave(ctx context.Context, holders, known []*holder, batch r
 		if !slices.Contains(known, h) {
 			d.exchanges.Go(func() {
 				own := d.exchange(ctx, h, frame{height: batch.height})
-				answers <- own.came && (bytes.Equal(own.piece, batch.seal(index)) || d.hasStaged(ctx, h, batch, index))
+				answers <- own.came && (batch.sealed(index, own.piece) || d.hasStaged(ctx, h, batch, index))
 			})
 		}
 	}
@@ -67,12 +70,12 @@ func (d *Dealer) halfHave(ctx context.Context, holders, known []*holder, batch r
 func (d *Dealer) adopt(holders, staged []*holder, batch recut) (wait func()) {
 	var adopting sync.WaitGroup
 	for _, h := range staged {
+		word := frame{height: batch.height, part: adoptPart, wanted: true, piece: batch.stagedDigest(slices.Index(holders, h))}
 		adopting.Add(1)
 		d.exchanges.Go(func() {
 			defer adopting.Done()
 			ctx, stop := context.WithTimeout(d.life, patience)
 			defer stop()
-			word := frame{height: batch.height, part: adoptPart, wanted: true, piece: batch.stagedDigest(slices.Index(holders, h))}
 			if answer := d.exchange(ctx, h, word); !answer.came || answer.height != batch.height {
 				h.owed.Store(true)
 			}

@@ -131,7 +131,7 @@ func TestAStagedPieceOutlivesItsRelayAndIsAdoptedByALaterRound(t *testing.T) {
 			synctest.Wait()
 			for index := range 4 {
 				s := b.shelf(2 * index)
-				if !bytes.Equal(sealOf(fixture.Must(s.files.Get(1))), batch.seal(index)) || s.parts.files.Has(1<<16|stagedPart) {
+				if !batch.sealed(index, sealOf(fixture.Must(s.files.Get(1)))) || s.parts.files.Has(1<<16|stagedPart) {
 					b.t.Errorf("relay %d still has a piece of the old cut, or a staged one", 2*index)
 				}
 			}
@@ -150,7 +150,7 @@ func TestARelayThatMissedARecutAdoptsItsPieceAlone(t *testing.T) {
 		d, batch := b.stageAt(4, 1000, 0)
 		d.adopt(d.holders(), d.holders()[:1], batch)()
 		d.mendBatch(b.t.Context(), d.holders()[3:], d.holders(), batch)
-		if !bytes.Equal(b.shelf(6).seal(1), batch.seal(3)) {
+		if !batch.sealed(3, b.shelf(6).seal(1)) {
 			b.t.Error("half of the group have the new cut, and it keeps the old one")
 		}
 	})
