@@ -221,6 +221,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-missed](reviews/review-of-missed.md) | Can a node be made to say `missed` falsely, or an order still be paid twice? |
 | [review-of-the-deal-before-the-notice](reviews/review-of-the-deal-before-the-notice.md) | Could others get `included` for a lost batch, lose an item or stall `final`, now that the deal comes first? |
 | [review-of-second-ways](reviews/review-of-second-ways.md) | Do `hurry`, resting and a builder's quick shedding stand up to liars, censors and heals? |
+| [review-of-vouching-for-a-quorum](reviews/review-of-vouching-for-a-quorum.md) | Would that design close bugs 520 and 560, and is all that it deletes needless? |
 | [review-of-followers](reviews/review-of-followers.md) | Could others make a follower or a held answer wrong? |
 | [review-of-gateways](reviews/review-of-gateways.md) | Could others make a gateway lose a spared item, or deny an ended story? |
 | [review-of-one-question](reviews/review-of-one-question.md) | Could others get a wrong story or fate, now that a relay has one question? |
