@@ -577,7 +577,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2120](bugs/bug-2120-the-chain-never-resumes.md) | after a halt at full size, the chain never resumed | closed |
 | [2121](bugs/bug-2121-replicated-behind-full-blocks.md) | relays said `replicated` while blocks could not keep up | closed |
 | [2122](bugs/bug-2122-a-backlog-costs-honest-turns.md) | a backlog cost honest proposers their turns | closed |
-| [2123](bugs/bug-2123-logged-items-expire-with-no-fault.md) | `logged` items expired at relays that stayed up (narrowed, and not shown to be fixed) | closed |
+| [2123](bugs/bug-2123-logged-items-expire-with-no-fault.md) | `logged` items expired at relays that stayed up | narrowed, and not shown to be fixed |
 | [2124](bugs/bug-2124-a-large-bundle-never-fits.md) | a large bundle never fitted in a block | closed |
 | [2140](bugs/bug-2140-a-missing-record-means-unpaid.md) | a missing record meant "not paid yet" | closed |
 | [2141](bugs/bug-2141-an-empty-flag-pays-twice.md) | an empty flag paid twice, or paid nothing | closed |
