@@ -641,6 +641,10 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2231](bugs/bug-2231-a-halt-is-asked-about-without-end.md) | in a halt, relays asked about their whole backlogs every two seconds | closed |
 | [2232](bugs/bug-2232-a-relays-tick-grows-with-its-backlog.md) | a relay's tick grew with its backlog | closed, but for the steps that take a block |
 | [2233](bugs/bug-2233-a-wait-that-has-yet-to-show.md) | short lives are accepted before a wait shows | open |
+| [2240](bugs/bug-2240-two-recuts-break-off.md) | a second recut can overwrite a staged piece that a final batch needs | open |
+| [2241](bugs/bug-2241-a-wiped-builder-recuts-at-once.md) | a wiped builder replaced the pieces of its newest final batches at once | closed |
+| [2242](bugs/bug-2242-a-failed-deal-sends-late.md) | a deal that had failed could replace a piece of the next | closed |
+| [2243](reviews/review-of-long-deals.md) | deals that had ended held unbounded memory | closed |
 | [2260](bugs/bug-2260-a-halt-fills-a-relay.md) | a halt fills a relay's disk, and it stays full | open |
 | [2261](bugs/bug-2261-a-burst-stops-a-relay.md) | a burst stops a relay with a small disk for minutes | open |
 | [2270](bugs/bug-2270-a-suspended-node-denies-final-items.md) | a builder or follower that wakes from a suspend denies final items | open |
@@ -659,5 +663,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2302](bugs/bug-2302-giving-up-is-a-word-for-every-launch.md) | giving up on relays is a word for every launch | closed |
 | [2303](bugs/bug-2303-a-copy-brings-the-word-back.md) | a hard link brings the word for a launch back | closed |
 | [2304](bugs/bug-2304-a-relays-alarm-outlasts-the-word.md) | a relay never forgets a batch that a builder once named | closed |
-| [2310](bugs/bug-2310-a-recut-that-breaks-off.md) | a recut that broke off lost final batches | closed |
-| [2240](bugs/bug-2240-two-recuts-break-off.md) | a second recut can overwrite a staged piece | open |
+| [2310](bugs/bug-2310-a-recut-that-breaks-off.md) | a recut that broke off overwrote the only pieces that could rebuild final batches | closed |
