@@ -58,7 +58,7 @@ type Dealer struct {
 func NewDealer(g *genesis.Genesis, self genesis.Node, host Host, seated func(genesis.Node) bool) *Dealer {
 	d := &Dealer{grouping: grouping{g, seated}, self: self, host: host, overlap: overlay.GroupsOverlap(g), withdrawing: make(chan struct{}, 1)}
 	for relay := range g.Relays {
-		d.relays = append(d.relays, &holder{relay: relay, turn: make(chan struct{}, 1)})
+		d.relays = append(d.relays, &holder{relay: relay, turn: make(chan struct{}, 1), fetching: make(chan struct{}, 1)})
 	}
 	d.life, d.end = context.WithCancel(context.Background())
 	return d

@@ -4,6 +4,7 @@ import (
 	"net"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -66,4 +67,56 @@ func TestADealThatHasFailedReplacesNoPieceOfTheNext(t *testing.T) {
 			b.t.Error("the batch was dealt without the newcomers, and is gone")
 		}
 	})
+}
+
+// Bug 2244. They would be ahead of the next deal.
+func TestASlowRelaySendsNoHistoryThatOthersHaveRebuilt(t *testing.T) {
+	const batches, size = 20, 400_000
+	inBank(t, func(b *bank) {
+		first := b.dealer(dealerNode)
+		for height := range uint64(batches) {
+			b.deal(first, height+1, size)
+		}
+		d, l := b.dealer(dealerNode), newLine(size)
+		b.behind(l, unbroken, 0)
+		serve := b.handlers[0]
+		b.handlers[0] = func(peer genesis.Node, c net.Conn) { serve(peer, readAhead(c)) }
+		for height := range uint64(batches) {
+			if notice, _ := d.Withdraw(b.t.Context(), height+1, anything); notice == nil {
+				b.t.Fatalf("batch %d is gone", height+1)
+			}
+			synctest.Wait()
+		}
+		if time.Sleep(time.Minute); l.carried.Load() > size {
+			b.t.Errorf("it has sent %d pieces, and none was needed", l.carried.Load()/(size/4))
+		}
+	})
+}
+
+// buffered takes requests that its relay has yet to read, as a socket does.
+type buffered struct {
+	net.Conn
+	requests chan byte
+}
+
+func readAhead(c net.Conn) buffered {
+	b := buffered{c, make(chan byte, 1<<16)}
+	go func() {
+		defer close(b.requests)
+		for one := make([]byte, 1); ; b.requests <- one[0] {
+			if _, err := c.Read(one); err != nil {
+				return
+			}
+		}
+	}()
+	return b
+}
+
+func (b buffered) Read(p []byte) (int, error) {
+	next, more := <-b.requests
+	if !more {
+		return 0, net.ErrClosed
+	}
+	p[0] = next
+	return 1, nil
 }

@@ -28,6 +28,7 @@ var errNoStream = errors.New("the relay is away")
 type holder struct {
 	relay    genesis.Node
 	turn     chan struct{}
+	fetching chan struct{} // holds a token while a piece is asked for. A request can't be taken back, so those that nobody needs must not queue up at a slow relay.
 	stream   *stream
 	failedAt atomic.Pointer[time.Time]
 	took     atomic.Int64 // how long it has lately taken to keep a piece, as a time.Duration

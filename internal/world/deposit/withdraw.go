@@ -31,9 +31,8 @@ type withdrawal struct {
 	broke  atomic.Bool // some piece has come only in part
 }
 
-// A haul is what one relay has sent. Whoever has its turn has its pieces.
+// A haul is what one relay has sent. Whoever is fetching from the relay has its pieces.
 type haul struct {
-	turn        chan struct{}
 	own, staged arrival
 	bytes       atomic.Int64
 }
@@ -137,7 +136,7 @@ func (d *Dealer) resume(height uint64, holders []*holder) *withdrawal {
 	w = &withdrawal{height: height, hauls: make(map[*holder]*haul)}
 	w.beyond.Store(int64(2 * partsFor(d.g, 1)))
 	for _, h := range holders {
-		w.hauls[h] = &haul{turn: make(chan struct{}, 1)}
+		w.hauls[h] = new(haul)
 	}
 	return w
 }
@@ -171,8 +170,8 @@ func (d *Dealer) fetch(ctx context.Context, h *holder, w *withdrawal, first uint
 		l = &from.staged
 	}
 	select {
-	case from.turn <- struct{}{}:
-		defer func() { <-from.turn }()
+	case h.fetching <- struct{}{}:
+		defer func() { <-h.fetching }()
 	case <-ctx.Done():
 		return frame{}
 	}
