@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -156,6 +157,22 @@ func TestAWipedBuilderReplacesNoPieceOfAFinalBatchAtOnce(t *testing.T) {
 		r.wantApplied(t, tipHeight, time.Minute)
 		if r.v.Dealt() != tipHeight || !slices.Equal(g.dealt, []uint64{tipHeight}) {
 			t.Errorf("only batch %d is not final. It has dealt up to %d, and %v as new", tipHeight, r.v.Dealt(), g.dealt)
+		}
+	})
+}
+
+// Bug 2243. A batch and its pieces take four times its bytes, and the collector lets the heap double.
+func TestTheBatchesThatAreTriedAtOnceTakeLittleMemory(t *testing.T) {
+	const each, most = 1 << 20, 128 << 20
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.group()
+		window := slices.Repeat([]earlyDeal{{undealt: undealt{head: r.chain[1].Head}, bytes: each}}, dealsAtOnce)
+		var trying sync.WaitGroup
+		r.v.tryEarly(t.Context(), window, &trying)
+		trying.Wait()
+		if tried := slices.IndexFunc(window, func(e earlyDeal) bool { return e.dealt == nil }); tried < 2 || 2*4*tried*each > most {
+			t.Errorf("it tries %d batches of 1 MB at once", tried)
 		}
 	})
 }
