@@ -664,3 +664,7 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2303](bugs/bug-2303-a-copy-brings-the-word-back.md) | a hard link brings the word for a launch back | closed |
 | [2304](bugs/bug-2304-a-relays-alarm-outlasts-the-word.md) | a relay never forgets a batch that a builder once named | closed |
 | [2310](bugs/bug-2310-a-recut-that-breaks-off.md) | a recut that broke off overwrote the only pieces that could rebuild final batches | closed |
+| [2241](bugs/bug-2241-a-wiped-builder-recuts-at-once.md) | a wiped builder replaced the pieces of final batches at once | closed |
+| [2242](bugs/bug-2242-a-failed-deal-sends-late.md) | a failed deal could replace a piece of the next | closed |
+| [2243](bugs/bug-2243-dealing-holds-the-history-in-memory.md) | a wiped builder held its history in memory | closed |
+| [2244](bugs/bug-2244-needless-pieces-queue-up.md) | slow relays sent a history that was already rebuilt | closed |

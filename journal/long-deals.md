@@ -40,7 +40,7 @@ On real processes, with 16 relays and builders that send 25 Mbit/s, a batch of 5
 
 ## Several batches at once
 
-A stream now carries any number of requests, which the relay answers in order. A builder tries up to 256 batches at once, or 64 MB of them, and counts them as dealt in order.
+A stream now carries any number of requests, which the relay answers in order. A builder tries up to 256 batches at once, or 16 MB of them ([at first 64](bugs/bug-2243-dealing-holds-the-history-in-memory.md)), and counts them as dealt in order.
 Only the oldest is tried again while relays are away, so an outage costs no more than it did.
 
 ## What it costs, and what is left
