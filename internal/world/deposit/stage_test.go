@@ -56,6 +56,7 @@ func (b *bank) breakAfter(answers int, from genesis.Node, work func()) bool {
 	}
 	work()
 	time.Sleep(time.Minute)
+	synctest.Wait()
 	b.handlers = whole
 	return left.Load() < 0
 }

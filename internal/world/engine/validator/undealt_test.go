@@ -167,6 +167,8 @@ func TestTheBatchesThatAreTriedAtOnceTakeLittleMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRuin()
 		r.group()
+		r.store(t, r.chain[1])
+		r.restart()
 		window := slices.Repeat([]earlyDeal{{undealt: undealt{head: r.chain[1].Head}, bytes: each}}, dealsAtOnce)
 		var trying sync.WaitGroup
 		r.v.tryEarly(t.Context(), window, &trying)
