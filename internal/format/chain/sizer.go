@@ -7,6 +7,8 @@ const (
 	rememberedItems = 32 << 10
 	// leastWeighed is what a smaller block counts as, since most of its time goes in what every block costs.
 	leastWeighed = rememberedItems / 16
+	// mostSlowing is how many times the estimate one draft can count as.
+	mostSlowing = 4
 )
 
 // A Sizer says how many items a builder's next block may have. It goes by the drafts that the builder has made, of its own blocks
@@ -20,11 +22,19 @@ type Sizer struct {
 	perItem time.Duration
 	most    int  // or 0
 	shrunk  bool // at this height
+	slow    bool // the last draft was, beyond belief
 }
 
 // Drafted notes how long a draft of so many items took. That must leave out every wait for others, who could make it as long as they liked.
+//
+// A pause looks like a very slow draft. So one of those counts for nothing, and each further one in a row raises the estimate by only a step.
 func (s *Sizer) Drafted(items int, took time.Duration) {
-	s.perItem = (s.perItem*rememberedItems + took) / time.Duration(rememberedItems+max(items, leastWeighed))
+	weight := time.Duration(max(items, leastWeighed))
+	credible, again := weight*max(mostSlowing*s.perItem, proposingPerItem), s.slow
+	if s.slow = took > credible; s.slow && !again {
+		return
+	}
+	s.perItem = (s.perItem*rememberedItems + min(took, credible)) / (rememberedItems + weight)
 }
 
 // PerItem is what drafting an item has lately cost.

@@ -87,3 +87,27 @@ func TestABlockFitsARoundOfTheLeastLength(t *testing.T) {
 		t.Errorf("its block takes %v of a turn of %v", takes, turn)
 	}
 }
+
+// Bug 2320.
+func TestAPauseInADraftChangesNoEstimate(t *testing.T) {
+	for _, items := range []int{0, 3000, 400_000} {
+		var s chain.Sizer
+		for range 3 {
+			before := s
+			s.Drafted(items, 98*time.Second)
+			if s.PerItem() != before.PerItem() || s.Room(fullSize, 0, time.Second) != before.Room(fullSize, 0, time.Second) {
+				t.Errorf("after a pause in a draft of %d items each costs %v, and it cost %v", items, s.PerItem(), before.PerItem())
+			}
+			s.Drafted(items, time.Duration(items)*time.Microsecond)
+		}
+	}
+}
+
+func TestTwoPausesInARowLeaveARoundTimeForItsBlock(t *testing.T) {
+	var s chain.Sizer
+	s.Drafted(400_000, time.Hour)
+	s.Drafted(400_000, time.Hour)
+	if room := s.Room(fullSize, 0, time.Second); room < 20_000 {
+		t.Errorf("a turn of a second has room for %d items", room)
+	}
+}

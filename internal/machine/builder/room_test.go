@@ -39,6 +39,17 @@ func TestAProposalIsDatedByWhatDraftsHaveCost(t *testing.T) {
 	}
 }
 
+// Bug 2320.
+func TestNoEstimateDatesAProposalBeyondItsTurn(t *testing.T) {
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	s.Ticks(6)
+	showColumn(s, s.Time(), fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - 10}, 0, slices.Repeat(s.Body(0), 1000))))
+	began := s.Time()
+	if ahead := proposal(t, s, builder, core.Propose{PerItem: 40 * time.Millisecond, Left: time.Second}).Cutoff.Sub(began); ahead != time.Second {
+		t.Errorf("in a turn of a second it is dated %v ahead", ahead)
+	}
+}
+
 func TestASegmentThatWillHaveExpiredTakesNoRoom(t *testing.T) {
 	s := stage.New(fixture.NewChain(relays, 1, time.Second))
 	s.Ticks(6)

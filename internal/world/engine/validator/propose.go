@@ -35,7 +35,7 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 	e := v.request(ledger, lead)
 	c, late, err := v.attempt(ctx, ledger, e, watch)
 	for late > 0 && timeLeft(ctx) > watch.total() {
-		e.Lead, watch = e.Lead+late, newStopwatch()
+		e.Lead, watch = e.Lead+min(late, watch.total()), newStopwatch() // any more is a leap of the clock, as after a suspend
 		c, late, err = v.attempt(ctx, ledger, e, watch)
 	}
 	if err != nil {
@@ -76,9 +76,10 @@ func (v *Validator) request(ledger *chain.Ledger, lead time.Duration) core.Propo
 // attempt makes one block, of as much as there is time for. If that fails only by its date, it says how late it was.
 func (v *Validator) attempt(ctx context.Context, ledger *chain.Ledger, e core.Propose, watch *stopwatch) (_ candidate, late time.Duration, _ error) {
 	requests, least := v.nextRequests(), chain.LeastBlock(v.Roster.Current().Rated(v.Tick.At(v.Now())))
-	v.proposals.size(func(s *chain.Sizer) { e.Room = s.Room(v.Limits, least, timeLeft(ctx)) })
+	e.Left = max(1, min(timeLeft(ctx), chain.OutlivesHalts))
+	v.proposals.size(func(s *chain.Sizer) { e.Room = s.Room(v.Limits, least, e.Left) })
 	aggregate, err := v.Pool.Aggregate(ctx, e)
-	if errors.Is(err, context.DeadlineExceeded) {
+	if paused := timeLeft(ctx) < -v.Tick.Of(chain.MaxAge); errors.Is(err, context.DeadlineExceeded) && !paused {
 		v.proposals.size(func(s *chain.Sizer) { s.Overran(v.Limits, e.Room) })
 	}
 	if watch.lap("folding"); err != nil {

@@ -82,3 +82,38 @@ func TestATurnThatIsSkippedShrinksNoBlock(t *testing.T) {
 		}
 	})
 }
+
+// An upsetPool has something happen to the builder during its first request.
+type upsetPool struct {
+	*pacedPool
+	pause, leap time.Duration
+	asked       []core.Propose
+}
+
+func (p *upsetPool) Aggregate(ctx context.Context, e core.Propose) (proof.Aggregate, error) {
+	if p.asked = append(p.asked, e); len(p.asked) > 1 {
+		return p.pacedPool.Aggregate(ctx, e)
+	}
+	time.Sleep(p.pause)
+	a := p.Network.Aggregate()
+	a.Cutoff = fixture.Now.Add(-p.leap)
+	return a, ctx.Err()
+}
+
+// Bug 2320.
+func TestAPauseOrASuspendInOneTryLeavesTheNextAsItWas(t *testing.T) {
+	for _, p := range []*upsetPool{{pause: time.Minute}, {leap: time.Minute}} {
+		synctest.Test(t, func(t *testing.T) {
+			p.pacedPool = &pacedPool{ruin: newRuin()}
+			p.v.Pool = p
+			for range 2 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				_, _ = p.v.Propose(ctx, 0)
+				cancel()
+			}
+			if first, next := p.asked[0], p.asked[1]; next.Room != first.Room || next.Lead > time.Second || next.Left != time.Second {
+				t.Errorf("after a pause of %v and a leap of %v it asks for %+v", p.pause, p.leap, next)
+			}
+		})
+	}
+}
