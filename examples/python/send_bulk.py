@@ -6,9 +6,11 @@ It keeps a record under the file's name in sender.key.payments, so a second run 
 
 import csv
 import hashlib
+import os
 import sys
 import time
 import unicodedata
+from contextlib import suppress
 from itertools import groupby, pairwise
 from pathlib import Path
 
@@ -62,11 +64,24 @@ def record_of(path: str) -> Record:
     """It is among the sender's, so that the file may be moved, or named by a link. Earlier releases kept it beside the file."""
     if (earlier := Record.beside(path, "lines")).lines:
         return earlier
-    name = unicodedata.normalize("NFC", Path(path).resolve().name.casefold())  # some file systems ignore these differences
+    given, own = _record_named(Path(path).name), _record_named(Path(path).resolve().name)
+    if given.path == own.path and not own.path.is_symlink():
+        return own
+    given.path.parent.mkdir(exist_ok=True)
+    with suppress(FileExistsError):  # a link's name keeps its first record, wherever the link is pointed later
+        given.path.symlink_to(os.path.relpath(own.path.resolve(), given.path.parent.resolve()))
+    first = given.path.resolve()
+    return own if own.lines else Record(first.parent, first.name)
+
+
+def _record_named(name: str) -> Record:
+    name = unicodedata.normalize("NFC", name.casefold())  # some file systems ignore these differences
     return Record.beside(KEY, f"file-{hashlib.sha256(name.encode()).hexdigest()}")
 
 
 def send(wallet: Wallet, path: str) -> None:
+    if Path(path).exists() and not Path(path).resolve().is_file():
+        raise ValueError(f"{path} is not a regular file, so it has no lasting name for its record. This run has sent nothing")
     payments, record = read(path), record_of(path)
     lines = list(payments.values())
     if falling := [payments[later] for first, later in pairwise(payments) if (later.nonce or 0) <= (first.nonce or 0)]:

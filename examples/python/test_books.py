@@ -2,6 +2,7 @@
 
 import io
 import json
+import os
 import runpy
 import shutil
 import sqlite3
@@ -130,6 +131,26 @@ def test_a_file_that_is_moved_or_linked_is_paid_once(chain: Chain) -> None:
     Path("latest.csv").symlink_to(Path("day.csv").rename("done/day.csv"))
     assert not run("send_bulk", "done/day.csv") + run("send_bulk", "latest.csv")
     assert len(chain.ended) == 1
+
+
+def test_a_link_that_is_pointed_at_another_export_pays_nothing_again(chain: Chain) -> None:
+    for export in Path("first.csv"), Path("second.csv"):
+        export.write_text(f"1,{SHOP},250\n")
+        Path("latest.csv").unlink(missing_ok=True)
+        Path("latest.csv").symlink_to(export)
+        assert not run("send_bulk", "latest.csv")
+        time.sleep(5)
+    assert not run("send_bulk", "first.csv")
+    assert len(chain.ended) == 1
+
+
+def test_a_piped_list_is_refused(chain: Chain) -> None:
+    reading, writing = os.pipe()
+    with open(reading):
+        with open(writing, "w") as pipe:
+            print(f"1,{SHOP},250", file=pipe)
+        assert "not a regular file" in run("send_bulk", f"/dev/fd/{reading}")
+    assert not chain.ended
 
 
 def test_a_record_that_an_earlier_release_kept_beside_its_file_is_honoured(chain: Chain) -> None:
