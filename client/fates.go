@@ -105,6 +105,9 @@ func (n *Node) Fates(ctx context.Context, questions []Question) (fates []Fate, _
 			if some[i].body == "" && (f.State == StateNever || f.Missed) { // as nodes of earlier releases say
 				f = Fate{ID: f.ID, State: StateUnseen, Expiry: f.Expiry, NeedsBody: true}
 			}
+			if ends := f.State == StateIncluded || f.State == StateNever; !ends && (f.Final || !slices.Contains([]State{StatePending, StateUnseen, StatePruned}, f.State)) {
+				f = Fate{ID: f.ID, State: StateUnknown, Expiry: f.Expiry} // only those two are final, and a wallet checks no other word
+			}
 			fates = append(fates, f)
 		}
 		if n.seat != nil {

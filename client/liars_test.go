@@ -74,6 +74,44 @@ func TestALiarThatNamesTwoSeatsAtOnePlaceCountsOnce(t *testing.T) {
 	}
 }
 
+// claiming tells one fate of any item, as whoever its seat is at that moment.
+func claiming(seat func(*http.Request) string, f Fate) transport {
+	return func(req *http.Request) (*http.Response, error) {
+		ids, _ := questionsIn(req)
+		return reply(req, 200, Fates{Items: []Fate{{ID: ids[0], State: f.State, Final: f.Final}}, Node: seat(req)})
+	}
+}
+
+func TestWhoseWordEndsAnItem(t *testing.T) {
+	never := Fate{State: StateNever, Final: true}
+	as := func(seat string, f Fate) transport { return claiming(func(*http.Request) string { return seat }, f) }
+	seat := 1
+	balancer := claiming(func(req *http.Request) string { // each connection leads to the next relay
+		told := fmt.Sprint("relay ", seat)
+		if req.Close {
+			seat++
+		}
+		return told
+	}, never)
+	for name, c := range map[string]struct {
+		seats int
+		nodes []http.RoundTripper
+		want  State
+	}{
+		"a liar says that unseen is final":  {10, []http.RoundTripper{as("relay 1", Fate{State: StateUnseen, Final: true}), as("relay 2", Fate{State: StatePending})}, StatePending},
+		"a liar says expired":               {10, []http.RoundTripper{as("relay 1", Fate{State: StateExpired, Final: true})}, StateUnknown},
+		"two builders of four":              {4, []http.RoundTripper{as("builder 0", never), as("builder 1", never)}, StateNever},
+		"one builder of four":               {4, []http.RoundTripper{as("builder 0", never)}, StateUnknown},
+		"a balancer first leads to another": {10, []http.RoundTripper{as("relay 1", never), balancer}, StateNever},
+	} {
+		w := ledgerOf(c.seats, 4, 0).wallet(c.nodes...)
+		s, _ := w.Prove(item.Item{})
+		if fates, err := w.Fates(t.Context(), About(s.Body)); err != nil || fates[0].State != c.want || fates[0].Final != (c.want == StateNever) {
+			t.Errorf("%s: got %+v, %v", name, fates, err)
+		}
+	}
+}
+
 func TestALiarWithTwoServersCountsOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := ledgerOf(10, 4, 0)

@@ -40,6 +40,7 @@ type Node struct {
 	asksFirst bool          // before each upload, whether the relay has room
 	uploads   *atomic.Int32 // counts those that have begun, unless it is nil
 	seat      *string       // gets who a node says that it is as it tells fates, unless it is nil
+	hangUp    bool          // after each answer
 
 	uploadTime time.Duration // that a wallet gives each
 }
@@ -320,6 +321,7 @@ func (n *Node) do(req *http.Request) (*http.Response, error) {
 	if n.hold > 0 {
 		req.Header.Add("Prefer", fmt.Sprintf("wait=%.0f", n.hold.Seconds()))
 	}
+	req.Close = req.Close || n.hangUp
 	req.Header.Set("Accept-Encoding", "identity") // or net/http unpacks an answer, to any size
 	direct := *n.http
 	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // only the caller says whom it calls

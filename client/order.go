@@ -103,18 +103,27 @@ func (w *Wallet) payOrder(ctx context.Context, p Payment, writer text.Writer) (F
 	if err = e.run(ctx); errors.Is(err, ErrExpired) || proof.Invalid(err) && r.last.State == "" {
 		return Fate{}, unpaidError{err}
 	}
-	if err == nil {
-		err = e.claim()
-	}
 	if err != nil {
 		return Fate{}, err
 	}
 	return r.fate(), nil
 }
 
-// claim gives the included item to this order alone. An item shows nothing of its order's term, so equal orders with one nonce can have the same items.
-func (e *orderErrand) claim() error {
-	paid, own := e.record.last.ID, e.payment.Order.ID().String()
+// notePaid claims the item first, so a record that says included is of an order that is paid, whichever release wrote it.
+// If the claim fails, the item stays open in the record, and no later one is ever sent.
+func (e *orderErrand) notePaid(index int, end Fate) error {
+	if err := e.note(index, Fate{State: stateIssued}); err != nil || e.record.last.State == StateIncluded {
+		return err
+	}
+	if err := e.claim(end.ID); err != nil {
+		return err
+	}
+	return e.note(index, end)
+}
+
+// claim gives an included item to this order alone. An item shows nothing of its order's term, so equal orders with one nonce can have the same items.
+func (e *orderErrand) claim(paid item.ID) error {
+	own := e.payment.Order.ID().String()
 	path := fmt.Sprintf("%s/%v.order", e.payment.Records, paid)
 	if err := e.record.writer.Create(path, []byte(own), 0o666); !errors.Is(err, fs.ErrExist) {
 		return err
@@ -242,7 +251,7 @@ func (e *orderErrand) survey(ctx context.Context) (poll, error) {
 	}
 	for i, index := range indices {
 		if end, _ := said[i].ending(e.panels); end.State == StateIncluded {
-			return said[0], e.note(index, end)
+			return said[0], e.notePaid(index, end)
 		}
 	}
 	if _, ended := said[0].ending(e.panels); open && ended {

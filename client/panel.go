@@ -23,6 +23,8 @@ type panel struct {
 	role  string // that its members must have, if any
 	nodes []*Node
 	liars int // the most that the fault model allows
+	// lyingBuilders is that number for builders, which may be named in place of relays.
+	lyingBuilders int
 }
 
 func (w *Wallet) lyingRelays() int { return len(w.genesis.Relays) / 10 }
@@ -31,10 +33,11 @@ func (w *Wallet) lyingRelays() int { return len(w.genesis.Relays) / 10 }
 func (w *Wallet) panels() ([]panel, error) {
 	var able []panel
 	var wants []string
+	builders := (len(w.genesis.Builders) - 1) / 3
 	for _, p := range []panel{
-		{"trusted nodes", "", w.Trusted, 0},
-		{"builders", "builder", w.Builders, (len(w.genesis.Builders) - 1) / 3},
-		{"relays", "relay", w.relays, w.lyingRelays()},
+		{"trusted nodes", "", w.Trusted, 0, builders},
+		{"builders", "builder", w.Builders, builders, builders},
+		{"relays", "relay", w.relays, w.lyingRelays(), builders},
 	} {
 		p.nodes = slices.SortedFunc(slices.Values(p.nodes), func(a, b *Node) int { return cmp.Compare(a.URL(), b.URL()) })
 		if p.nodes = slices.CompactFunc(p.nodes, func(a, b *Node) bool { return a.URL() == b.URL() }); len(p.nodes) > p.liars {
@@ -58,8 +61,20 @@ type word struct {
 // A poll is what nodes have said of one item. Those that gave no answer, or `unknown`, are left out.
 type poll map[*Node]word
 
+// redials is how often a poll that is short of members is tried again. Two balancers before ten relays reach the same one once in ten tries.
+const redials = 8
+
 // poll asks all the nodes at once, and returns what they said of each item.
 func (w *Wallet) poll(ctx context.Context, panels []panel, bodies ...item.Body) []poll {
+	said := w.pollOnce(ctx, panels, bodies, false)
+	for try := 0; try < redials && len(said) > 0 && said[0].short(panels) != nil; try++ {
+		said = w.pollOnce(ctx, panels, bodies, true)
+	}
+	return said
+}
+
+// pollOnce can ask for an answer at once and then hang up, so that a balancer chooses again.
+func (w *Wallet) pollOnce(ctx context.Context, panels []panel, bodies []item.Body, hangUp bool) []poll {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	said, questions := make([]poll, len(bodies)), About(bodies...)
@@ -70,7 +85,10 @@ func (w *Wallet) poll(ctx context.Context, panels []panel, bodies ...item.Body) 
 		for _, node := range p.nodes {
 			asking.Go(func() {
 				waiting := node.WithWait(mostPollPause)
-				waiting.seat = new(string)
+				if hangUp {
+					waiting = node.WithWait(0)
+				}
+				waiting.seat, waiting.hangUp = new(string), hangUp
 				traced, place := node.tracePlace(ctx)
 				fates, err := fatesAtAny(traced, []*Node{waiting}, questions, cmp.Or(w.UploadTime, uploadTime))
 				mu.Lock()
@@ -90,12 +108,21 @@ func (w *Wallet) poll(ctx context.Context, panels []panel, bodies ...item.Body) 
 	return said
 }
 
-// count is how many of a panel's members say something. Two addresses are one member if they name one seat, or lead to one place.
-// Only those that say it are compared, so a liar takes no honest node's vote by naming its seat.
+// count is how many of a panel's members say something. Builders among its addresses count instead, if they are too many to be all liars.
 func (said poll) count(p panel, is func(Fate) bool) int {
+	members := said.countAs(p.role, p.nodes, is)
+	if builders := said.countAs("builder", p.nodes, is); builders > p.lyingBuilders {
+		return max(members, builders)
+	}
+	return members
+}
+
+// countAs is how many nodes of a role say something. Two addresses are one member if they name one seat, or lead to one place.
+// Only those that say it are compared, so a liar takes no honest node's vote by naming its seat.
+func (said poll) countAs(role string, nodes []*Node, is func(Fate) bool) int {
 	seats, places := map[string]bool{}, map[string]bool{}
-	for _, node := range p.nodes {
-		if w, ok := said[node]; ok && is(w.Fate) && (w.seat == "" || strings.HasPrefix(w.seat, p.role)) {
+	for _, node := range nodes {
+		if w, ok := said[node]; ok && is(w.Fate) && (w.seat == "" || strings.HasPrefix(w.seat, role)) {
 			seats[cmp.Or(w.seat, node.URL())], places[cmp.Or(w.place, node.URL())] = true, true
 		}
 	}

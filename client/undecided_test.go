@@ -4,10 +4,12 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/text"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -111,6 +113,27 @@ func TestOneItemIsToldAsPayingOneOrder(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestAnOrderThatAnEarlierReleasePaidStaysPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, folder, now := chainOf(4, 0, 0), t.TempDir(), item.TimeOf(time.Now())
+		pay := func(term time.Duration) Outcome {
+			o, _ := SignOrder(c.genesis.Network(), payersKey, item.Item{Nonce: 1}, item.Term{Start: now, Deadline: now.Add(term)})
+			fate, err := c.payer().Pay(t.Context(), Payment{Records: folder, Order: &o})
+			return OutcomeOf(o.ID(), fate, err)
+		}
+		pay(day)
+		claims, _ := filepath.Glob(folder + "/*.order") // which earlier releases did not write
+		if len(claims) != 1 || os.Remove(claims[0]) != nil {
+			t.Fatal(claims)
+		}
+		equal := pay(2 * day)
+		if told := pay(day); told.State != StatePaid {
+			t.Fatalf("it is told as %+v", told)
+		}
+		knownbug.Expect(t, 2340, equal.State == StatePaid, "an equal order is told as %+v", equal)
 	})
 }
 

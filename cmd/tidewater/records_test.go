@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/text"
+	"github.com/tidewater-chain/tidewater/internal/world/records"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -116,8 +117,8 @@ func layOut(t *testing.T, files map[string]string, paid item.Body) {
 
 func TestAPaymentHasOneRecord(t *testing.T) {
 	var cases []struct {
-		Why, Name, Key, Folder, Want string
-		Files                        map[string]string
+		Why, Name, Key, Folder, Want, Linked, Dated string
+		Files                                       map[string]string
 	}
 	if err := json.Unmarshal(fixture.Must(os.ReadFile("../../client/testdata/records.json")), &cases); err != nil {
 		t.Fatal(err)
@@ -130,6 +131,8 @@ func TestAPaymentHasOneRecord(t *testing.T) {
 		t.Chdir(t.TempDir())
 		_ = key.Save("key")
 		layOut(t, c.Files, paid)
+		_ = os.Link(c.Linked, "linked") // most cases name no such files
+		_ = os.Chtimes(c.Dated, time.Time{}, time.Unix(1e9, 0))
 		flags := []string{"--sender", cmp.Or(c.Key, "key"), "--name", c.Name}
 		if c.Folder != "" {
 			flags = append(flags, "--records", c.Folder)
@@ -204,25 +207,56 @@ func TestEqualOrdersThatStateOneNonceShareNoItem(t *testing.T) {
 	inPayersFolder(t)
 	mustExecute(t, "keygen", "sender")
 	_ = os.Symlink("sender.key", "link.key")
-	owners := map[item.ID]string{}
-	for _, flags := range []string{
-		"--sender sender.key --start 2030-01-01T00:00:00Z --deadline 3h",
-		"--sender sender.key --start 2030-01-01T01:00:00Z --deadline 3h",
-		"--sender link.key --start 2030-01-01T02:00:00Z --deadline 3h",
-		"--sender sender.key --start 2030-01-01T00:00:50Z --deadline 2h59m10s", // only its last item is the first order's
+	owners, sign := map[item.ID]string{}, fmt.Sprint("sign --nonce 0 --amount 250 --target ", shop, " ")
+	for _, c := range []struct {
+		flags   string
+		refused bool
+	}{
+		{"--sender sender.key --start 2030-01-01T00:00:00Z --deadline 3h", false},
+		{"--sender sender.key --start 2030-01-01T01:00:00Z --deadline 3h", true},
+		{"--sender link.key --start 2030-01-01T02:00:00Z --deadline 3h", true},
+		{"--sender sender.key --start 2030-01-01T00:00:50Z --deadline 2h59m10s", true}, // only its last item is the first order's
+		{"--sender sender.key --start 2029-12-31T23:00:00Z --deadline 5h", true},
+		{"--sender sender.key --start 2030-01-01T00:00:01Z --deadline 3h", false},
+		{"--sender sender.key --start 2030-01-01T03:00:00Z --deadline 3h", false},
 	} {
-		sign := strings.Fields(fmt.Sprint("sign --nonce 0 --amount 250 --target ", shop, " ", flags))
+		out, err := execute(t, strings.Fields(sign+c.flags)...)
+		if c.refused {
+			if !strings.Contains(fmt.Sprint(err), "its own nonce") || strings.Contains(out, "signature") {
+				t.Errorf("%s printed %q: %v", c.flags, out, err)
+			}
+			continue
+		}
 		var order, again item.Order
-		if err := errors.Join(order.UnmarshalJSON(firstLine(mustExecute(t, sign...))), again.UnmarshalJSON(firstLine(mustExecute(t, sign...)))); err != nil || order.ID() != again.ID() || order.Last.Nonce() != 0 {
-			t.Fatalf("%s, twice, gave %v and %v with nonce %d: %v", flags, order.ID(), again.ID(), order.Last.Nonce(), err)
+		if err := errors.Join(err, order.UnmarshalJSON(firstLine(out)), again.UnmarshalJSON(firstLine(mustExecute(t, strings.Fields(sign+c.flags)...)))); err != nil || order.ID() != again.ID() || order.Last.Nonce() != 0 {
+			t.Fatalf("%s, twice, gave %v and %v with nonce %d: %v", c.flags, order.ID(), again.ID(), order.Last.Nonce(), err)
 		}
 		for i := range order.Term().Items() {
 			id := order.Item(i).Body.ID()
 			if owners[id] != "" {
-				t.Fatalf("%s shares item %d with %s", flags, i, owners[id])
+				t.Fatalf("%s shares item %d with %s", c.flags, i, owners[id])
 			}
-			owners[id] = flags
+			owners[id] = c.flags
 		}
+	}
+}
+
+func TestAStatedStartIsNeverMoved(t *testing.T) {
+	inPayersFolder(t)
+	mustExecute(t, "keygen", "sender")
+	for _, start := range []string{"2030-01-01T00:00:00Z", "2030-01-08T00:00:00Z"} {
+		var order item.Order
+		err := order.UnmarshalJSON(firstLine(mustExecute(t, "sign", "--sender", "sender.key", "--nonce", "0", "--deadline", "1h", "--start", start)))
+		if want := item.TimeOf(fixture.Must(time.Parse(time.RFC3339, start))); err != nil || order.Start != want {
+			t.Errorf("it starts at %d, and not at %d: %v", order.Start, want, err)
+		}
+	}
+}
+
+func TestATermThatStartsNowMovesPastEqualOrders(t *testing.T) {
+	term, err := new(signCmd).freeTerm(item.Term{Start: 1e6, Deadline: 2e6}, []item.Term{{Start: 1e6, Deadline: 2e6}, {Start: 9e5 - 1, Deadline: 3e6}})
+	if want := (item.Term{Start: 1e6 - 2, Deadline: 2e6 - 2}); err != nil || term != want {
+		t.Errorf("got %v, want %v: %v", term, want, err)
 	}
 }
 
@@ -239,5 +273,19 @@ func TestAnOrderFrom1970Lapses(t *testing.T) {
 	out, err := execute(t, "submit", "--relay", newQuickChain(t).url, "--signed", "order", "--timeout", "1m")
 	if !strings.Contains(out, `"state":"lapsed"`) {
 		t.Errorf("it printed %q: %v", out, err)
+	}
+}
+
+func TestAMendedNameIsFoundInALargeFolder(t *testing.T) {
+	folder := t.TempDir()
+	for i := range 2500 {
+		writeFile(t, fmt.Sprint(folder, "/", i, ".order"), "")
+	}
+	_ = os.Mkdir(folder+"/%09a", 0o777)
+	writeFile(t, folder+"/%09a/1.json", "{}")
+	for range 2 { // the second time from memory
+		if dir, used, err := records.Locate(folder, "a"); dir != folder+"/%09a" || !used || err != nil {
+			t.Error(dir, used, err)
+		}
 	}
 }

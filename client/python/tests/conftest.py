@@ -25,6 +25,7 @@ class Handler(BaseHTTPRequestHandler):
             self.send_response_only(node.early.pop(0) if node.early else 100)
             self.end_headers()
         request = SimpleNamespace(path=url.path, query=dict(parse_qsl(url.query)), body=self.rfile.read(int(self.headers["Content-Length"] or 0)))
+        request.closes = self.headers["Connection"] == "close"
         if self.headers["Expect"] and not request.body:
             return
         answer = node.answers[min(len(node.requests), len(node.answers) - 1)]

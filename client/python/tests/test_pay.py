@@ -397,6 +397,10 @@ def test_a_payment_has_one_record(case: dict[str, Any]) -> None:
                 (path / f"{page}.json").write_text(json.dumps({"format": 1, "issues": [{"line": 1, "id": paid.id, "item": paid.hex()} | state]}))
         else:
             path.write_text(content.replace("SENDER", paid.sender).replace("INODE", str(os.stat("key").st_ino)))
+    if "linked" in case:
+        os.link(case["linked"], "linked")
+    if "dated" in case:
+        os.utime(case["dated"], (1e9, 1e9))
     prover.key_file = case.get("key", "key")
 
     def pay_it() -> Fate:

@@ -328,3 +328,25 @@ def test_a_liar_that_names_two_seats_at_one_place_counts_once(says):
     liar = says(lambda request: (200, fate("never")(request)[1] | {"node": f"relay {next(seats)}"}), seats=10)
     (told,) = Wallet([liar.url, liar.url.replace("127.0.0.1", "localhost")]).fates(bundle_of(1, seats=10).bodies)
     assert (told.state, told.too_few_nodes) == ("unknown", True)
+
+
+def seated(seat, state):
+    return lambda request: (200, fate(state)(request)[1] | {"node": seat(request) if callable(seat) else seat})
+
+
+@pytest.mark.parametrize("lie", ["unseen", "expired"])
+def test_a_liar_ends_no_wait_by_calling_another_state_final(says, lie):
+    liar, honest = says(fate(lie, final=True), seats=10), says(fate("included", height=7), seats=10)
+    assert [told.state for told in Wallet([liar.url, honest.url]).wait(bundle_of(1, seats=10))] == ["included"]
+
+
+@pytest.mark.parametrize(("builders", "state"), [(1, "unknown"), (2, "never")])
+def test_enough_builders_tell_never_in_place_of_relays(says, builders, state):
+    nodes = [says(seated(f"builder {i}", "never")).url for i in range(builders)]
+    assert [told.state for told in Wallet(nodes).fates(bundle_of(1).bodies)] == [state]
+
+
+def test_a_balancer_that_first_leads_to_another_addresses_relay_is_dialled_again(says):
+    balancer = says(seated(lambda _: f"relay {1 + sum(request.closes for request in balancer.requests[:-1])}", "never"), seats=10)
+    wallet = Wallet([says(seated("relay 1", "never"), seats=10).url, balancer.url])
+    assert [told.state for told in wallet.fates(bundle_of(1, seats=10).bodies)] == ["never"]

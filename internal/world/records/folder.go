@@ -13,7 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 
-	"github.com/tidewater-chain/tidewater/internal/text"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -58,23 +58,35 @@ func hasNamedRecord(folder string) bool {
 }
 
 // MarkUnused notes beside a key that was just made that it has paid nothing. The identity is of that key in that very file,
-// so that a copy of both files, as in a container's image, begins nothing.
+// so that a copy of both files begins nothing. The note is written in place, since isOriginal would notice a renaming.
 func MarkUnused(keyFile, identity string) error {
 	note := []byte(identity + "\nThis sender's first payment moves this file into its folder of records.\n")
-	return text.OnDisk().Replace(keyFile+unusedSuffix, note, 0o644)
+	return os.WriteFile(keyFile+unusedSuffix, note, 0o644)
 }
 
 // BeginIfUnused begins a folder for a key that has begun none. Its note becomes the mark in one step, so it serves once.
 // If that fails, CheckBegun says what to do.
 func BeginIfUnused(folder, keyFile, identity string) {
 	note := followed(keyFile) + unusedSuffix
-	if said, err := os.ReadFile(note); err != nil || !bytes.HasPrefix(said, []byte(identity+"\n")) {
+	if said, err := os.ReadFile(note); err != nil || !bytes.HasPrefix(said, []byte(identity+"\n")) || !isOriginal(note) {
 		return
 	}
 	_ = os.Mkdir(folder, 0o777)
 	if os.Rename(note, folder+"/"+Mark) != nil && CheckBegun(folder) == nil { // on another file system, and begun by hand
 		_ = os.Remove(note)
 	}
+}
+
+// isOriginal reports whether nothing has happened to a note since it was written. Some copies keep the key's inode, but they change the note's status.
+// Opening it to write makes a container copy it out of its image, which is such a change.
+func isOriginal(note string) bool {
+	file, err := os.OpenFile(note, os.O_RDWR, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var info unix.Stat_t
+	return unix.Fstat(int(file.Fd()), &info) == nil && info.Nlink == 1 && info.Ctim == info.Mtim
 }
 
 // paths are a file's as it is given, and after each symbolic link that leads on from there.

@@ -89,6 +89,8 @@ class Fate:
 
     @classmethod
     def of(cls, said: Json) -> "Fate":
+        if _state(said) not in ("included", "never") and (typed(said.get("final", False), bool) or said["state"] not in ("pending", "unseen", "pruned")):
+            return cls(said["id"], "unknown", False, None, None)  # only those two are final, and a wallet checks no other word
         return cls(said["id"], _state(said), typed(said.get("final", False), bool), optional(said.get("height"), int), optional(said.get("evidence"), str), said.get("needs_body") is True)
 
 

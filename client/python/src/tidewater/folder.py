@@ -8,15 +8,21 @@ import os
 import re
 import shlex
 import unicodedata
+from bisect import insort
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import unquote, unquote_to_bytes
 
 from .errors import Undecided
 
 MARK = "begun.txt"  # no record has a dot in its name
 MAX_NAME_BYTES = 80  # so that an escaped name is within the 255 that a file system allows
 MOST_LINKS = 40  # that Linux follows in a path
-SLIPS = ("{}", "{}\r", "{}\n", "{}\r\n", "{} ", "{}\t", " {}", "\ufeff{}", "\ufeff{}\r")  # what files and scripts often leave around a name
+LARGE_FOLDER = 1000  # entries, which take about as long to list as a page takes to sync
+MAY_BE_ODD = re.compile("%[0189A-F]|%7F|^%20|%20$|%20%20")  # an escaped name with a stray space, or a byte that is not printable ASCII
+
+_listed: dict[str, dict[str, list[str]]] = {}  # the odd names of large folders. Only earlier releases make such names, so a process lists each once
 
 
 def locate(folder: str | os.PathLike[str], name: str) -> Path:
@@ -29,22 +35,48 @@ def locate(folder: str | os.PathLike[str], name: str) -> Path:
         raise ValueError(f"a payment needs a folder, and a name of 1 to {MAX_NAME_BYTES} bytes; got {folder!r} and {name!r}")
     if used := find(folder, name):
         return used
-    unseen = any(c != " " and (c == "\ufffd" or unicodedata.category(c) in ("Cc", "Cf", "Zs", "Zl", "Zp")) for c in name)
-    if unseen or "" in name.split(" ") or not unicodedata.is_normalized("NFC", name):
+    if _mended(name) != name or "\ufffd" in name:
         raise ValueError(f"the name {name!a} could be taken for another: it must be in the form NFC, with no unseen character, and no space but one between words")
-    return Path(folder, _escape(str(int(name)) if _is_number(name) else name))
+    return Path(folder, _escape(_shortest(name)))
 
 
 def find(folder: str | os.PathLike[str], name: str) -> Path | None:
     """Goes by any page, so that a record which has lost its first is found, and stops its payment."""
-    spellings = [*(slip.format(name) for slip in SLIPS), unicodedata.normalize("NFD", name)]
-    if _is_number(name):
-        spellings += [str(int(name)).zfill(width) for width in range(1, MAX_NAME_BYTES + 1)]
-    for path in (Path(folder, _escape(spelling)) for spelling in spellings if len(spelling.encode()) <= MAX_NAME_BYTES):
+    padded = [_shortest(name).zfill(width) for width in range(1, MAX_NAME_BYTES + 1)] if _is_number(name) else []
+    return _first_used(folder, map(_escape, [name, *padded])) or _first_used(folder, _odd_names(folder).get(_shortest(name), []))
+
+
+def _first_used(folder: str | os.PathLike[str], entries: Iterable[str]) -> Path | None:
+    for path in (Path(folder, entry) for entry in entries):
         with suppress(FileNotFoundError, NotADirectoryError):
             if any(file.endswith(".json") for file in os.listdir(path)):
                 return path
     return None
+
+
+def _odd_names(folder: str | os.PathLike[str]) -> dict[str, list[str]]:
+    """A folder's entries whose names could be taken for others, by the name that each has once it is mended."""
+    if (path := os.path.abspath(folder)) in _listed:
+        return _listed[path]
+    odd: dict[str, list[str]] = {}
+    count = 0
+    with suppress(FileNotFoundError, NotADirectoryError), os.scandir(folder) as entries:
+        for count, entry in enumerate(entries, 1):
+            if MAY_BE_ODD.search(entry.name) and (plain := _mended(name := unquote(entry.name, errors="surrogateescape"))) != name:
+                insort(odd.setdefault(_shortest(plain), []), entry.name, key=unquote_to_bytes)  # so that all payers choose alike
+    if count > LARGE_FOLDER:
+        _listed[path] = odd
+    return odd
+
+
+def _mended(name: str) -> str:
+    """The name that a reader sees."""
+    seen = "".join(c for c in name if c in "\t\n\v\f\r" or unicodedata.category(c) not in ("Cc", "Cf"))
+    return unicodedata.normalize("NFC", " ".join(seen.split()))
+
+
+def _shortest(name: str) -> str:
+    return str(int(name)) if _is_number(name) else name
 
 
 def _is_number(name: str) -> bool:
@@ -75,13 +107,20 @@ def begin_if_unused(folder: Path, key_file: str | os.PathLike[str], sender: str)
     """`tidewater keygen sender` leaves a note beside a key. That becomes the mark in one step, so it serves once. If this fails, `check_begun` says what to do."""
     note = Path(f"{_paths(key_file)[-1]}.unused")
     with suppress(OSError):
-        if note.read_bytes().startswith(f"{sender} {os.stat(key_file).st_ino}\n".encode()):  # a copy of both files has another inode
+        if note.read_bytes().startswith(f"{sender} {os.stat(key_file).st_ino}\n".encode()) and _is_original(note):  # most copies of the key have another inode
             folder.mkdir(exist_ok=True)
             try:
                 note.rename(folder / MARK)
             except OSError:
                 if is_begun(folder):  # on another file system, and begun by hand
                     note.unlink()
+
+
+def _is_original(note: Path) -> bool:
+    """Whether nothing has happened to it since it was written. Opening it to write makes a container copy it out of its image, which shows."""
+    with note.open("r+b") as file:
+        info = os.fstat(file.fileno())
+    return info.st_nlink == 1 and info.st_ctime_ns == info.st_mtime_ns
 
 
 def _paths(file: str | os.PathLike[str]) -> list[str]:

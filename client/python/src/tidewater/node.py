@@ -121,8 +121,8 @@ class Node:
         """
         return self.testimony(items, wait=wait).fates
 
-    def testimony(self, items: Sequence[Question | Body], *, wait: int = 0) -> Testimony:
-        """Is `fates`, with who has told them."""
+    def testimony(self, items: Sequence[Question | Body], *, wait: int = 0, hang_up: bool = False) -> Testimony:
+        """Is `fates`, with who has told them. With `hang_up` its connection is not used again."""
         ids, places = [hash_text(item.id) for item in items], [""]
         asked = [{"body": item.hex()} if isinstance(item, Body) else {"id": i, "expiry_ms": item.expiry_ms or 0} for i, item in zip(ids, items)]
 
@@ -132,7 +132,7 @@ class Node:
             fates = [Fate(fate.id, "unseen", False, None, None, True) if fate.state == "never" and not isinstance(item, Body) else fate for item, fate in told]
             return Testimony(fates, typed(said.get("node", ""), str), places[-1])
 
-        headers = {"Content-Type": "application/json"} | ({"Prefer": f"wait={wait}"} if wait else {})
+        headers = {"Content-Type": "application/json"} | ({"Prefer": f"wait={wait}"} if wait else {}) | ({"Connection": "close"} if hang_up else {})
         return self._json(
             read, "POST", "/v1/fates", content=json.dumps({"items": asked}), headers=headers, timeout=self.timeout + wait,
             most=SMALL_BYTES + FATE_BYTES * len(ids), opened=lambda answer: places.append(self._place_of(answer)),
