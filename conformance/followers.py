@@ -278,7 +278,7 @@ class Run:
             await asyncio.sleep(0.08)
             some = self.draw.choices(self.sent[-self.draw.choice([400, 4000, 1 << 30]):], k=20)
             item, height = some[0], self.draw.randint(1, max(self.final_at) + 2)
-            fates = await note("fates", some, "/v1/fates", {"items": [{"body": s.body.hex()} if place % 2 else {"id": s.id, "expiry_ms": s.expiry} for place, s in enumerate(some)]})
+            fates = await note("fates", some, "/v1/fates", {"items": [*({"body": s.body.hex()} for s in some), *({"id": s.id, "expiry_ms": s.expiry} for s in some)]})
             await note("story", item, f"/v1/items/{item.id}")
             if self.draw.random() < 0.3:
                 pool = await self.apis[name].call(f"/v1/pool?recipient={item.account}")
@@ -340,7 +340,7 @@ class Judge:
         height = self.height.get(item.id)
         if told["state"] == "included":
             self.check(name, "included", told["final"] and told["height"] == height and told["expiry_ms"] == item.expiry, told, height)
-        elif told["state"] in ("never", "expired"):
+        elif told["state"] in ("never", "expired") or told.get("needs_body"):  # which is how an ID is denied
             self.check(name, "never", height is None, told, height)
         elif told["state"] not in ("unknown", "pruned"):
             self.denial(name, "not final", height, reply)
@@ -355,7 +355,8 @@ class Judge:
         self.check(name, "status", reply.status in (0, 200, 404, 429, 503), kind, reply.body)
         match kind, reply.status:
             case "fates", 200:
-                for item, fate in zip(about, told["items"], strict=True):
+                for place, (item, fate) in enumerate(zip(2 * about, told["items"], strict=True)):  # by body, and then by ID
+                    self.check(name, "never needs a body", not (fate.get("needs_body") if place < len(about) else fate["state"] == "never" or fate.get("missed")), place, fate)
                     self.state(name, item, fate, reply)
             case "story", 200:
                 self.state(name, about, told, reply)

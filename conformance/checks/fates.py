@@ -28,8 +28,10 @@ def fates_are_true(facts: Facts) -> Iterator[str]:
         if state == "included":
             unfetched = item in facts.sent and height not in facts.chain and (height <= facts.loss[0] or height > max(facts.chain, default=0))
             right = (batch.height == height if batch else unfetched) and fate["expiry_ms"] == own
-        elif state == "never":
+        elif state == "never" or fate.get("needs_body") and fate["expiry_ms"] == own:
             right = fate["expiry_ms"] == own and not batch and item not in facts.unseen
+        elif fate.get("needs_body"):  # it is true of the stated expiry, but a batch that had the item must have been searched
+            right = fate["expiry_ms"] == stated and call.sent < _final_at(facts, item)
         else:
             right = state in ("unseen", "unknown") or state == "pending" and item in facts.sent or state == "pruned" and facts.loss[0] > 0
         if (state == "never" or fate.get("needs_body")) and call.answered + 2 * TICK < fate["expiry_ms"]:  # no batch can be past that yet

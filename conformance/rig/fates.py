@@ -25,12 +25,12 @@ async def ask_for_ever(record: Record, node: Any) -> None:
 
 
 async def ask(record: Any, node: Any, draw: random.Random, sent: list[Any], unsent: int) -> Fates:
-    """Makes one call, and records it. Half of the questions have the item's body."""
-    asked = [(s.id, s.expiry, BODIES[s.id]) if s.id in BODIES and draw.random() < 0.5 else (s.id, s.expiry + draw.choice([0, 0, -70_000, 70_000]), b"") for s in sent]
+    """Makes one call, and records it. Each item is asked about by its ID, a third of them with a wrong expiry, and by its body."""
+    asked = [(s.id, s.expiry + draw.choice([0, 0, 0, 0, -70_000, 70_000]), b"") for s in sent] + [(s.id, s.expiry, BODIES[s.id]) for s in sent if s.id in BODIES]
     for like in [BODIES[s.id] for s in sent if s.id in BODIES][:1] * unsent:
         expiry = int(draw.uniform(record.start, now() + 10_000))
         body = like[:EXPIRY.start] + expiry.to_bytes(8) + draw.randbytes(32) + like[EXPIRY.stop + 32:]  # of a sender that has no key
-        asked.append((hashlib.sha256(body).hexdigest(), expiry, draw.choice([body, b""])))
+        asked += [(hashlib.sha256(body).hexdigest(), expiry, given) for given in (body, b"")]
     request = {"items": [{"body": body.hex()} if body else {"id": item, "expiry_ms": expiry} for item, expiry, body in asked]}
     reply = await node.api.call("/v1/fates", json.dumps(request).encode())
     call = Fates(node.number, reply.sent, reply.answered, reply.status, [[item, expiry] for item, expiry, _ in asked], reply.json().get("items", []),

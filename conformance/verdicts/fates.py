@@ -14,6 +14,7 @@ from .facts import EVENT_LAG, SIX, TICK, Facts, Miss, group
 def fates(j: Facts) -> Iterator[Miss]:
     """Promise 65."""
     endings: dict[str, int] = {}
+    said: dict[tuple[int, str, int, bool], float] = {}
     states: Counter[str] = Counter()
     for call in getattr(j.r, "fates", ()):
         states.update([f"calls with status {call.status}", *(fate["state"] for fate in call.told)])
@@ -25,8 +26,9 @@ def fates(j: Facts) -> Iterator[Miss]:
             j.seen[65] += 1
             own, height = j.sent[item][0].expiry if j.sent.get(item) else stated, fate.get("height", 0)
             changed = fate["final"] and fate["expiry_ms"] in (own, 0) and endings.setdefault(item, height) != height
+            first_asked = said.setdefault((call.node, item, stated, "needs_body" in fate), call.sent)  # a node may repeat what was true of a wrong expiry
             early = (fate["state"] == "never" or fate.get("needs_body")) and call.answered + 2 * TICK < fate["expiry_ms"]  # no batch can be past that yet
-            if changed or early or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, fate, own):
+            if changed or early or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, fate, first_asked, stated, own):
                 yield Miss(65, f"a false `{fate['state']}`, {j.state_of(call.node, call.answered)}", f"{j.where(call)}: {fate}, and the chain has {j.included.get(item)}")
     for asked in getattr(j.r, "evidence", ()):
         states[f"evidence with status {asked.status}"] += 1
@@ -35,12 +37,14 @@ def fates(j: Facts) -> Iterator[Miss]:
     j.figures += ["fates: " + ", ".join(f"{count} {state}" for state, count in sorted(states.items()))] * bool(states)
 
 
-def _is_true(j: Facts, fate: dict[str, Any], own: int) -> bool:
+def _is_true(j: Facts, fate: dict[str, Any], asked: float, stated: int, own: int) -> bool:
     item, state = fate["id"], fate["state"]
     if state == "included":
         return bool(j.sent.get(item)) and not j.misplaced(item, fate["height"]) and fate["expiry_ms"] == own
-    if state == "never":
+    if state == "never" or fate.get("needs_body") and fate["expiry_ms"] == own:
         return fate["expiry_ms"] == own and item not in j.included and item not in j.told
+    if fate.get("needs_body"):
+        return bool(fate["expiry_ms"] == stated and asked < j.final_since(item))
     return bool(state in ("unseen", "unknown") or state == "pending" and j.sent.get(item) or state == "pruned" and j.lost_height)
 
 
