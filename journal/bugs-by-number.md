@@ -668,3 +668,12 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2242](bugs/bug-2242-a-failed-deal-sends-late.md) | a failed deal could replace a piece of the next | closed |
 | [2243](bugs/bug-2243-dealing-holds-the-history-in-memory.md) | a wiped builder held its history in memory | closed |
 | [2244](bugs/bug-2244-needless-pieces-queue-up.md) | slow relays sent a history that was already rebuilt | closed |
+| [2330](bugs/bug-2330-a-piped-list-is-paid-at-every-run.md) | a piped list was paid at every run | closed |
+| [2331](bugs/bug-2331-a-mended-name-is-paid-again.md) | a mended name was paid again | closed |
+| [2332](bugs/bug-2332-a-copied-key-begins-a-second-folder.md) | a copy of a new key began a second folder | closed |
+| [2333](bugs/bug-2333-one-sign-command-makes-two-orders.md) | one `sign` command made two orders | closed |
+| [2334](bugs/bug-2334-fate-at-builders-says-unknown.md) | `fate` at builders no longer said `never` | closed |
+| [2335](bugs/bug-2335-a-paid-order-is-told-as-invalid.md) | an order that was paid was told as `invalid` | closed |
+| [2336](bugs/bug-2336-one-liar-ends-a-wait.md) | one liar ended a wait | closed |
+| [2337](bugs/bug-2337-two-balancers-stop-a-payment.md) | two balancers stopped one payment in ten | closed |
+| [2340](bugs/bug-2340-an-older-orders-item-pays-an-equal-one.md) | an older order's item is told as paying an equal order | open |

@@ -6,8 +6,8 @@
 
 **Cause.** An item shows nothing of its order's term. Equal orders whose starts or deadlines differ by a multiple of 100 s have the same items.
 
-**Fix.** `sign` gives each order that states its nonce its own milliseconds within a step, by files that only one signer can make. It moves the term back to get them. A stated `--start` gives the same order again, as it did. A payer notes which order an included item has paid, and tells any other as `invalid`. Go's `SignOrder` draws a nonce, and Python dates equal orders apart.
+**Fix.** `sign` gives each order that states its nonce its own milliseconds within a step, by files that only one signer can make. It moves the term back to get them. Since [bug 2333](bug-2333-one-sign-command-makes-two-orders.md), a stated `--start` is refused in place of being moved. A payer notes which order an included item has paid, and tells any other as `invalid`. Go's `SignOrder` draws a nonce, and Python dates equal orders apart.
 
-**Cost.** A small file for each paid order, and up to two for each signed order with a stated nonce. Signers that state one nonce and share no folder can still make such orders. Payers that share no folder either can't notice, since nothing in the item differs.
+**Cost.** A small file for each paid order, and one for each signed order with a stated nonce. Signers that state one nonce and share no folder can still make such orders. Payers that share no folder either can't notice, since nothing in the item differs.
 
 **Tests.** `TestEqualOrdersThatStateOneNonceShareNoItem`, `TestOneItemIsToldAsPayingOneOrder`, and `test_equal_orders_of_one_millisecond_that_state_one_nonce_differ`.
