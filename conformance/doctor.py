@@ -726,14 +726,14 @@ def a_story_too_few(record, facts):
     _change(record.bundles, bundle := _bundle(facts), said={"items": bundle.said["items"][:-1]})
 
 
-def _tell_fate(record, facts, stated=0, bare=(), **fate):
+def _tell_fate(record, facts, stated=0, **fate):
     """Adds an answer, at the run's end, about an item of the first batch that has any."""
     item, batch = min(((item, batch) for item, batch in facts.inclusion.items() if item in facts.sent), key=lambda pair: pair[1].height)
     expiry = facts.sent[item][0].expiry + stated
     told = {"id": item, "final": True, "expiry_ms": expiry} | fate
     if "height" in fate:
         told["height"] += batch.height
-    record.fates.append(record.fates[0]._replace(sent=record.end, answered=record.end, status=200, questions=[[item, expiry]], told=[told], bare=list(bare)))
+    record.fates.append(record.fates[0]._replace(sent=record.end, answered=record.end, status=200, questions=[[item, expiry]], told=[told], bare=[]))
 
 
 @caught_by(fates.fates_are_true)
@@ -748,7 +748,9 @@ def a_wrong_expiry_hides_an_item(record, facts):
 
 @caught_by(fates.fates_are_true)
 def a_wrong_expiry_hides_an_item_from_its_id(record, facts):
-    _tell_fate(record, facts, stated=-70_000, bare=[0], state="unseen", final=False, needs_body=True)
+    _tell_fate(record, facts, stated=-70_000, state="unseen", final=False, needs_body=True)
+    call = record.fates.pop()
+    _long_after(record, facts, status=200, questions=call.questions, bare=[0], told=call.told)
 
 
 @caught_by(fates.fates_are_true)

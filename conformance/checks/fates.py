@@ -30,8 +30,8 @@ def fates_are_true(facts: Facts) -> Iterator[str]:
             right = (batch.height == height if batch else unfetched) and fate["expiry_ms"] == own
         elif state == "never" or fate.get("needs_body") and fate["expiry_ms"] == own:
             right = fate["expiry_ms"] == own and not batch and item not in facts.unseen
-        elif fate.get("needs_body"):  # it is true of the stated expiry, but a batch that had the item must have been searched
-            right = fate["expiry_ms"] == stated and call.sent < _final_at(facts, item)
+        elif fate.get("needs_body"):  # it is true of the stated expiry, but a batch that had the item must have been searched, unless the node may be catching up
+            right = fate["expiry_ms"] == stated and (call.sent < _final_at(facts, item) or not _calm(facts, call.node, call.sent, call.answered))
         else:
             right = state in ("unseen", "unknown") or state == "pending" and item in facts.sent or state == "pruned" and facts.loss[0] > 0
         if (state == "never" or fate.get("needs_body")) and call.answered + 2 * TICK < fate["expiry_ms"]:  # no batch can be past that yet

@@ -28,7 +28,7 @@ def fates(j: Facts) -> Iterator[Miss]:
             changed = fate["final"] and fate["expiry_ms"] in (own, 0) and endings.setdefault(item, height) != height
             first_asked = said.setdefault((call.node, item, stated, "needs_body" in fate), call.sent)  # a node may repeat what was true of a wrong expiry
             early = (fate["state"] == "never" or fate.get("needs_body")) and call.answered + 2 * TICK < fate["expiry_ms"]  # no batch can be past that yet
-            if changed or early or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, fate, first_asked, stated, own):
+            if changed or early or fate["final"] != (fate["state"] in ("included", "never")) or not _is_true(j, call, fate, first_asked, stated, own):
                 yield Miss(65, f"a false `{fate['state']}`, {j.state_of(call.node, call.answered)}", f"{j.where(call)}: {fate}, and the chain has {j.included.get(item)}")
     for asked in getattr(j.r, "evidence", ()):
         states[f"evidence with status {asked.status}"] += 1
@@ -37,14 +37,14 @@ def fates(j: Facts) -> Iterator[Miss]:
     j.figures += ["fates: " + ", ".join(f"{count} {state}" for state, count in sorted(states.items()))] * bool(states)
 
 
-def _is_true(j: Facts, fate: dict[str, Any], asked: float, stated: int, own: int) -> bool:
+def _is_true(j: Facts, call: Any, fate: dict[str, Any], asked: float, stated: int, own: int) -> bool:
     item, state = fate["id"], fate["state"]
     if state == "included":
         return bool(j.sent.get(item)) and not j.misplaced(item, fate["height"]) and fate["expiry_ms"] == own
     if state == "never" or fate.get("needs_body") and fate["expiry_ms"] == own:
         return fate["expiry_ms"] == own and item not in j.included and item not in j.told
-    if fate.get("needs_body"):
-        return bool(fate["expiry_ms"] == stated and asked < j.final_since(item))
+    if fate.get("needs_body"):  # a node that is catching up may have yet to hear of the item's batch
+        return bool(fate["expiry_ms"] == stated and (asked < j.final_since(item) or not _calm(j, call.node, call.sent, call.answered)))
     return bool(state in ("unseen", "unknown") or state == "pending" and j.sent.get(item) or state == "pruned" and j.lost_height)
 
 

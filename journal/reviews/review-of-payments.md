@@ -37,7 +37,7 @@ The test of a liar with two servers in client/liars_test.go now lies about the f
 
 ## What was done about it
 
-1. Promise 65 says again that a wrong expiry hides no item. Both judges hold `needs_body` to the rules that `never` of an ID had. The doctor has three more forgeries: that denial, `needs_body` of a body, and an early `needs_body`.
+1. Promise 65 says again that a wrong expiry hides no item. Both judges hold `needs_body` to the rules that `never` of an ID had, with one exception: with a wrong expiry, it is judged so only outside faults and repair. The rule was first restored whole, and failed once in a run of `chain`. A builder whose disk had been rolled back 6 s before said `needs_body` of an item of batch 30, whose stated expiry was long past. That record was not kept; by reading, the builder was catching up, as in [an earlier failure of the old rule](../the-long-tier-in-parts.md). A node can't know that it has the newest batch, and that answer is not final, so promise 66 judges it there. The doctor has three more forgeries: that denial, `needs_body` of a body, and an early `needs_body`.
 2. followers.py asks about each item both ways. It judges `needs_body` as it does `never`, at every node, and fails `never` of an ID. The askers ask both ways too, with a wrong expiry in a third of the IDs.
 3. a-silent-signer first pays with a signer that answers, and has `--control`.
 4. the-last-nonce is unchanged.
