@@ -68,6 +68,23 @@ func TestASegmentThatWillHaveExpiredTakesNoRoom(t *testing.T) {
 
 // A block has room for 1,050 items, and each brings new small segments.
 func TestALargeSegmentThatTheLastBlockOwedGoesFirst(t *testing.T) {
+	if !largeGoesFirst(t, time.Minute, 0) {
+		t.Error("the block leaves the large segment out")
+	}
+}
+
+// Bug 2321.
+func TestShortLivesKeepALargeSegmentOutOnlyAfterABlockAsLarge(t *testing.T) {
+	for lastItems, want := range map[uint32]bool{0: true, 500: true, 1000: false} {
+		if got := largeGoesFirst(t, 3*time.Second, lastItems); got != want {
+			t.Errorf("after a block of %d items the large segment goes first: %v", lastItems, got)
+		}
+	}
+}
+
+// largeGoesFirst reports whether a proposal has an owed segment of 1,000 items, or else a new one of 100 with some life.
+func largeGoesFirst(t *testing.T, life time.Duration, lastItems uint32) bool {
+	t.Helper()
 	s := stage.New(fixture.NewChain(relays, 1, time.Second).With(func(g *genesis.Genesis) { g.RatedItemsPerS, g.SegmentItems = 7, 1024 }))
 	s.Ticks(6)
 	large := fixture.Must(set.NewSegment(set.Name{Tick: s.Genesis.Tick().At(s.Time())}, 0, slices.Repeat(s.Body(0), 1000)))
@@ -76,15 +93,20 @@ func TestALargeSegmentThatTheLastBlockOwedGoesFirst(t *testing.T) {
 	empty := s.Aggregate()
 	empty.Cutoff = s.Time()
 	draft := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, empty))
+	draft.Head.Items = lastItems
 	s.Post(builder, core.Finalized{Notice: chaintest.Commits{}.Sign(&draft.Block)})
-	small := fixture.Must(set.NewSegment(set.Name{Tick: s.Genesis.Tick().At(s.Time()), Origin: 1}, 0, slices.Repeat(s.Body(1), 100)))
+	it := s.Body(1).Decode()
+	it.Expiry = s.Time().Add(life)
+	small := fixture.Must(set.NewSegment(set.Name{Tick: s.Genesis.Tick().At(s.Time()), Origin: 1}, 0, slices.Repeat(fixture.Must(it.Encode()), 100)))
 	showColumn(s, s.Time(), small)
 	if s.Ticks(4); s.Builder().Segment(small.Name()) == nil {
 		t.Fatal("the builder lacks the small segment")
 	}
-	if proposal(t, s, builder, core.Propose{}).Set.Segment(large.Name()) == nil {
-		t.Error("the block leaves the large segment out")
+	chosen := proposal(t, s, builder, core.Propose{}).Set
+	if countSegments(chosen) != 1 {
+		t.Fatalf("the block has %d segments", countSegments(chosen))
 	}
+	return chosen.Segment(large.Name()) != nil
 }
 
 // The engine's requests go before the events that have been posted.

@@ -57,8 +57,9 @@ func sortBacklogs(segments []pending) {
 // precedence says which segments can't wait for another block: those that the last block owed, and those with an item that would expire.
 // They share a full block first. Otherwise a large segment would yield to each block's new small ones for ever.
 type precedence struct {
-	overdue set.Tick  // see lastOwed
-	next    item.Time // when the next block is expected
+	overdue   set.Tick  // see lastOwed
+	next      item.Time // when the next block is expected
+	lastItems int       // in the last block
 }
 
 func (p precedence) owed(s *set.Segment) bool { return s.Name().Tick <= p.overdue }
@@ -67,7 +68,17 @@ func (p precedence) share(segments []*set.Segment, limits chain.Limits) []*set.S
 	if !slices.ContainsFunc(segments, p.owed) {
 		return share(segments, limits)
 	}
-	return sharing{limits: limits, first: func(s *set.Segment) bool { return p.owed(s) || expiresBy(s, p.next) }}.of(segments)
+	return sharing{
+		limits: limits,
+		first:  func(s *set.Segment) bool { return p.owed(s) || expiresBy(s, p.next) },
+		free:   func(s *set.Segment) bool { return p.crowdedOut(s, limits) },
+	}.of(segments)
+}
+
+// crowdedOut reports whether an owed segment needs most of a block, and a few short lives could keep it out of each. It then goes before them.
+// It must be larger than the whole last block. So no flood is under way, and a block that it fills is followed by one that is shared as usual.
+func (p precedence) crowdedOut(s *set.Segment, limits chain.Limits) bool {
+	return s.Len() > max(limits.Items/2, p.lastItems) && p.owed(s)
 }
 
 // share returns as many of some segments, given in the order of their claims, as fit in a block. A full one is
@@ -86,6 +97,7 @@ type sharing struct {
 	limits chain.Limits
 	had    map[genesis.Seat]int    // or nil
 	first  func(*set.Segment) bool // or nil. Such a segment brings along those before it in its queue
+	free   func(*set.Segment) bool // or nil. At the front of its queue, such a segment counts for nothing against its origin
 }
 
 // part is how much of a block a segment takes.
@@ -138,6 +150,9 @@ func (h sharing) lineUp(segments []*set.Segment) (line queues, behind []int32) {
 	for _, q := range line {
 		s := segments[q.front]
 		q.place = h.part(s) + float64(h.had[genesis.SeatOf(s.Name())])/float64(h.limits.Items)
+		if h.free != nil && h.free(s) {
+			q.place = 0
+		}
 	}
 	heap.Init(&line)
 	return line, behind
