@@ -157,6 +157,21 @@ func TestNoShortLifeIsAcceptedBeforeTheWaitShows(t *testing.T) {
 	knownbug.Expect(t, 2233, expired > 0, "%d of %d accepted items expired amid honest blocks", expired, accepted)
 }
 
+func TestARestartedRelayIsStillBehindWhileBlocksLeaveItsItemPending(t *testing.T) {
+	s := newSaga(t)
+	s.wantTaken(0, defaultLife, "at first")
+	s.blocksOf(34, 0, 0)
+	s.wantBehind(0, "before its restart")
+	restart(s.Stage, 0)
+	s.Ticks(20)
+	s.blocksOf(3, 0, 0)
+	refusal := s.offer(0, defaultLife)
+	knownbug.Expect(t, 2322, refusal == nil, "it accepts an item behind one that over 30 blocks have left out")
+	if refusal != nil && refusal.Code != core.CodePoolFull {
+		t.Errorf("it says %v", refusal)
+	}
+}
+
 func TestOnlyTwoLateBlocksInARowRefuseALifeThatTheirGapWouldOutlast(t *testing.T) {
 	s := newSaga(t)
 	for _, refuses := range []bool{false, true} {
