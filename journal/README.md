@@ -236,4 +236,5 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | [review-of-late-changes-to-tests](reviews/review-of-late-changes-to-tests.md) | Why did two marked scenarios fail, and are the last changes to tests as strict? |
 | [review-of-refusals-returns-and-closed-ports](reviews/review-of-refusals-returns-and-closed-ports.md) | Do refusals, halts, returns and closed ports keep the promises under faults? |
 | [review-of-the-last-changes](reviews/review-of-the-last-changes.md) | Are the changes after 77616a83 safe, and their tests as strict? |
+| [review-of-the-changes-for-recovery](reviews/review-of-the-changes-for-recovery.md) | Are the tests that changed with proposals and admission as strict as before? |
 | [changed-tests](reviews/changed-tests.md), [changed-tests-of-the-corrections](reviews/changed-tests-of-the-corrections.md), [changed-tests-of-the-later-corrections](reviews/changed-tests-of-the-later-corrections.md), [changed-tests-of-the-replicas](reviews/changed-tests-of-the-replicas.md), [changed-judges](reviews/changed-judges.md), [changed-tests-of-the-seam](reviews/changed-tests-of-the-seam.md), [changed-tests-of-fates-and-order](reviews/changed-tests-of-fates-and-order.md), [changed-tests-of-the-last-fixes](reviews/changed-tests-of-the-last-fixes.md) | Is each test that was changed as strict as it was? |

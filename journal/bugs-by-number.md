@@ -668,6 +668,9 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2242](bugs/bug-2242-a-failed-deal-sends-late.md) | a failed deal could replace a piece of the next | closed |
 | [2243](bugs/bug-2243-dealing-holds-the-history-in-memory.md) | a wiped builder held its history in memory | closed |
 | [2244](bugs/bug-2244-needless-pieces-queue-up.md) | slow relays sent a history that was already rebuilt | closed |
+| [2320](bugs/bug-2320-a-pause-in-a-draft.md) | a pause in a draft halted the chain long after it ended | closed |
+| [2321](bugs/bug-2321-short-lives-keep-a-bundle-out.md) | short lives kept a large bundle out | closed |
+| [2322](bugs/bug-2322-a-restart-forgets-a-slow-chain.md) | a restarted relay forgets that the chain is slow | open |
 | [2330](bugs/bug-2330-a-piped-list-is-paid-at-every-run.md) | a piped list was paid at every run | closed |
 | [2331](bugs/bug-2331-a-mended-name-is-paid-again.md) | a mended name was paid again | closed |
 | [2332](bugs/bug-2332-a-copied-key-begins-a-second-folder.md) | a copy of a new key began a second folder | closed |
