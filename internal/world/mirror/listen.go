@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,18 +20,32 @@ const (
 	silentAfter set.Ticks = 6
 	// listedWithin is for the source's pool. It is put off while bytes come, until all that was in the pool has expired.
 	listedWithin = 30 * time.Second
+	// never is a wait that does not end.
+	never time.Duration = math.MaxInt64
 )
 
-var errSilent = errors.New("it has gone silent")
+var (
+	errSilent  = errors.New("it has gone silent")
+	errNoEvent = errors.New("its stream has brought bytes, and no event")
+)
 
 // listen takes the source's stream until ctx ends, and goes on to the next upstream whenever that fails.
+//
+// An upstream that is left for want of an event gets twice as long from then on, since the fault may be this follower's own line.
 func (m *Mirror) listen(ctx context.Context) {
+	eventWithin := slices.Repeat([]time.Duration{m.Genesis.Tick().Of(silentAfter) + hedgeSlack}, len(m.upstreams.nodes))
+	if len(eventWithin) == 1 { // there is nobody to leave it for
+		eventWithin[0] = never
+	}
 	for failed := 0; ctx.Err() == nil; {
 		source, session := m.upstreams.current()
 		node := m.upstreams.nodes[source]
-		err := m.hear(ctx, session, node)
+		err := m.hear(ctx, session, node, eventWithin[source])
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errNoEvent) && eventWithin[source] < chain.Horizon { // a slower frame has only expired items
+			eventWithin[source] *= 2
 		}
 		m.upstreams.change(session, source+1, err)
 		if err = m.upstreams.failed(node, err); m.hearsay.lose(err) {
@@ -42,7 +58,7 @@ func (m *Mirror) listen(ctx context.Context) {
 	}
 }
 
-func (m *Mirror) hear(ctx, session context.Context, node *client.Node) error {
+func (m *Mirror) hear(ctx, session context.Context, node *client.Node, eventWithin time.Duration) error {
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
 	defer context.AfterFunc(session, func() { hangUp(context.Cause(session)) })()
@@ -71,7 +87,9 @@ func (m *Mirror) hear(ctx, session context.Context, node *client.Node) error {
 		last = time.Now()
 		flow.Excuse(patience)
 		var event client.Event
+		overdue := time.AfterFunc(eventWithin, func() { hangUp(errNoEvent) })
 		event, err = stream.Next()
+		overdue.Stop()
 		if heard(); err == nil && ctx.Err() == nil {
 			err = m.take(node, event)
 		}
