@@ -33,7 +33,11 @@ func (n *Node) History(ctx context.Context, after uint32) ([][]byte, error) {
 
 // DecidedHistory is History for a member that joins. A follower then adds the amendments that may yet be replaced, as members always do.
 func (n *Node) DecidedHistory(ctx context.Context, after uint32) ([][]byte, error) {
-	return n.history(ctx, fmt.Sprint("decided=true&after=", after))
+	history, err := n.history(ctx, fmt.Sprint("decided=true&after=", after))
+	if p := AsProblem(err); p != nil && p.Status == http.StatusBadRequest { // a node of an earlier release knows no such parameter
+		return n.History(ctx, after)
+	}
+	return history, err
 }
 
 func (n *Node) history(ctx context.Context, query string) ([][]byte, error) {

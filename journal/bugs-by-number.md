@@ -681,3 +681,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2337](bugs/bug-2337-two-balancers-stop-a-payment.md) | two balancers stopped one payment in ten | closed |
 | [2340](bugs/bug-2340-an-older-orders-item-pays-an-equal-one.md) | an older order's item is told as paying an equal order | open |
 | [2353](bugs/bug-2353-a-dripping-stream-holds-a-follower.md) | an upstream that sent bytes and no event held a follower | closed |
+| [2352](bugs/bug-2352-join-through-an-older-follower.md) | a new member could not join through a follower of the last release | closed |
