@@ -152,14 +152,25 @@ func TestAFollowerMissesOldBatchesWhileAnUpstreamThatMayHaveThemIsSilent(t *test
 }
 
 // The upstream prunes one batch for every four that it has sent, after the first twenty.
-func TestAFollowerFetchesFirstWhatItsUpstreamIsAboutToPrune(t *testing.T) {
+func TestAFollowerFetchesFirstWhatItsUpstreamIsAboutToPrune(t *testing.T) { outrunPruning(t, false) }
+
+func TestOneBrokenAnswerCostsAFollowerNoBatchThatIsAboutToBePruned(t *testing.T) {
+	outrunPruning(t, true)
+}
+
+func outrunPruning(t *testing.T, breaksOnce bool) {
 	f := newFollowed(t)
 	f.stopBuilder()
 	f.builder, _ = f.start(theBuilder, vfs.Default, func(o *Options) { o.KeepBatches = 1000 })
 	f.awaitFarHeight(f.builder, f.height+140)
 	l := newLiar(t, f.builder)
 	var sent atomic.Uint64
+	var broken atomic.Bool
 	l.eachBatch(func(w http.ResponseWriter, r *http.Request, height uint64) bool {
+		if breaksOnce && height == 1 && !broken.Swap(true) {
+			w.Header().Set("Content-Length", "1000") // and none of them comes
+			return true
+		}
 		if 4*height+20 < sent.Load() {
 			problem(404, "not_found")(w, r)
 			return true

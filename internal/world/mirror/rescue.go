@@ -8,12 +8,16 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
 // A search goes downwards, since clients ask for the newest batches. But upstreams prune upwards.
 //
 // Invariant: what a follower would keep for longer than an upstream that has it, it fetches from the oldest up. Only batches with live items come meanwhile.
+
+// rescueTries bounds the requests for one batch, so that one which never comes does not cost the newer ones.
+const rescueTries = 3
 
 // startRescue returns a function that waits for its end.
 func (m *Mirror) startRescue(ctx context.Context, tip chain.Head) (await func()) {
@@ -40,7 +44,7 @@ func (m *Mirror) rescue(ctx context.Context, tip chain.Head) {
 	slices.Reverse(lacking)
 	comes := func(i int) bool {
 		head, known := m.archive.heads.Get(lacking[i])
-		return known && m.archive.forked() == nil && m.fill(ctx, head) == nil
+		return known && m.archive.forked() == nil && m.insist(ctx, head) == nil
 	}
 	for len(lacking) > 0 && ctx.Err() == nil {
 		came := comes(0)
@@ -48,6 +52,15 @@ func (m *Mirror) rescue(ctx context.Context, tip chain.Head) {
 			return
 		} else if !came { // it has been pruned by now, and perhaps many more
 			lacking = lacking[sort.Search(len(lacking), comes):]
+		}
+	}
+}
+
+// insist is fill for a batch that may be pruned before the search comes to it. Only every upstream's 404 is believed at once.
+func (m *Mirror) insist(ctx context.Context, head chain.Head) error {
+	for try := 1; ; try++ {
+		if err := m.fill(ctx, head); err == nil || noneKeeps(err) || try == rescueTries || !wait.For(ctx, missPause) {
+			return err
 		}
 	}
 }
