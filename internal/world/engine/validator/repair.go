@@ -224,6 +224,9 @@ func (v *Validator) offered(ctx context.Context, height uint64) bool {
 func (v *Validator) fill(ctx context.Context, height uint64) error {
 	informed := v.Deposits == nil || height == v.holes.tried && v.Deposits.InReach(ctx, height)
 	err := v.fetch(ctx, height)
+	if err == nil {
+		return v.rewriteTip(height)
+	}
 	if nobodyHas(err) && v.History().Hole() == height {
 		if v.holes.tried = height; informed {
 			v.holes.tried = 0
@@ -233,6 +236,18 @@ func (v *Validator) fill(ctx context.Context, height uint64) error {
 		}
 	}
 	return err
+}
+
+// rewriteTip follows a fetch, which takes the tip's notice from memory even if its file is lost.
+// A tip that is not witnessed is left to the next pass, since it could be written over a notice that has just replaced it.
+func (v *Validator) rewriteTip(height uint64) error {
+	if v.Notices.Has(height) || v.wasPruned(height) {
+		return nil
+	}
+	if tip := v.Tip(); tip.Height() == height && height <= v.Witnessed() {
+		return v.putNotice(tip)
+	}
+	return fmt.Errorf("notice %d is not on the disk", height)
 }
 
 // seatedOthers is for where a builder's silence means something. A vacant seat's does not.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -129,6 +130,26 @@ func TestABuilderKnowsWhoKeepsMoreThanItself(t *testing.T) {
 		defer r.run(t)()
 		if time.Sleep(time.Second); !slices.Equal(r.v.OutkeptBy(), []int{1, 3}) {
 			t.Errorf("it names %v", r.v.OutkeptBy())
+		}
+	})
+}
+
+func TestABuilderMendsItsNewestNotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.store(t, r.chain[1:]...)
+		r.join(t, 0)
+		r.v.walkTo(1)
+		var witnessed atomic.Uint64
+		r.v.Witnessed = witnessed.Load
+		defer r.run(t)()
+		time.Sleep(time.Minute)
+		r.v.discard(r.v.Notices, tipHeight, os.ErrNotExist)
+		time.Sleep(time.Second)
+		witnessed.Store(tipHeight)
+		time.Sleep(maxRepairPause)
+		if !r.v.Notices.Has(tipHeight) || r.v.Missing(0) != 0 {
+			t.Errorf("it has the notices %v, and lacks %d batches", r.v.Notices.Heights(), r.v.Missing(0))
 		}
 	})
 }
