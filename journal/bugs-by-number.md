@@ -684,3 +684,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2352](bugs/bug-2352-join-through-an-older-follower.md) | a new member could not join through a follower of the last release | closed |
 | [2355](bugs/bug-2355-one-reset-costs-an-archive-its-batches.md) | one broken connection cost a returning archive a batch | closed |
 | [2356](bugs/bug-2356-the-newest-notice-is-never-mended.md) | a builder never mended its newest notice | closed |
+| [2354](bugs/bug-2354-a-restart-hides-an-archives-loss.md) | a restart makes an archive pass `/syncz` without its oldest batches | open |

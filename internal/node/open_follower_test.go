@@ -4,8 +4,10 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"regexp"
 	"slices"
 	"testing"
@@ -180,4 +182,14 @@ func TestAFollowerPassesOnItsRelaysRateLimit(t *testing.T) {
 		t.Fatal("the relay tells of no quota")
 	}
 	knownbug.Expect(t, 2274, limitAt(f.passingFollower(f.relay), 3) == "", "the follower's answer has no RateLimit")
+}
+
+func TestAnArchiveStillMissesItsOldestBatchAfterARestart(t *testing.T) {
+	f := newFollowed(t)
+	upstream := f.lastCopies()
+	fixture.Must(0, errors.Join(os.Remove(f.archived("", 1)), os.Remove(f.archived("certificates", 1))))
+	follower, _ := f.startFollower(vfs.Default, upstream)
+	f.eventually("/readyz", follower.Ready)
+	passes := happensWithin(10*time.Second, func() bool { return follower.Synced(t.Context()) == nil })
+	knownbug.Expect(t, 2354, passes, "it passes /syncz without batch 1")
 }
