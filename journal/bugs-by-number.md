@@ -685,4 +685,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2355](bugs/bug-2355-one-reset-costs-an-archive-its-batches.md) | one broken connection cost a returning archive a batch | closed |
 | [2356](bugs/bug-2356-the-newest-notice-is-never-mended.md) | a builder never mended its newest notice | closed |
 | [2354](bugs/bug-2354-a-restart-hides-an-archives-loss.md) | a restart makes an archive pass `/syncz` without its oldest batches | open |
+| [2350](bugs/bug-2350-giving-up-vouches-for-a-backup.md) | giving up on relays vouched for a backup | closed |
 | [2351](bugs/bug-2351-a-restart-forgets-the-archive.md) | after a restart, `roster submit` removes the only builder that keeps every batch | open |

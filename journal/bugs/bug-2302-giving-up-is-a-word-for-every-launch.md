@@ -6,6 +6,6 @@
 
 **Cause.** A builder that has forgotten goes on if a blocking share of the relays remember. Relays that were given up counted as such, even while they said that they were blank.
 
-**Fix.** One that says so is blank. One that is silent vouches for nothing while the builder has no batch, so a launch needs [the word](../the-operators-word.md#the-word-for-a-launch) whoever is given up.
+**Fix.** One that says so is blank. One that is silent vouches for nothing (see also [bug 2350](bug-2350-giving-up-vouches-for-a-backup.md)), so a launch needs [the word](../the-operators-word.md#the-word-for-a-launch) whoever is given up.
 
 **Test.** `TestGivingUpOnRelaysIsNoWordForALaunch`.

@@ -170,8 +170,8 @@ func (t *Tally) Unsurveyed() string {
 	for relay, key := range t.latest.all {
 		switch w := t.words.of(relay); {
 		case slices.Contains(t.givenUp, relay):
-			// That setting may stay through the loss of every disk, so it is no word for a launch.
-			if answered := w.memberKey == key && w.surveyed; answered && !w.recalls || !answered && tip.Height() == 0 {
+			// That setting may stay through the loss of every disk, so it is no word for a launch or for a backup.
+			if w.memberKey != key || !w.surveyed || !w.recalls {
 				forgotten++
 			}
 		case w.memberKey != key || !w.surveyed, ahead(w.newest):

@@ -29,7 +29,7 @@ const (
 // NoteMemory says what a builder's disk is worth, until the chain has gone on since its start.
 func (t *Tally) NoteMemory(m Memory) { t.memory = m }
 
-// unvouched says why the answers of all the nodes do not end a survey, or returns "". So many jurors are not blank, or are given up.
+// unvouched says why the answers of all the nodes do not end a survey, or returns "". So many jurors have answered, and are not blank.
 func (t *Tally) unvouched(jurors int) string {
 	tip := t.chain.Tip().Height()
 	if t.surveyEnded || t.memory == Intact || t.memory == Launching && tip == 0 {

@@ -77,3 +77,19 @@ func TestGivingUpOnRelaysIsNoWordForALaunch(t *testing.T) {
 		}
 	}
 }
+
+func TestGivingUpOnRelaysIsNoWordForABackup(t *testing.T) {
+	c := newCourt(4, 4)
+	c.wipe(c.relays...)
+	for _, builder := range c.builders {
+		n := c.start(builder, c.relays[2:]...)
+		n.NoteForgetful(true)
+		n.NoteMemory(witness.Copied)
+	}
+	c.give(notice(1), c.all()...)
+	c.setDown(true, c.relays[2:]...)
+	c.tick(3 * roundTicks)
+	if why := c.nodes[c.builders[0]].Unsurveyed(); !strings.Contains(why, "--renew") {
+		t.Errorf("it says %q", why)
+	}
+}

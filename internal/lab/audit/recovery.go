@@ -63,9 +63,13 @@ func (w *world) respites() (list []respite) {
 	}
 	for i := range list {
 		for _, o := range w.faults {
-			from := record.At(o.From)
-			if _, side := w.mainSide(from); from > list[i].from && (o.Until != scenario.Never || !recoveredFrom(o.Kind) || side == nowhere) {
+			if from := record.At(o.From); from > list[i].from && (o.Until != scenario.Never || !recoveredFrom(o.Kind)) {
 				list[i].until = min(list[i].until, from)
+			}
+		}
+		for _, e := range w.epochs {
+			if _, side := w.mainSide(e.from); e.from > list[i].from && side == nowhere {
+				list[i].until = min(list[i].until, e.from)
 			}
 		}
 	}
@@ -112,13 +116,8 @@ func (a *audit) unjudged(r respite) string {
 			return "they don't cover the fault " + string(o.Kind)
 		}
 	}
-	for _, e := range a.world.epochs {
-		if e.until <= r.from || e.from >= r.until {
-			continue
-		}
-		if _, side := a.world.mainSide(e.from); side == nowhere {
-			return "too many builders or relays stay away"
-		}
+	if _, side := a.world.mainSide(r.from); side == nowhere {
+		return "too many builders or relays stay away"
 	}
 	return ""
 }
@@ -166,7 +165,7 @@ func (a *audit) allReady(r respite) record.Time {
 // backlogAt lists the items that a respite owes: an honest relay had accepted them, and they had 45 s to live.
 // Unless they were replicated, that relay stays on the main side.
 func (a *audit) backlogAt(r respite) (items []int32) {
-	epoch, side := a.world.mainSide(min(r.from+backlogWithin, r.until-1))
+	epoch, side := a.world.mainSide(min(r.from+backlogWithin, r.until) - 1)
 	owed := func(s send) bool {
 		return s.outcome == record.Accepted && s.answered <= r.from && a.world.nodes[s.relay].hostile == never && (s.replicated() || epoch.side[s.relay] == side)
 	}

@@ -110,3 +110,7 @@ func TestTheHistoryTimesOnlyItemsThatBecameFinal(t *testing.T) {
 		t.Errorf("the first cohort is %+v", c)
 	}
 }
+
+func TestARecoveryIsJudgedUntilTooFewBuildersAreLeft(t *testing.T) {
+	halted(t, "pause", fault("kill", "30s", "", `builders = "2"`), hostileBuilder(3, "40s")).recovers(newBatchLate)
+}
