@@ -50,7 +50,7 @@ With each step four times as long, which is about what the real machines' profil
 On 160 real machines at a9c0ef8f, with the fixes of bugs 2121 and 2122, one run of the same fault lost nothing. Relays refused behind the backlog, so that was only 669,000 items.
 All builders were ready after 8.7 s, and the backlog was final after 10.4 s. A builder's longest step was usually 59 ms, and 112 ms at worst. The largest builder took 1.94 GB. That run was void, for robbed machines.
 
-After that run a builder got a soft limit on its memory: 1.7 GB, as a container of 2 GB would set, or a third more than is live. Its heaps were of 460 to 1,060 MB just after the recovery, so most of the rest was probably garbage. That limit has not been measured at full size.
+After that run a builder got a soft limit on its memory: 1.7 GB, as a container of 2 GB would set, or a third more than is live. Its heaps were of 460 to 1,060 MB just after the recovery, so most of the rest was probably garbage. [The later runs](../recovery-at-full-size.md) have that limit, and a control.
 
 ## What was tried, and wrong guesses
 
