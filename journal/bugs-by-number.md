@@ -687,3 +687,5 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2354](bugs/bug-2354-a-restart-hides-an-archives-loss.md) | a restart makes an archive pass `/syncz` without its oldest batches | open |
 | [2350](bugs/bug-2350-giving-up-vouches-for-a-backup.md) | giving up on relays vouched for a backup | closed |
 | [2351](bugs/bug-2351-a-restart-forgets-the-archive.md) | after a restart, `roster submit` removes the only builder that keeps every batch | open |
+| [2360](bugs/bug-2360-retired-relays-are-out-of-reach.md) | the pieces of relays that were just retired are out of reach | open |
+| [2361](bugs/bug-2361-stray-pieces-stop-final.md) | stray pieces of lost batches stop `final` | open |
