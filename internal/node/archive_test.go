@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
@@ -151,23 +152,40 @@ func TestAFollowerMissesOldBatchesWhileAnUpstreamThatMayHaveThemIsSilent(t *test
 	}
 }
 
-// The upstream prunes one batch for every four that it has sent, after the first twenty.
-func TestAFollowerFetchesFirstWhatItsUpstreamIsAboutToPrune(t *testing.T) { outrunPruning(t, false) }
-
-func TestOneBrokenAnswerCostsAFollowerNoBatchThatIsAboutToBePruned(t *testing.T) {
-	outrunPruning(t, true)
+func TestAFollowerFetchesFirstWhatItsUpstreamIsAboutToPrune(t *testing.T) {
+	if first := outrunPruning(t, func(uint64) bool { return false }); first != 1 {
+		t.Errorf("its batches begin at %d", first)
+	}
 }
 
-func outrunPruning(t *testing.T, breaksOnce bool) {
+func TestOneBrokenAnswerCostsAFollowerNoBatchThatIsAboutToBePruned(t *testing.T) {
+	var broken atomic.Bool
+	if first := outrunPruning(t, func(height uint64) bool { return height == 1 && !broken.Swap(true) }); first != 1 {
+		t.Errorf("its batches begin at %d", first)
+	}
+}
+
+// The outage begins with the first request for batch 1. It lasts for six requests, about half a second, so that no clock decides.
+// It spares the newest batches, which are fetched meanwhile and would use up the six.
+func TestAShortOutageCostsAFollowerNoBatchThatIsAboutToBePruned(t *testing.T) {
+	var asked atomic.Uint64
+	first := outrunPruning(t, func(height uint64) bool {
+		return (height == 1 || height < 100 && asked.Load() > 0) && asked.Add(1) <= 6
+	})
+	knownbug.Expect(t, 2371, first != 1, "its batches begin at %d", first)
+}
+
+// outrunPruning returns the oldest batch that a new follower gets. Its upstream breaks the answers that it is told to,
+// and prunes one batch for every four that it has sent, after the first twenty.
+func outrunPruning(t *testing.T, breaks func(height uint64) bool) uint64 {
 	f := newFollowed(t)
 	f.stopBuilder()
 	f.builder, _ = f.start(theBuilder, vfs.Default, func(o *Options) { o.KeepBatches = 1000 })
 	f.awaitFarHeight(f.builder, f.height+140)
 	l := newLiar(t, f.builder)
 	var sent atomic.Uint64
-	var broken atomic.Bool
 	l.eachBatch(func(w http.ResponseWriter, r *http.Request, height uint64) bool {
-		if breaksOnce && height == 1 && !broken.Swap(true) {
+		if breaks(height) {
 			w.Header().Set("Content-Length", "1000") // and none of them comes
 			return true
 		}
@@ -181,9 +199,7 @@ func outrunPruning(t *testing.T, breaksOnce bool) {
 	})
 	follower, _ := f.startFollower(vfs.NewMem(), from(l.Node))
 	f.awaitSynced(follower)
-	if page := fixture.Must(follower.Batches(t.Context(), 0, 1)); page.Batches[0].Height != 1 {
-		t.Errorf("its batches begin at %d", page.Batches[0].Height)
-	}
+	return fixture.Must(follower.Batches(t.Context(), 0, 1)).Batches[0].Height
 }
 
 func TestAFollowerThatCannotReadItsNoteOfAForkStillAnswersNothing(t *testing.T) {
