@@ -209,6 +209,7 @@ Figures and packages' names are as they were when the decision was made; [docs/p
 | | the question |
 | --- | --- |
 | [review-of-kept-batches](reviews/review-of-kept-batches.md), [review-of-long-deals](reviews/review-of-long-deals.md), [review-of-payments](reviews/review-of-payments.md), [review-of-recovery-launches-and-forks](reviews/review-of-recovery-launches-and-forks.md) | Are the checks that changed with the fixes for recovery, payments, pieces and launches as strict as before? |
+| [review-of-four-changed-checks](reviews/review-of-four-changed-checks.md) | Are the copies of the cases for limits and equal orders, and the rule for promise 65, as strict as before? |
 | [review-of-replicas](reviews/review-of-replicas.md), [review-of-answers](reviews/review-of-answers.md), [review-of-orphans-and-bundles](reviews/review-of-orphans-and-bundles.md), [review-of-fates-and-order](reviews/review-of-fates-and-order.md), [second-review-of-fates-and-order](reviews/second-review-of-fates-and-order.md), [review-of-allowances-and-order](reviews/review-of-allowances-and-order.md) | What did a reader who wrote none of that code find? |
 | [review-of-backlogs-and-vouchers](reviews/review-of-backlogs-and-vouchers.md), [review-of-clients-and-pages](reviews/review-of-clients-and-pages.md), [review-of-cures](reviews/review-of-cures.md), [review-of-guessed-times](reviews/review-of-guessed-times.md), [review-of-lateness-and-marks](reviews/review-of-lateness-and-marks.md), [review-of-links-and-twins](reviews/review-of-links-and-twins.md), [review-of-restores](reviews/review-of-restores.md), [review-of-rounds-and-answers](reviews/review-of-rounds-and-answers.md), [review-of-seats](reviews/review-of-seats.md), [review-of-storage](reviews/review-of-storage.md), [review-of-thin-and-far-lines](reviews/review-of-thin-and-far-lines.md) | Could independent tests break the fixes of the bugs from 600 up, and are the changed tests as strict? |
 | [review-from-outside-of-order](reviews/review-from-outside-of-order.md) | Were the checks of fates, order and fees as strict as the promises, and do those hold? |

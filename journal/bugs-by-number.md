@@ -689,3 +689,10 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2351](bugs/bug-2351-a-restart-forgets-the-archive.md) | after a restart, `roster submit` removes the only builder that keeps every batch | open |
 | [2360](bugs/bug-2360-retired-relays-are-out-of-reach.md) | the pieces of relays that were just retired are out of reach | open |
 | [2361](bugs/bug-2361-stray-pieces-stop-final.md) | stray pieces of lost batches stop `final` | open |
+| [2371](bugs/bug-2371-a-short-outage-costs-an-archive-its-batches.md) | a short outage costs a returning archive its batches | open |
+| [2372](bugs/bug-2372-a-list-is-recorded-under-another-file.md) | a list is recorded under another file | open |
+| [2373](bugs/bug-2373-a-restored-note-begins-a-folder.md) | a key's restored note begins a folder of records again | open |
+| [2374](bugs/bug-2374-a-lying-builder-passes-for-a-relay.md) | a lying builder passes for a relay | open |
+| [2375](bugs/bug-2375-one-liar-says-included.md) | one lying relay says included | open |
+| [2376](bugs/bug-2376-a-mended-name-is-paid-again.md) | a mended name is paid again | open |
+| [2377](bugs/bug-2377-a-paid-order-is-told-as-invalid.md) | a paid order is told as invalid | open |

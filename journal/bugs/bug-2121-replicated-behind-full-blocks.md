@@ -11,3 +11,4 @@
 **Cost.** Refusals in place of expiries, and in a halt or a cut after 30 s and two intervals.
 
 **Tests.** `TestARelayTakesOnlyWhatSlowBlocksCanInclude` and the rest of `machine/relay/behind_test.go`; on real processes, `test/cases/limits/replicated-items-expire-behind-full-blocks`.
+That case now has syncs of 700 ms and the default life, since the lower highest rating took its first trigger away. With the refusal taken out, 65,120 items expired in one run of it, and with it none in two.
