@@ -8,4 +8,4 @@
 
 **Left to try.** Let the search pass a height only if no upstream keeps it. On any other failure, pause and start again from the oldest.
 
-**Test.** TEST2371 is expected to fail.
+**Test.** `TestAShortOutageCostsAFollowerNoBatchThatIsAboutToBePruned` is expected to fail.
