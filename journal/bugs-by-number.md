@@ -696,3 +696,4 @@ A review at 2efa78f found the first 89, and numbered them worst first. The rest 
 | [2375](bugs/bug-2375-one-liar-says-included.md) | one lying relay says included | open |
 | [2376](bugs/bug-2376-a-mended-name-is-paid-again.md) | a mended name is paid again | open |
 | [2377](bugs/bug-2377-a-paid-order-is-told-as-invalid.md) | a paid order is told as invalid | open |
+| [2378](bugs/bug-2378-a-builder-asks-a-swallower-first.md) | a builder asked a hostile peer for a block before its proposer | closed |

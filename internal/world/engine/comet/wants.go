@@ -130,9 +130,12 @@ func (s *session) keepAsking() {
 // askSome begins with the proposer if its block is wanted, since an honest one has all of it.
 func (s *session) askSome(w *wants, mine *holding, due []*peer) {
 	rand.Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] })
-	proposer := s.proposerOf(mine.inRound())
-	if i := slices.IndexFunc(due, func(p *peer) bool { return p.builder == proposer && mine.lacksBlock(w.of[p].holding) }); i > 0 {
-		due[0], due[i] = due[i], due[0]
+	// It need not be overdue itself. A nearer peer's claim comes first, and if that peer sends nothing, a second pause outlasts the round.
+	proposer := s.board.peer(s.proposerOf(mine.inRound()))
+	if proposer != nil && slices.ContainsFunc(due, func(p *peer) bool { return mine.lacksBlock(w.of[p].holding) }) {
+		if theirs := proposer.holds.Load(); theirs != nil && mine.lacksBlock(theirs) {
+			due = slices.Insert(slices.DeleteFunc(due, func(p *peer) bool { return p == proposer }), 0, proposer)
+		}
 	}
 	w.breadth, w.rested = min(max(1, widening*w.breadth), len(s.Genesis.Builders)), 0
 	mine.askOf(due[:min(w.breadth, len(due))])
